@@ -142,7 +142,9 @@ final class LeaderStore implements ReplicatedStore {
 
   @Override
   public void excludeFromCache(byte keyspace) {
-    cache.excludeKeyspace(keyspace & 0xFF);
+    if (!closed) {
+      cache.excludeKeyspace(keyspace & 0xFF);
+    }
   }
 
   @Override

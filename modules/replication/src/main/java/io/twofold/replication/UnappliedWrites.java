@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
-import io.twofold.storage.memory.Slice;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
@@ -76,7 +75,7 @@ final class UnappliedWrites {
         lookup.complete(write.bytes);
         return;
       }
-      lookup.addEarlierSuffix(Slice.of(requireNonNull(write.bytes)));
+      lookup.addEarlierSuffix(requireNonNull(write.bytes));
     }
     if (deletionPosition >= 0) {
       lookup.complete(null);

@@ -69,6 +69,11 @@ class ReplicatedStoreModelTest {
     awaitGets();
     assertThat(describe(replica.scanAll())).isEqualTo(describe(scanModel(KeyRange.USER_KEYS)));
     assertThat(world.getCounter("twofold.storage.disk.reads")).isPositive();
+    if (view != null) {
+      replica.run(view::close);
+    }
+    replica.startCheckpoint();
+    assertThat(replica.closeAndCountLeakedBytes()).isZero();
   }
 
   private void runStep() {

@@ -37,6 +37,7 @@ final class ScriptedReplica implements RaftGroup {
   private final SimulatedNode node;
   private final List<byte[]> log = new ArrayList<>();
   private final List<Runnable> confirmations = new ArrayList<>();
+  private StorageResources resources;
   private LocalStore localStore;
   private ShardStateMachine stateMachine;
   private ReplicatedStore store;
@@ -53,7 +54,7 @@ final class ScriptedReplica implements RaftGroup {
 
   private void open(NodeRuntime runtime, StorageEngine engine, Settings settings) {
     EventLoop loop = runtime.loops().getFirst();
-    StorageResources resources = new StorageResources(runtime, settings);
+    resources = new StorageResources(runtime, settings);
     String name = "node-" + runtime.nodeId();
     try {
       localStore = new LocalStore(name, engine.openDatabase(name), loop, resources);
@@ -162,6 +163,13 @@ final class ScriptedReplica implements RaftGroup {
     node.start();
     applyAll();
     acquireLeadership();
+  }
+
+  /** Closes the store, and returns the native memory that is still in use once workers are idle. */
+  long closeAndCountLeakedBytes() {
+    run(localStore::close);
+    world.runFor(100);
+    return resources.getPool().getUsedBytes();
   }
 
   void loseLeadership() {

@@ -10,10 +10,12 @@ public final class StorageSettings {
       declareMemoryLimit(
           "memtable_memory",
           "25%",
-          "Heap for writes that await a checkpoint. More means fewer checkpoints.");
+          "Native memory for writes that await a checkpoint. More means fewer checkpoints.");
   public static final Setting<Long> READ_CACHE_MEMORY =
       declareMemoryLimit(
-          "read_cache_memory", "20%", "Heap for the recently used values of the shards led here.");
+          "read_cache_memory",
+          "20%",
+          "Native memory for the recently used values of the shards led here.");
   public static final Setting<Long> BLOCK_CACHE_MEMORY =
       declareMemoryLimit(
           "block_cache_memory", "15%", "Native memory for RocksDB's blocks, indexes and filters.");

@@ -4,6 +4,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.SlabPool;
 import io.twofold.storage.memory.Slice;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
@@ -141,8 +142,9 @@ public final class CheckpointBenchmark {
 
   private static final class IngestionSink implements Sink {
     private final Database database;
-    private final TransientTable transients = new TransientTable();
-    private Memtable memtable = new Memtable(0);
+    private final SlabPool pool = new SlabPool();
+    private final TransientTable transients = new TransientTable(pool);
+    private Memtable memtable = new Memtable(pool, 0);
     private Checkpoint checkpoint;
 
     IngestionSink(Database database) throws IOException {
@@ -177,7 +179,8 @@ public final class CheckpointBenchmark {
       Checkpoint previous = checkpoint;
       checkpoint = database.openCheckpoint();
       previous.close();
-      memtable = new Memtable(memtable.getKeyCount());
+      memtable.release();
+      memtable = new Memtable(pool, memtable.getKeyCount());
     }
   }
 

@@ -3,7 +3,6 @@ package io.twofold.storage.memory;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.storage.KeyRange;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A key with its hash, which is computed once for all the tables that a lookup visits. */
@@ -21,10 +20,6 @@ public final class Key extends Slice {
     return new Key(array, 0, array.length);
   }
 
-  public static Key of(Slice slice) {
-    return new Key(slice.array(), slice.offset(), slice.length());
-  }
-
   @Override
   public void moveTo(byte[] newArray, int newOffset, int newLength) {
     super.moveTo(newArray, newOffset, newLength);
@@ -39,14 +34,9 @@ public final class Key extends Slice {
     return range.contains(array(), offset(), length());
   }
 
-  boolean hasBytes(byte[] other, int otherOffset, int otherLength) {
-    return Arrays.equals(
-        array(), offset(), offset() + length(), other, otherOffset, otherOffset + otherLength);
-  }
-
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && hasBytes(key.array(), key.offset(), key.length());
+    return other instanceof Key key && hash == key.hash && compareBytes(key) == 0;
   }
 
   @Override

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** A value being assembled from layers, newest first: suffixes, and then the value they extend. */
 public final class Lookup {
   private final Key key;
-  private @Nullable List<Slice> suffixes;
+  private @Nullable List<byte[]> suffixes;
   private byte @Nullable [] base;
   private boolean complete;
 
@@ -26,7 +26,7 @@ public final class Lookup {
   }
 
   /** Adds a suffix that was appended before those added so far. */
-  public void addEarlierSuffix(Slice suffix) {
+  public void addEarlierSuffix(byte[] suffix) {
     if (suffixes == null) {
       suffixes = new ArrayList<>();
     }
@@ -41,19 +41,19 @@ public final class Lookup {
     }
   }
 
-  /** Returns the value, or null. Call it before the layers change. */
+  /** Returns the value, or null. */
   public byte @Nullable [] getValue() {
     if (suffixes == null) {
       return base;
     }
     int length = base == null ? 0 : base.length;
-    for (Slice suffix : suffixes) {
-      length = Math.addExact(length, suffix.length());
+    for (byte[] suffix : suffixes) {
+      length = Math.addExact(length, suffix.length);
     }
     byte[] value = base == null ? new byte[length] : Arrays.copyOf(base, length);
-    for (Slice suffix : suffixes) {
-      length -= suffix.length();
-      System.arraycopy(suffix.array(), suffix.offset(), value, length, suffix.length());
+    for (byte[] suffix : suffixes) {
+      length -= suffix.length;
+      System.arraycopy(suffix, 0, value, length, suffix.length);
     }
     return value;
   }

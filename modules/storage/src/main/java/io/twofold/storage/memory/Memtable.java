@@ -2,11 +2,14 @@ package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.Invariants;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.KeyRange;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An overwrite reuses the key's record if it fits, and an append links a new record to the
  * previous one. No record is freed, so an address keeps its key for the memtable's lifetime.
+ *
+ * <p>Its creator holds the first reference. The memory returns to the pool with the last one.
  */
 public final class Memtable {
   static final int VALUE = 0;
@@ -22,19 +27,20 @@ public final class Memtable {
 
   private final RecordTable table;
   private final RecordArena arena;
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
   /** By keyspace; built by the keyspace's first scan. */
   private final @Nullable OrderedIndex[] orderedIndexes = new OrderedIndex[256];
 
-  public Memtable(int expectedKeyCount) {
-    table = new RecordTable(expectedKeyCount);
+  public Memtable(SlabPool pool, int expectedKeyCount) {
+    table = new RecordTable(pool, expectedKeyCount);
     arena = table.getArena();
   }
 
   /** Returns a new memtable with the net effect of several, given oldest first. */
-  public static Memtable merge(List<Memtable> memtables) {
-    Memtable merged = new Memtable(0);
+  public static Memtable merge(SlabPool pool, List<Memtable> memtables) {
+    Memtable merged = new Memtable(pool, 0);
     for (Memtable source : memtables) {
       source.deletedRanges.forEach(merged::deleteRange);
       for (int address : source.table.getAddresses()) {
@@ -51,6 +57,20 @@ public final class Memtable {
       }
     }
     return merged;
+  }
+
+  /** Adds a reference, and returns false if the last one is already released. Thread-safe. */
+  public boolean tryRetain() {
+    return referenceCount.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  /** Drops a reference. Thread-safe. */
+  public void release() {
+    int count = referenceCount.decrementAndGet();
+    Invariants.check(count >= 0, "a memtable is released once for each reference");
+    if (count == 0) {
+      table.release();
+    }
   }
 
   public int getKeyCount() {
@@ -109,9 +129,9 @@ public final class Memtable {
       if (keyspace == lastKeyspace && range.to().length == 1) {
         break;
       }
-      Slice key = getOrderedIndex(keyspace).findCeiling(Slice.of(range.from()));
+      byte[] key = getOrderedIndex(keyspace).findCeiling(Slice.of(range.from()));
       if (key != null) {
-        return key.compareBytes(Slice.of(range.to())) < 0 ? key.toByteArray() : null;
+        return Arrays.compareUnsigned(key, range.to()) < 0 ? key : null;
       }
     }
     return null;
@@ -125,7 +145,7 @@ public final class Memtable {
   private void readChain(int newestAddress, Lookup lookup) {
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
       switch (arena.getTag(address)) {
-        case VALUE -> lookup.complete(arena.getValue(address).toByteArray());
+        case VALUE -> lookup.complete(arena.getValue(address));
         case TOMBSTONE -> lookup.complete(null);
         default -> lookup.addEarlierSuffix(arena.getValue(address));
       }
@@ -154,8 +174,7 @@ public final class Memtable {
     if (index == null) {
       index = new OrderedIndex(arena);
       for (int address : table.getAddresses()) {
-        Slice key = arena.getKey(address);
-        if (key.array()[key.offset()] == (byte) keyspace) {
+        if (arena.getKeyByte(address, 0) == keyspace) {
           index.add(address);
         }
       }

@@ -38,9 +38,8 @@ final class MemtableWriter {
 
   /** Writes a key's newest record joined with those that it extends. */
   private void writeChain(int newestAddress) throws IOException {
-    Slice keySlice = arena.getKey(newestAddress);
-    byte[] key = getArray(keyArrays, keySlice.length());
-    System.arraycopy(keySlice.array(), keySlice.offset(), key, 0, key.length);
+    byte[] key = getArray(keyArrays, arena.getKeyLength(newestAddress));
+    arena.copyKey(newestAddress, key);
     if (arena.getTag(newestAddress) == Memtable.TOMBSTONE) {
       writer.delete(key);
       return;
@@ -48,14 +47,13 @@ final class MemtableWriter {
     int length = 0;
     int oldestAddress = newestAddress;
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
-      length = Math.addExact(length, arena.getValue(address).length());
+      length = Math.addExact(length, arena.getValueLength(address));
       oldestAddress = address;
     }
     byte[] value = getArray(valueArrays, length);
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
-      Slice part = arena.getValue(address);
-      length -= part.length();
-      System.arraycopy(part.array(), part.offset(), value, length, part.length());
+      length -= arena.getValueLength(address);
+      arena.copyValue(address, value, length);
     }
     if (arena.getTag(oldestAddress) == Memtable.SUFFIX) {
       writer.append(key, value);

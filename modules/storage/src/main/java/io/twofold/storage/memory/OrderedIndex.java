@@ -19,7 +19,7 @@ final class OrderedIndex {
   }
 
   /** Returns the least key that is at least {@code key}, or null. */
-  @Nullable Slice findCeiling(Slice key) {
+  byte @Nullable [] findCeiling(Slice key) {
     mergeUnsorted();
     int index = findInsertionPoint(key, sorted.size());
     return index < sorted.size() ? arena.getKey(sorted.getInt(index)) : null;
@@ -36,7 +36,7 @@ final class OrderedIndex {
     sorted.addElements(end, added);
     int[] addresses = sorted.elements();
     for (int i = added.length - 1; i >= 0; i--) {
-      int index = findInsertionPoint(arena.getKey(added[i]), end);
+      int index = findInsertionPoint(Slice.of(arena.getKey(added[i])), end);
       System.arraycopy(addresses, index, addresses, index + i + 1, end - index);
       addresses[index + i] = added[i];
       end = index;
@@ -48,7 +48,7 @@ final class OrderedIndex {
     int high = end;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (arena.getKey(sorted.getInt(middle)).compareBytes(key) < 0) {
+      if (arena.compareKey(sorted.getInt(middle), key) < 0) {
         low = middle + 1;
       } else {
         high = middle;

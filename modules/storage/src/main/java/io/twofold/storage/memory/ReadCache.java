@@ -19,14 +19,20 @@ public final class ReadCache {
   /** Allows for the unused end of the newest slab. */
   private static final long MIN_FREE_BYTES = 2 << 20;
 
-  private final RecordTable table = new RecordTable(0);
+  private final RecordTable table;
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
   private int clockHand;
 
   /** Creates a cache whose capacity may change over time. */
-  public ReadCache(LongSupplier capacityBytes) {
+  public ReadCache(SlabPool pool, LongSupplier capacityBytes) {
+    this.table = new RecordTable(pool, 0);
     this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns all memory to the pool. Any later access throws. */
+  public void release() {
+    table.release();
   }
 
   public long getUsedBytes() {
@@ -53,7 +59,7 @@ public final class ReadCache {
       RecordArena arena = table.getArena();
       int tag = arena.getTag(address);
       arena.setTag(address, tag | REFERENCED);
-      lookup.complete((tag & ABSENT) != 0 ? null : arena.getValue(address).toByteArray());
+      lookup.complete((tag & ABSENT) != 0 ? null : arena.getValue(address));
     }
   }
 

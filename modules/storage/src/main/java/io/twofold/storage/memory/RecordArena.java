@@ -7,6 +7,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * Key-value records in slabs, each named by an {@code int} address: the slab's index and an offset
@@ -18,38 +19,45 @@ final class RecordArena {
   /** No record has this address. */
   static final int NONE = 0;
 
-  private static final VarHandle INT =
-      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
   private static final int LINK = 4;
   private static final int TAG = 8;
   private static final int VALUE_LENGTH = 12;
   private static final int HEADER_BYTES = 16;
   private static final int PRELOADED_BYTES = 48;
   private static final int ALIGNMENT_BITS = 3;
-  private static final int OFFSET_BITS = 17;
-  private static final int MIN_SLAB_BYTES = 1 << 10;
+  private static final int OFFSET_BITS = SlabPool.SLAB_BITS - ALIGNMENT_BITS;
 
-  /** A full slab fills a G1 region of 1 MiB, so that the collector never copies it. */
-  private static final int MAX_SLAB_BYTES = (1 << (OFFSET_BITS + ALIGNMENT_BITS)) - 64;
+  /** Leaves room to preload a short record at the end of a slab. */
+  private static final int USABLE_SLAB_BYTES = SlabPool.SLAB_BYTES - PRELOADED_BYTES;
 
   /** Capacities up to this one are multiples of 8; greater ones have 8 steps for each doubling. */
   private static final int MAX_EXACT_CAPACITY = 128;
 
-  /** A greater record has a slab to itself. */
-  private static final int MAX_SHARED_CAPACITY = 256 << 10;
+  /** A greater record has a block to itself, in place of a slab. */
+  private static final int MAX_SHARED_CAPACITY = SlabPool.SLAB_BYTES / 8;
 
-  private static final byte[] NO_SLAB = {};
+  private final SlabPool pool;
 
   /** For each size class, the first of the freed records, which are chained by their links. */
   private final int[] freeLists = new int[getSizeClass(MAX_SHARED_CAPACITY) + 1];
 
   private final IntArrayList freeSlabIndexes = new IntArrayList();
-  private byte[][] slabs = {NO_SLAB};
+  private final BitSet blockIndexes = new BitSet();
+
+  /** Native addresses, or 0 for an unused index. */
+  private long[] slabs = new long[1];
+
   private int slabCount = 1;
   private int openSlabIndex;
-  private int openSlabOffset;
+  private int openSlabOffset = USABLE_SLAB_BYTES;
   private long reservedBytes;
   private long usedBytes;
+
+  RecordArena(SlabPool pool) {
+    this.pool = pool;
+  }
 
   /** Returns the size of all slabs. */
   long getReservedBytes() {
@@ -64,45 +72,59 @@ final class RecordArena {
   int allocate(Key key, int tag, Slice value, int link) {
     int capacity = roundUpCapacity(HEADER_BYTES + key.length() + value.length());
     int address = reserve(capacity);
-    byte[] slab = getSlab(address);
-    int offset = getOffset(address);
-    INT.set(slab, offset, capacity);
-    INT.set(slab, offset + LINK, link);
-    INT.set(slab, offset + TAG, key.length() << 8 | tag);
-    INT.set(slab, offset + VALUE_LENGTH, value.length());
-    int keyOffset = offset + HEADER_BYTES;
-    System.arraycopy(key.array(), key.offset(), slab, keyOffset, key.length());
-    System.arraycopy(value.array(), value.offset(), slab, keyOffset + key.length(), value.length());
+    long record = locate(address);
+    NativeMemory.setInt(record, capacity);
+    NativeMemory.setInt(record + LINK, link);
+    NativeMemory.setInt(record + TAG, key.length() << 8 | tag);
+    NativeMemory.setInt(record + VALUE_LENGTH, value.length());
+    NativeMemory.write(record + HEADER_BYTES, key);
+    NativeMemory.write(record + HEADER_BYTES + key.length(), value);
     usedBytes += capacity;
     return address;
   }
 
   /** Replaces a record's tag and value and clears its link, if the value fits. */
   boolean tryOverwrite(int address, int tag, Slice value) {
-    byte[] slab = getSlab(address);
-    int offset = getOffset(address);
-    int valueStart = HEADER_BYTES + getKeyLength(slab, offset);
-    if (valueStart + value.length() > (int) INT.get(slab, offset)) {
+    long record = locate(address);
+    int keyLength = readKeyLength(record);
+    if (HEADER_BYTES + keyLength + value.length() > NativeMemory.getInt(record)) {
       return false;
     }
-    INT.set(slab, offset + LINK, NONE);
-    slab[offset + TAG] = (byte) tag;
-    INT.set(slab, offset + VALUE_LENGTH, value.length());
-    System.arraycopy(value.array(), value.offset(), slab, offset + valueStart, value.length());
+    NativeMemory.setInt(record + LINK, NONE);
+    NativeMemory.setInt(record + TAG, keyLength << 8 | tag);
+    NativeMemory.setInt(record + VALUE_LENGTH, value.length());
+    NativeMemory.write(record + HEADER_BYTES + keyLength, value);
     return true;
   }
 
   void free(int address) {
-    int capacity = (int) INT.get(getSlab(address), getOffset(address));
+    long record = locate(address);
+    int capacity = NativeMemory.getInt(record);
     usedBytes -= capacity;
     if (capacity > MAX_SHARED_CAPACITY) {
-      slabs[address >>> OFFSET_BITS] = NO_SLAB;
-      freeSlabIndexes.add(address >>> OFFSET_BITS);
+      int index = address >>> OFFSET_BITS;
+      slabs[index] = 0;
+      blockIndexes.clear(index);
+      freeSlabIndexes.add(index);
       reservedBytes -= capacity;
+      pool.releaseBlock(record);
     } else {
       int sizeClass = getSizeClass(capacity);
-      INT.set(getSlab(address), getOffset(address) + LINK, freeLists[sizeClass]);
+      NativeMemory.setInt(record + LINK, freeLists[sizeClass]);
       freeLists[sizeClass] = address;
+    }
+  }
+
+  /** Returns all memory to the pool. Any later access to a record throws. */
+  void release() {
+    long[] released = slabs;
+    slabs = new long[0];
+    for (int index = 0; index < released.length; index++) {
+      if (blockIndexes.get(index)) {
+        pool.releaseBlock(released[index]);
+      } else if (released[index] != 0) {
+        pool.releaseSlab(released[index]);
+      }
     }
   }
 
@@ -110,52 +132,89 @@ final class RecordArena {
   long preload(int[] addresses, int fromIndex, int toIndex) {
     long checksum = 0;
     for (int i = fromIndex; i < toIndex; i++) {
-      byte[] slab = getSlab(addresses[i]);
-      int offset = getOffset(addresses[i]);
-      checksum += slab[offset] + slab[Math.min(offset + PRELOADED_BYTES, slab.length) - 1];
+      long record = locate(addresses[i]);
+      checksum += NativeMemory.getByte(record) + NativeMemory.getByte(record + PRELOADED_BYTES - 1);
     }
     return checksum;
   }
 
   int getTag(int address) {
-    return getSlab(address)[getOffset(address) + TAG];
+    return NativeMemory.getInt(locate(address) + TAG) & 0xFF;
   }
 
   void setTag(int address, int tag) {
-    getSlab(address)[getOffset(address) + TAG] = (byte) tag;
+    long record = locate(address);
+    NativeMemory.setInt(record + TAG, readKeyLength(record) << 8 | tag);
   }
 
   int getLink(int address) {
-    return (int) INT.get(getSlab(address), getOffset(address) + LINK);
+    return NativeMemory.getInt(locate(address) + LINK);
   }
 
   boolean hasKey(int address, Key key) {
-    byte[] slab = getSlab(address);
-    int offset = getOffset(address);
-    return key.hasBytes(slab, offset + HEADER_BYTES, getKeyLength(slab, offset));
+    long record = locate(address);
+    return readKeyLength(record) == key.length()
+        && findMismatch(record + HEADER_BYTES, key, key.length()) == key.length();
+  }
+
+  /** Compares a record's key with {@code key} in unsigned lexicographic order. */
+  int compareKey(int address, Slice key) {
+    int keyLength = getKeyLength(address);
+    int commonLength = Math.min(keyLength, key.length());
+    int index = findMismatch(locate(address) + HEADER_BYTES, key, commonLength);
+    return index == commonLength
+        ? keyLength - key.length()
+        : getKeyByte(address, index) - (key.array()[key.offset() + index] & 0xFF);
   }
 
   boolean hasKeyIn(int address, KeyRange range) {
-    Slice key = getKey(address);
-    return range.contains(key.array(), key.offset(), key.length());
+    return compareKey(address, Slice.of(range.from())) >= 0
+        && compareKey(address, Slice.of(range.to())) < 0;
   }
 
-  Slice getKey(int address) {
-    byte[] slab = getSlab(address);
-    int offset = getOffset(address);
-    return new Slice(slab, offset + HEADER_BYTES, getKeyLength(slab, offset));
+  int getKeyLength(int address) {
+    return readKeyLength(locate(address));
   }
 
-  Slice getValue(int address) {
-    byte[] slab = getSlab(address);
-    int offset = getOffset(address);
-    int length = (int) INT.get(slab, offset + VALUE_LENGTH);
-    return new Slice(slab, offset + HEADER_BYTES + getKeyLength(slab, offset), length);
+  /** Returns an unsigned byte of a record's key, or 0 beyond its end. */
+  int getKeyByte(int address, int index) {
+    long record = locate(address);
+    return index < readKeyLength(record)
+        ? NativeMemory.getByte(record + HEADER_BYTES + index) & 0xFF
+        : 0;
+  }
+
+  byte[] getKey(int address) {
+    long record = locate(address);
+    return NativeMemory.read(record + HEADER_BYTES, readKeyLength(record));
+  }
+
+  void copyKey(int address, byte[] target) {
+    long record = locate(address);
+    NativeMemory.read(record + HEADER_BYTES, target, 0, readKeyLength(record));
+  }
+
+  int getValueLength(int address) {
+    return NativeMemory.getInt(locate(address) + VALUE_LENGTH);
+  }
+
+  byte[] getValue(int address) {
+    byte[] value = new byte[getValueLength(address)];
+    copyValue(address, value, 0);
+    return value;
+  }
+
+  void copyValue(int address, byte[] target, int offset) {
+    long record = locate(address);
+    int length = NativeMemory.getInt(record + VALUE_LENGTH);
+    NativeMemory.read(record + HEADER_BYTES + readKeyLength(record), target, offset, length);
   }
 
   private int reserve(int capacity) {
     if (capacity > MAX_SHARED_CAPACITY) {
-      return addSlab(capacity) << OFFSET_BITS;
+      int index = addSlab(pool.acquireBlock(capacity), capacity);
+      blockIndexes.set(index);
+      return index << OFFSET_BITS;
     }
     int sizeClass = getSizeClass(capacity);
     int address = freeLists[sizeClass];
@@ -163,9 +222,8 @@ final class RecordArena {
       freeLists[sizeClass] = getLink(address);
       return address;
     }
-    if (capacity > slabs[openSlabIndex].length - openSlabOffset) {
-      int slabBytes = Math.clamp(reservedBytes, MIN_SLAB_BYTES, MAX_SLAB_BYTES);
-      openSlabIndex = addSlab(Math.max(slabBytes, capacity));
+    if (capacity > USABLE_SLAB_BYTES - openSlabOffset) {
+      openSlabIndex = addSlab(pool.acquireSlab(), SlabPool.SLAB_BYTES);
       openSlabOffset = 0;
     }
     address = openSlabIndex << OFFSET_BITS | openSlabOffset >>> ALIGNMENT_BITS;
@@ -173,27 +231,40 @@ final class RecordArena {
     return address;
   }
 
-  private int addSlab(int byteCount) {
+  private int addSlab(long slab, int byteCount) {
     int index = freeSlabIndexes.isEmpty() ? slabCount++ : freeSlabIndexes.popInt();
     Invariants.check(index < 1 << (Integer.SIZE - OFFSET_BITS), "a slab index fits an address");
     if (index == slabs.length) {
       slabs = Arrays.copyOf(slabs, 2 * index);
     }
-    slabs[index] = new byte[byteCount];
+    slabs[index] = slab;
     reservedBytes += byteCount;
     return index;
   }
 
-  private byte[] getSlab(int address) {
-    return slabs[address >>> OFFSET_BITS];
+  /** Returns the native address of a record. */
+  private long locate(int address) {
+    return slabs[address >>> OFFSET_BITS]
+        + ((long) (address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS);
   }
 
-  private static int getOffset(int address) {
-    return (address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS;
+  private static int readKeyLength(long record) {
+    return NativeMemory.getInt(record + TAG) >>> 8;
   }
 
-  private static int getKeyLength(byte[] slab, int offset) {
-    return (int) INT.get(slab, offset + TAG) >>> 8;
+  /** Returns the index of the first of {@code length} bytes that differs, or {@code length}. */
+  private static int findMismatch(long bytes, Slice key, int length) {
+    int index = 0;
+    while (index + Long.BYTES <= length
+        && NativeMemory.getLong(bytes + index)
+            == (long) LONG.get(key.array(), key.offset() + index)) {
+      index += Long.BYTES;
+    }
+    while (index < length
+        && NativeMemory.getByte(bytes + index) == key.array()[key.offset() + index]) {
+      index++;
+    }
+    return index;
   }
 
   private static int roundUpCapacity(int byteCount) {

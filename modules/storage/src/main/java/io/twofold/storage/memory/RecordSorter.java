@@ -31,22 +31,22 @@ final class RecordSorter {
   private static void loadDigits(RecordArena arena, long[] items, int start, int end, int depth) {
     int maxKeyLength = 0;
     for (int i = start; i < end; i++) {
-      Slice key = arena.getKey((int) items[i]);
-      maxKeyLength = Math.max(maxKeyLength, key.length());
-      items[i] = replaceDigit(items[i], readDigit(key, depth));
+      int address = (int) items[i];
+      maxKeyLength = Math.max(maxKeyLength, arena.getKeyLength(address));
+      items[i] = replaceDigit(items[i], readDigit(arena, address, depth));
     }
     if (maxKeyLength <= depth) {
       // The keys differ only in their number of trailing zero bytes.
       for (int i = start; i < end; i++) {
-        items[i] = replaceDigit(items[i], arena.getKey((int) items[i]).length());
+        items[i] = replaceDigit(items[i], arena.getKeyLength((int) items[i]));
       }
     }
   }
 
-  private static int readDigit(Slice key, int depth) {
+  private static int readDigit(RecordArena arena, int address, int depth) {
     int digit = 0;
     for (int i = depth; i < depth + Integer.BYTES; i++) {
-      digit = digit << 8 | (i < key.length() ? key.array()[key.offset() + i] & 0xFF : 0);
+      digit = digit << 8 | arena.getKeyByte(address, i);
     }
     return digit;
   }

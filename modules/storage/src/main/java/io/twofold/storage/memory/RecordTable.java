@@ -12,12 +12,21 @@ final class RecordTable {
   /** The average size of the slots for one key. */
   private static final int SLOT_BYTES_PER_KEY = 16;
 
-  private RecordArena arena = new RecordArena();
-  private long[] slots;
+  private final SlabPool pool;
+  private RecordArena arena;
+  private SlotArray slots;
   private int keyCount;
 
-  RecordTable(int expectedKeyCount) {
-    slots = new long[Integer.highestOneBit(Math.max(16, 3 * expectedKeyCount))];
+  RecordTable(SlabPool pool, int expectedKeyCount) {
+    this.pool = pool;
+    arena = new RecordArena(pool);
+    slots = new SlotArray(pool, Integer.highestOneBit(Math.max(16, 3 * expectedKeyCount)));
+  }
+
+  /** Returns all memory to the pool. Any later access throws. */
+  void release() {
+    slots.release();
+    arena.release();
   }
 
   RecordArena getArena() {
@@ -29,7 +38,7 @@ final class RecordTable {
   }
 
   int getSlotCount() {
-    return slots.length;
+    return slots.length();
   }
 
   long getUsedBytes() {
@@ -38,9 +47,9 @@ final class RecordTable {
 
   /** Returns the key's slot, or the empty one where it belongs. Valid until the next change. */
   int findSlot(Key key) {
-    int mask = slots.length - 1;
+    int mask = slots.length() - 1;
     for (int slot = key.hashCode() & mask; ; slot = (slot + 1) & mask) {
-      long content = slots[slot];
+      long content = slots.get(slot);
       if (content == 0
           || (getHash(content) == key.hashCode() && arena.hasKey((int) content, key))) {
         return slot;
@@ -49,14 +58,14 @@ final class RecordTable {
   }
 
   long readFirstSlot(int hash) {
-    return slots[hash & (slots.length - 1)];
+    return slots.get(hash & (slots.length() - 1));
   }
 
   /** Returns the first record with a hash, or {@link RecordArena#NONE}, without reading it. */
   int guessAddress(int hash) {
-    int mask = slots.length - 1;
+    int mask = slots.length() - 1;
     int slot = hash & mask;
-    while (slots[slot] != 0 && getHash(slots[slot]) != hash) {
+    while (slots.get(slot) != 0 && getHash(slots.get(slot)) != hash) {
       slot = (slot + 1) & mask;
     }
     return getAddress(slot);
@@ -64,14 +73,15 @@ final class RecordTable {
 
   /** Returns the address in a slot, or {@link RecordArena#NONE}. */
   int getAddress(int slot) {
-    return (int) slots[slot];
+    return (int) slots.get(slot);
   }
 
   /** Returns the addresses of all keys' records, in no useful order. */
   int[] getAddresses() {
     int[] addresses = new int[keyCount];
     int count = 0;
-    for (long content : slots) {
+    for (int i = 0; i < slots.length(); i++) {
+      long content = slots.get(i);
       if (content != 0) {
         addresses[count++] = (int) content;
       }
@@ -81,9 +91,9 @@ final class RecordTable {
 
   /** Points the slot that {@link #findSlot} returned for {@code key} at a record. */
   void setAddress(int slot, Key key, int address) {
-    boolean isNewKey = slots[slot] == 0;
-    slots[slot] = createContent(key.hashCode(), address);
-    if (isNewKey && ++keyCount > slots.length / 4 * 3) {
+    boolean isNewKey = slots.get(slot) == 0;
+    slots.set(slot, createContent(key.hashCode(), address));
+    if (isNewKey && ++keyCount > slots.length() / 4 * 3) {
       grow();
     }
   }
@@ -104,15 +114,15 @@ final class RecordTable {
   void remove(int slot) {
     arena.free(getAddress(slot));
     keyCount--;
-    int mask = slots.length - 1;
+    int mask = slots.length() - 1;
     int gap = slot;
-    for (int next = (slot + 1) & mask; slots[next] != 0; next = (next + 1) & mask) {
-      if (((next - getHash(slots[next])) & mask) >= ((next - gap) & mask)) {
-        slots[gap] = slots[next];
+    for (int next = (slot + 1) & mask; slots.get(next) != 0; next = (next + 1) & mask) {
+      if (((next - getHash(slots.get(next))) & mask) >= ((next - gap) & mask)) {
+        slots.set(gap, slots.get(next));
         gap = next;
       }
     }
-    slots[gap] = 0;
+    slots.set(gap, 0);
   }
 
   void removeRange(KeyRange range) {
@@ -129,29 +139,33 @@ final class RecordTable {
       return;
     }
     RecordArena source = arena;
-    arena = new RecordArena();
-    for (int slot = 0; slot < slots.length; slot++) {
+    arena = new RecordArena(pool);
+    for (int slot = 0; slot < slots.length(); slot++) {
       int address = getAddress(slot);
       if (address != NONE) {
         Key key = Key.of(source.getKey(address));
-        int copy = arena.allocate(key, source.getTag(address), source.getValue(address), NONE);
-        slots[slot] = createContent(key.hashCode(), copy);
+        int copy =
+            arena.allocate(key, source.getTag(address), Slice.of(source.getValue(address)), NONE);
+        slots.set(slot, createContent(key.hashCode(), copy));
       }
     }
+    source.release();
   }
 
   private void grow() {
-    long[] grown = new long[2 * slots.length];
-    int mask = grown.length - 1;
-    for (long content : slots) {
+    SlotArray grown = new SlotArray(pool, 2 * slots.length());
+    int mask = grown.length() - 1;
+    for (int i = 0; i < slots.length(); i++) {
+      long content = slots.get(i);
       if (content != 0) {
         int slot = getHash(content) & mask;
-        while (grown[slot] != 0) {
+        while (grown.get(slot) != 0) {
           slot = (slot + 1) & mask;
         }
-        grown[slot] = content;
+        grown.set(slot, content);
       }
     }
+    slots.release();
     slots = grown;
   }
 

@@ -22,8 +22,17 @@ public final class TransientTable {
 
   private static final long MAX_FREE_BYTES = 2 << 20;
 
-  private final RecordTable table = new RecordTable(0);
+  private final RecordTable table;
   private final BitSet keyspaces = new BitSet();
+
+  public TransientTable(SlabPool pool) {
+    table = new RecordTable(pool, 0);
+  }
+
+  /** Returns all memory to the pool. Any later access throws. */
+  public void release() {
+    table.release();
+  }
 
   /** Returns a copy of the set of keyspaces that have held a transient record. */
   public BitSet getKeyspaces() {
@@ -75,7 +84,7 @@ public final class TransientTable {
     RecordArena arena = table.getArena();
     for (int address : table.getAddresses()) {
       if (arena.getTag(address) != SPILLED) {
-        memtable.put(Key.of(arena.getKey(address)), arena.getValue(address));
+        memtable.put(Key.of(arena.getKey(address)), Slice.of(arena.getValue(address)));
         arena.setTag(address, SPILLED);
       }
     }

@@ -1,7 +1,7 @@
 /**
- * The in-memory tables of a shard replica. They keep records in large byte arrays, so the garbage
- * collector sees no object for each key. A table belongs to its replica's event loop; a memtable
- * that takes no more writes may also be read by a worker.
+ * The in-memory tables of a shard replica. They keep records in pooled native memory, which the
+ * garbage collector neither traces nor copies. A table belongs to its replica's event loop; a
+ * memtable that takes no more writes may also be read by a worker.
  */
 @NullMarked
 package io.twofold.storage.memory;

@@ -3,7 +3,9 @@ package io.twofold.storage.state;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.Database;
 import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
@@ -15,6 +17,7 @@ import java.util.List;
  */
 record CheckpointTask(
     Database database,
+    SlabPool pool,
     CheckpointHeader previous,
     List<Memtable> memtables,
     byte[] metadata,
@@ -23,7 +26,25 @@ record CheckpointTask(
     implements DiskTasks.Task<SharedCheckpoint> {
   @Override
   public SharedCheckpoint run() throws IOException {
-    Memtable memtable = memtables.size() == 1 ? memtables.getFirst() : Memtable.merge(memtables);
+    // The store may close, and drop its own references, at any time.
+    List<Memtable> retained = new ArrayList<>();
+    try {
+      for (Memtable memtable : memtables) {
+        if (!memtable.tryRetain()) {
+          throw new IOException("the store closed before its checkpoint began");
+        }
+        retained.add(memtable);
+      }
+      if (memtables.size() != 1) {
+        retained.add(Memtable.merge(pool, memtables));
+      }
+      return writeMemtable(retained.getLast());
+    } finally {
+      retained.forEach(Memtable::release);
+    }
+  }
+
+  private SharedCheckpoint writeMemtable(Memtable memtable) throws IOException {
     CheckpointWriter update = database.beginUpdate(memtable.getDeletedRanges(), mayDropFiles);
     try (HeaderWriter writer = new HeaderWriter(update, previous)) {
       memtable.writeTo(writer);

@@ -7,13 +7,16 @@ import io.twofold.storage.Checkpoint;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.Slice;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +45,13 @@ public final class LocalStore {
   private @Nullable ReadCache cache;
 
   /** Everything since {@link #checkpoint}: frozen memtables, if any, and the active one. */
-  private MemtableChain memtables = new MemtableChain(new Memtable(0));
+  private MemtableChain memtables;
 
-  private MemtableChain active = memtables;
+  private MemtableChain active;
+
+  /** The links before {@link #memtables} that a disk read may still need, oldest first. */
+  private final ArrayDeque<MemtableChain> retiredLinks = new ArrayDeque<>();
+
   private int openViewCount;
 
   /** This store's part of the node's total. */
@@ -63,7 +70,9 @@ public final class LocalStore {
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
-    this.transients = checkpoint.loadTransientKeys();
+    this.transients = createTransientTable(checkpoint.loadTransientKeys());
+    this.memtables = new MemtableChain(new Memtable(resources.getPool(), 0));
+    this.active = memtables;
     this.checkpointFraction = loop.random().nextDouble(0.2, 0.8);
     resources.addStores(1);
   }
@@ -87,8 +96,10 @@ public final class LocalStore {
   }
 
   public void disableCache() {
-    cache = null;
-    resources.releaseCache();
+    if (cache != null) {
+      resources.releaseCache(cache);
+      cache = null;
+    }
   }
 
   /** Returns whether a checkpoint is due, assuming that none is in progress. */
@@ -127,12 +138,10 @@ public final class LocalStore {
   /** Reads {@code keys} on a worker. The callback completes its lookups from the result. */
   public void readFromDisk(List<byte[]> keys, Consumer<DiskRead> callback) {
     Checkpoint data = checkpoint.getData();
-    MemtableChain laterWrites = memtables;
     diskReadCounter.increment(keys.size());
-    diskTasks.read(
-        checkpoint,
+    readCheckpoint(
         () -> data.getAll(keys),
-        values ->
+        (values, laterWrites) ->
             callback.accept(
                 (keyIndex, lookup) -> {
                   flushBatches();
@@ -162,11 +171,9 @@ public final class LocalStore {
   private void continueScan(
       KeyRange range, int readCount, int readBytes, Page page, Consumer<Page> callback) {
     Checkpoint data = checkpoint.getData();
-    MemtableChain laterWrites = memtables;
-    diskTasks.read(
-        checkpoint,
+    readCheckpoint(
         () -> data.scan(range, readCount, readBytes),
-        stored -> {
+        (stored, laterWrites) -> {
           flushBatches();
           if (!range.isEmpty() && transients.overlaps(range)) {
             transients.spillTo(active.getMemtable());
@@ -180,12 +187,30 @@ public final class LocalStore {
         });
   }
 
+  /** Runs a read of the current checkpoint, and passes on its result with all later writes. */
+  private <T> void readCheckpoint(DiskTasks.Task<T> task, BiConsumer<T, MemtableChain> callback) {
+    MemtableChain laterWrites = memtables;
+    laterWrites.addReaders(1);
+    diskTasks.read(
+        checkpoint,
+        task,
+        result -> {
+          callback.accept(result, laterWrites);
+          laterWrites.addReaders(-1);
+          releaseRetiredLinks();
+        });
+  }
+
   /** Returns the state that is applied now. Its cost does not depend on the amount of data. */
   public StoreView openView() {
     freezeActiveMemtable();
     openViewCount++;
     return new StoreView(
-        checkpoint.retain(), memtables.listFrozen(), diskTasks, () -> openViewCount--);
+        checkpoint.retain(),
+        memtables.listFrozen(),
+        diskTasks,
+        resources.getPool(),
+        () -> openViewCount--);
   }
 
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
@@ -195,6 +220,7 @@ public final class LocalStore {
     CheckpointTask task =
         new CheckpointTask(
             database,
+            resources.getPool(),
             checkpoint.getHeader(),
             memtables.listFrozen(),
             metadata,
@@ -224,7 +250,7 @@ public final class LocalStore {
     Memtable memtable = active.getMemtable();
     transients.spillTo(memtable);
     if (memtable.getKeyCount() > 0 || !memtable.getDeletedRanges().isEmpty()) {
-      active = active.extend();
+      active = active.extend(resources.getPool());
     }
   }
 
@@ -254,23 +280,49 @@ public final class LocalStore {
   public void close() {
     diskTasks.close();
     database.close();
+    disableCache();
+    transients.release();
+    retireLinksBefore(null);
+    retiredLinks.forEach(link -> link.getMemtable().release());
+    retiredLinks.clear();
     resources.addMemtableBytes(-reportedBytes);
     resources.addStores(-1);
   }
 
-  private void replaceState(SharedCheckpoint installed, TransientTable installedTransients) {
+  private void replaceState(SharedCheckpoint installed, List<byte[]> transientKeys) {
     Invariants.check(cache == null, "a leader installs no snapshot");
     applier = new MutationApplier();
-    transients = installedTransients;
-    active = new MemtableChain(new Memtable(0));
+    transients.release();
+    transients = createTransientTable(transientKeys);
+    active = new MemtableChain(new Memtable(resources.getPool(), 0));
     switchToCheckpoint(installed, active);
   }
 
   private void switchToCheckpoint(SharedCheckpoint newest, MemtableChain laterWrites) {
     diskTasks.release(checkpoint);
     checkpoint = newest;
+    retireLinksBefore(laterWrites);
     memtables = laterWrites;
+    releaseRetiredLinks();
     reportUsedBytes();
+  }
+
+  private void retireLinksBefore(@Nullable MemtableChain end) {
+    for (MemtableChain link = memtables; link != null && !link.equals(end); link = link.getNext()) {
+      retiredLinks.add(link);
+    }
+  }
+
+  private void releaseRetiredLinks() {
+    while (!retiredLinks.isEmpty() && !retiredLinks.getFirst().hasReaders()) {
+      retiredLinks.removeFirst().getMemtable().release();
+    }
+  }
+
+  private TransientTable createTransientTable(List<byte[]> storedKeys) {
+    TransientTable table = new TransientTable(resources.getPool());
+    storedKeys.forEach(key -> table.addSpilled(Key.of(key)));
+    return table;
   }
 
   private void reportUsedBytes() {

@@ -8,6 +8,7 @@ import io.twofold.storage.Page;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.SlabPool;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,9 @@ final class MemtableChain {
   private final Memtable memtable;
   private @Nullable MemtableChain next;
 
+  /** The number of disk reads that keep the chain from this link on. */
+  private int readerCount;
+
   MemtableChain(Memtable memtable) {
     this.memtable = memtable;
   }
@@ -29,9 +33,21 @@ final class MemtableChain {
     return memtable;
   }
 
+  @Nullable MemtableChain getNext() {
+    return next;
+  }
+
+  void addReaders(int count) {
+    readerCount += count;
+  }
+
+  boolean hasReaders() {
+    return readerCount > 0;
+  }
+
   /** Adds and returns the link that takes all further writes. */
-  MemtableChain extend() {
-    next = new MemtableChain(new Memtable(memtable.getKeyCount()));
+  MemtableChain extend(SlabPool pool) {
+    next = new MemtableChain(new Memtable(pool, memtable.getKeyCount()));
     return next;
   }
 

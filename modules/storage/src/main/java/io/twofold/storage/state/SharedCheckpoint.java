@@ -4,9 +4,9 @@ import io.twofold.storage.Checkpoint;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
-import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -37,21 +37,21 @@ final class SharedCheckpoint {
     return header;
   }
 
-  /** Returns a table with the keys of this checkpoint's transient records. Blocks. */
-  TransientTable loadTransientKeys() throws IOException {
-    TransientTable transients = new TransientTable();
+  /** Returns the keys of this checkpoint's transient records. Blocks. */
+  List<byte[]> loadTransientKeys() throws IOException {
+    List<byte[]> keys = new ArrayList<>();
     for (int keyspace : header.transientKeyspaces().stream().toArray()) {
       KeyRange range = KeyRange.ofKeyspace(keyspace);
       while (true) {
         Page page = data.scan(range, Integer.MAX_VALUE, PAGE_BYTES);
-        page.getEntries().forEach(entry -> transients.addSpilled(Key.of(entry.key())));
+        page.getEntries().forEach(entry -> keys.add(entry.key()));
         if (!page.isFull()) {
           break;
         }
         range = range.startAfter(page.getLastKey());
       }
     }
-    return transients;
+    return keys;
   }
 
   SharedCheckpoint retain() {

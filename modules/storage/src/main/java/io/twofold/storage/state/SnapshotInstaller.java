@@ -3,9 +3,9 @@ package io.twofold.storage.state;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyValue;
-import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotInstaller {
   private final Database database;
   private final DiskTasks diskTasks;
-  private final BiConsumer<SharedCheckpoint, TransientTable> onReplaced;
+  private final BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced;
   private boolean busy;
   private boolean ended;
 
@@ -30,12 +30,12 @@ public final class SnapshotInstaller {
   /** Known once the last chunk is written. */
   private @Nullable BitSet transientKeyspaces;
 
-  private record InstalledState(SharedCheckpoint checkpoint, TransientTable transients) {}
+  private record InstalledState(SharedCheckpoint checkpoint, List<byte[]> transientKeys) {}
 
   SnapshotInstaller(
       Database database,
       DiskTasks diskTasks,
-      BiConsumer<SharedCheckpoint, TransientTable> onReplaced) {
+      BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced) {
     this.database = database;
     this.diskTasks = diskTasks;
     this.onReplaced = onReplaced;
@@ -65,7 +65,7 @@ public final class SnapshotInstaller {
         () -> commitReplacement(metadata),
         installed -> {
           endCall();
-          onReplaced.accept(installed.checkpoint(), installed.transients());
+          onReplaced.accept(installed.checkpoint(), installed.transientKeys());
           onInstalled.run();
         },
         () -> {

@@ -5,6 +5,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageSettings;
 import io.twofold.storage.memory.ReadCache;
+import io.twofold.storage.memory.SlabPool;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,7 @@ public final class StorageResources {
   private final Executor readers;
   private final Executor writers;
   private final MeterRegistry meters;
+  private final SlabPool pool = new SlabPool();
   private final long memtableBudget;
   private final long cacheBudget;
   private final AtomicLong memtableBytes = new AtomicLong();
@@ -30,21 +32,27 @@ public final class StorageResources {
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
     cacheBudget = settings.get(StorageSettings.READ_CACHE_MEMORY);
     meters.gauge("twofold.storage.memtable.bytes", memtableBytes);
+    meters.gauge("twofold.storage.native.bytes", pool, SlabPool::getReservedBytes);
   }
 
   /** Creates a cache that shares the budget equally with the others until it is released. */
   ReadCache acquireCache() {
     cacheCount.incrementAndGet();
-    return new ReadCache(() -> cacheBudget / Math.max(1, cacheCount.get()));
+    return new ReadCache(pool, () -> cacheBudget / Math.max(1, cacheCount.get()));
   }
 
-  void releaseCache() {
+  void releaseCache(ReadCache cache) {
+    cache.release();
     cacheCount.decrementAndGet();
   }
 
   /** Returns the size of a snapshot chunk. A node with little memory sends small ones. */
   int getSnapshotChunkBytes() {
     return Math.clamp(memtableBudget / 64, 1, SnapshotChunk.TARGET_BYTES);
+  }
+
+  public SlabPool getPool() {
+    return pool;
   }
 
   Executor getReaders() {

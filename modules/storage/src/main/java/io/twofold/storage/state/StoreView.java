@@ -4,8 +4,10 @@ import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
 import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +16,12 @@ public final class StoreView {
   private final SharedCheckpoint checkpoint;
   private final List<Memtable> frozenMemtables;
   private final DiskTasks diskTasks;
+  private final SlabPool pool;
   private final Runnable onClosed;
+
+  /** One reference for each scan in progress, and one until {@link #close}. */
+  private final AtomicInteger referenceCount = new AtomicInteger(1);
+
   private boolean closed;
 
   /** A private copy, because scanning a memtable builds its index. Guarded by this. */
@@ -24,17 +31,32 @@ public final class StoreView {
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
+      SlabPool pool,
       Runnable onClosed) {
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
     this.diskTasks = diskTasks;
+    this.pool = pool;
     this.onClosed = onClosed;
+    for (Memtable memtable : frozenMemtables) {
+      Invariants.check(memtable.tryRetain(), "a store is open while a view of it opens");
+    }
   }
 
   /** Reads the first entries of a range, until they exceed {@code maxBytes}. */
   public void scan(KeyRange range, int maxBytes, Consumer<Page> callback) {
     Invariants.check(!closed, "a view is open while it is read");
-    diskTasks.read(checkpoint, () -> readPage(range, maxBytes), callback);
+    referenceCount.incrementAndGet();
+    diskTasks.read(
+        checkpoint,
+        () -> {
+          try {
+            return readPage(range, maxBytes);
+          } finally {
+            releaseReference();
+          }
+        },
+        callback);
   }
 
   /** Frees the memory and the files that only this view still needs. */
@@ -42,13 +64,27 @@ public final class StoreView {
     if (!closed) {
       closed = true;
       diskTasks.release(checkpoint);
+      releaseReference();
       onClosed.run();
+    }
+  }
+
+  private void releaseReference() {
+    if (referenceCount.decrementAndGet() == 0) {
+      releaseMemtables();
+    }
+  }
+
+  private synchronized void releaseMemtables() {
+    frozenMemtables.forEach(Memtable::release);
+    if (mergedMemtables != null) {
+      mergedMemtables.getMemtable().release();
     }
   }
 
   private synchronized Page readPage(KeyRange range, int maxBytes) throws IOException {
     if (mergedMemtables == null) {
-      mergedMemtables = new MemtableChain(Memtable.merge(frozenMemtables));
+      mergedMemtables = new MemtableChain(Memtable.merge(pool, frozenMemtables));
     }
     Page page = new Page(Integer.MAX_VALUE, maxBytes);
     for (KeyRange rest = range.intersect(KeyRange.USER_KEYS); rest != null; ) {

@@ -1,6 +1,7 @@
 package io.twofold.storage.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
@@ -18,11 +19,12 @@ import org.junit.jupiter.api.Test;
 class MemoryTablesTest {
   private static final Slice VALUE = Slice.of(new byte[25]);
 
+  private final SlabPool pool = new SlabPool();
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
   void overwritesReuseTheirRecord() {
-    Memtable memtable = new Memtable(0);
+    Memtable memtable = new Memtable(pool, 0);
     memtable.put(createKey(1), VALUE);
     long usedBytes = memtable.getUsedBytes();
 
@@ -36,8 +38,8 @@ class MemoryTablesTest {
 
   @Test
   void transientRecordReachesTheMemtableOnlyIfItIsAliveDuringASpill() {
-    Memtable memtable = new Memtable(0);
-    TransientTable transients = new TransientTable();
+    Memtable memtable = new Memtable(pool, 0);
+    TransientTable transients = new TransientTable(pool);
     for (int i = 0; i < 1000; i++) {
       transients.put(createKey(i), VALUE);
       transients.delete(createKey(i - 3), memtable);
@@ -50,7 +52,7 @@ class MemoryTablesTest {
 
   @Test
   void freedRecordsOfEverySizeAreReusedWithoutDamagingOthers() {
-    RecordArena arena = new RecordArena();
+    RecordArena arena = new RecordArena(pool);
     Map<Integer, byte[]> liveValues = new HashMap<>();
     for (int length = 0; length < 80_000; length += 1 + length / 50) {
       byte[] value = new byte[length];
@@ -64,13 +66,12 @@ class MemoryTablesTest {
       arena.free(arena.allocate(createKey(length), 0, Slice.of(value), RecordArena.NONE));
     }
 
-    liveValues.forEach(
-        (address, value) -> assertThat(arena.getValue(address).toByteArray()).isEqualTo(value));
+    liveValues.forEach((address, value) -> assertThat(arena.getValue(address)).isEqualTo(value));
   }
 
   @Test
   void sorterOrdersKeysWithLongSharedPrefixesAndTrailingZeros() {
-    RecordArena arena = new RecordArena();
+    RecordArena arena = new RecordArena(pool);
     Set<ByteKey> keys = new LinkedHashSet<>();
     while (keys.size() < 5000) {
       byte[] key = new byte[random.nextInt(1, 40)];
@@ -82,14 +83,14 @@ class MemoryTablesTest {
 
     RecordSorter.sortByKey(arena, addresses);
 
-    assertThat(Arrays.stream(addresses).mapToObj(a -> new ByteKey(arena.getKey(a).toByteArray())))
+    assertThat(Arrays.stream(addresses).mapToObj(a -> new ByteKey(arena.getKey(a))))
         .isEqualTo(List.copyOf(new TreeSet<>(keys)));
   }
 
   @Test
   void cacheStaysWithinAShrinkingCapacityAndKeepsItsHotKey() {
     AtomicLong capacity = new AtomicLong(4 << 20);
-    ReadCache cache = new ReadCache(capacity::get);
+    ReadCache cache = new ReadCache(pool, capacity::get);
     byte[] hotValue = {42};
     cache.put(createKey(0), Slice.of(hotValue));
     for (int i = 1; i < 100_000; i++) {
@@ -101,6 +102,24 @@ class MemoryTablesTest {
       assertThat(lookup.getValue()).isEqualTo(hotValue);
       assertThat(cache.getUsedBytes()).isLessThanOrEqualTo(capacity.get());
     }
+  }
+
+  @Test
+  void lastReferenceReturnsAMemtablesMemoryAndEndsAccess() {
+    Memtable memtable = new Memtable(pool, 0);
+    for (int i = 0; i < 20_000; i++) {
+      memtable.put(createKey(i), i % 1000 == 0 ? Slice.of(new byte[100_000]) : VALUE);
+    }
+    assertThat(memtable.tryRetain()).isTrue();
+
+    memtable.release();
+    assertThat(pool.getUsedBytes()).isGreaterThanOrEqualTo(memtable.getUsedBytes() / 2);
+    memtable.release();
+
+    assertThat(pool.getUsedBytes()).isZero();
+    assertThat(memtable.tryRetain()).isFalse();
+    assertThatThrownBy(() -> memtable.lookUp(new Lookup(createKey(1))))
+        .isInstanceOf(IndexOutOfBoundsException.class);
   }
 
   private static Key createKey(int number) {

@@ -37,7 +37,9 @@ public record BenchmarkOptions(
   public enum Fault {
     PAUSE,
     KILL,
-    ISOLATE
+    ISOLATE,
+    /** The benchmark only measures; something else injects a fault when it would. */
+    EXTERNAL
   }
 
   public BenchmarkOptions {

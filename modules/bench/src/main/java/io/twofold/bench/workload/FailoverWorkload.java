@@ -17,16 +17,17 @@ import java.util.Map;
 final class FailoverWorkload implements Workload {
   private static final int MAX_FAULT_SECONDS = 20;
 
+  private record FaultActions(Runnable begin, Runnable end) {}
+
   @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
-    NodeProcesses processes = run.getTarget().processes();
     BenchmarkOptions options = run.getOptions();
-    if (processes == null || options.durationSeconds() < 6) {
-      throw new IllegalArgumentException(
-          "failover needs a local cluster and a duration of 6 s or more");
+    if (options.durationSeconds() < 6) {
+      throw new IllegalArgumentException("failover needs a duration of 6 s or more");
     }
     String nodeName =
         options.faultNode() != null ? options.faultNode() : run.findCoordinatorNode().name();
+    FaultActions actions = createActions(run, nodeName);
     int beginSecond = options.durationSeconds() / 6;
     int endSecond = beginSecond + Math.min(MAX_FAULT_SECONDS, options.durationSeconds() / 2);
     FaultImpact impact = new FaultImpact(run.getFleet().getDepotCount());
@@ -37,10 +38,10 @@ final class FailoverWorkload implements Workload {
             if (second == beginSecond) {
               run.getProgress().println(">>> fault begins: " + options.fault() + " " + nodeName);
               impact.begin(System.nanoTime());
-              beginFault(options.fault(), processes, nodeName);
+              actions.begin().run();
             } else if (second == endSecond) {
               run.getProgress().println(">>> fault ends: " + nodeName + " returns");
-              endFault(options.fault(), processes, nodeName);
+              actions.end().run();
             }
           }
 
@@ -59,23 +60,33 @@ final class FailoverWorkload implements Workload {
       report.putAll(impact.summarize());
       return report;
     } finally {
-      endFault(options.fault(), processes, nodeName);
+      actions.end().run();
     }
   }
 
-  private static void beginFault(BenchmarkOptions.Fault fault, NodeProcesses nodes, String name) {
-    switch (fault) {
-      case PAUSE -> nodes.pause(name);
-      case KILL -> nodes.kill(name);
-      case ISOLATE -> nodes.partition(List.of(name));
-    }
+  private static FaultActions createActions(BenchmarkRun run, String name) {
+    return switch (run.getOptions().fault()) {
+      case PAUSE -> {
+        NodeProcesses nodes = getLocalNodes(run);
+        yield new FaultActions(() -> nodes.pause(name), () -> nodes.resume(name));
+      }
+      case KILL -> {
+        NodeProcesses nodes = getLocalNodes(run);
+        yield new FaultActions(() -> nodes.kill(name), () -> nodes.start(name));
+      }
+      case ISOLATE -> {
+        NodeProcesses nodes = getLocalNodes(run);
+        yield new FaultActions(() -> nodes.partition(List.of(name)), nodes::healNetwork);
+      }
+      case EXTERNAL -> new FaultActions(() -> {}, () -> {});
+    };
   }
 
-  private static void endFault(BenchmarkOptions.Fault fault, NodeProcesses nodes, String name) {
-    switch (fault) {
-      case PAUSE -> nodes.resume(name);
-      case KILL -> nodes.start(name);
-      case ISOLATE -> nodes.healNetwork();
+  private static NodeProcesses getLocalNodes(BenchmarkRun run) {
+    NodeProcesses processes = run.getTarget().processes();
+    if (processes == null) {
+      throw new IllegalArgumentException("failover needs a local cluster, or --fault external");
     }
+    return processes;
   }
 }

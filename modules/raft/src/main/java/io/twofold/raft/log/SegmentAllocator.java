@@ -27,6 +27,9 @@ final class SegmentAllocator {
   /** Linux sizes page-cache folios by the first write, and a sync then processes whole folios. */
   private static final int ZERO_WRITE_SIZE = 16 << 10;
 
+  /** A device flushes in order, so the log's next sync waits for all that a spare has unsynced. */
+  private static final int SYNC_INTERVAL_BYTES = 256 << 10;
+
   private interface FileTask {
     void run() throws IOException;
   }
@@ -83,6 +86,9 @@ final class SegmentAllocator {
       for (long offset = 0; offset < capacity; offset += zeros.length) {
         file.write(
             offset, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, capacity - offset)));
+        if ((offset + zeros.length) % SYNC_INTERVAL_BYTES == 0) {
+          file.sync();
+        }
       }
     } catch (IOException e) {
       // A short spare is still valid. The writer handles a full disk when it extends the file.

@@ -18,6 +18,7 @@ import io.twofold.transaction.PreparedAttemptGauge;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of one coordinator shard during one term. It routes requests to transactions. */
@@ -55,11 +56,11 @@ public final class Coordinator {
   private final Counter presumedAbortCounter;
   private boolean isClosed;
 
-  private Coordinator(ReplicatedStore store, ClusterContext context) {
+  private Coordinator(ReplicatedStore store, ClusterContext context, LongSupplier clusterClock) {
     this.store = store;
     loop = store.loop();
     table = new TransactionTable(store.shard().index(), store.term());
-    decisionLog = new DecisionLog(store, context.settings());
+    decisionLog = new DecisionLog(store, context.settings(), clusterClock);
     catalogFence = new CatalogFence(store);
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
@@ -77,8 +78,11 @@ public final class Coordinator {
 
   /** Takes over a shard. It answers no inquiry before it knows every unfinished commit (R3). */
   public static void start(
-      ReplicatedStore store, ClusterContext context, Consumer<Coordinator> onReady) {
-    Coordinator coordinator = new Coordinator(store, context);
+      ReplicatedStore store,
+      ClusterContext context,
+      LongSupplier clusterClock,
+      Consumer<Coordinator> onReady) {
+    Coordinator coordinator = new Coordinator(store, context, clusterClock);
     coordinator.catalogFence.load(
         () ->
             coordinator.decisionLog.recover(
@@ -122,7 +126,8 @@ public final class Coordinator {
 
   void replyExpired(TransactionKey key, Consumer<CoordinatorReply> responder) {
     String message = "the time in id " + key.id() + " is older than outcome_retention";
-    store.whenDurable(
+    decisionLog.logExpiry(
+        key,
         () ->
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }
@@ -156,13 +161,37 @@ public final class Coordinator {
       case ONE_SHOT, BEGIN -> startTransaction(call, running);
       case EXECUTE, COMMIT, ROLLBACK -> continueTransaction(call);
       case RESOLVE -> resolve(call, running);
-      case GET_OUTCOME ->
-          store.confirmLeadership(
-              () ->
-                  call.replyWithError(
-                      Status.UNDECIDED,
-                      ErrorCode.UNDECIDED,
-                      "id " + call.request().id() + " has no outcome yet"));
+      case GET_OUTCOME -> replyUndecided(call);
+      case CHECK_ID -> checkId(call, running);
+    }
+  }
+
+  private void replyUndecided(Call call) {
+    store.confirmLeadership(
+        () ->
+            call.replyWithError(
+                Status.UNDECIDED,
+                ErrorCode.UNDECIDED,
+                "id " + call.request().id() + " has no outcome yet"));
+  }
+
+  private void checkId(Call call, @Nullable Transaction running) {
+    if (running != null && running.isCommitting()) {
+      running.defer(call);
+    } else if (running instanceof InteractiveTransaction transaction
+        && transaction.hasStartedStep(call.request())) {
+      // The step's reply cannot be repeated, and INVALID would let the client commit it
+      // unknowingly.
+      TransactionError error =
+          new TransactionError(
+              ErrorCode.LOCK_LOST,
+              "step "
+                  + call.request().step()
+                  + " has run, and its resend does not fit the current schemas");
+      running.refuse(error);
+      call.reply(CoordinatorReply.ofError(Status.RETRY, error));
+    } else {
+      replyUndecided(call);
     }
   }
 

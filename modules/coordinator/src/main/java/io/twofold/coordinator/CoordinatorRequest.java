@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the attempt that the request's handle names
  * @param timeoutMs the request's timeout, or for BEGIN the lease
  * @param fingerprint compared with that of the id's outcome; empty matches any
+ * @param isBatched whether the reply may lose its results, so that a commit must store them
  */
 public record CoordinatorRequest(
     Kind kind,
@@ -20,11 +21,12 @@ public record CoordinatorRequest(
     int step,
     int timeoutMs,
     byte[] fingerprint,
-    Work work)
+    Work work,
+    boolean isBatched)
     implements Message {
   private static final Kind[] KINDS = Kind.values();
 
-  /** The kinds of {@link Request}, and one that only nodes send. */
+  /** The kinds of {@link Request}, and two that only nodes send. */
   public enum Kind {
     ONE_SHOT,
     BEGIN,
@@ -34,12 +36,32 @@ public record CoordinatorRequest(
     RESOLVE,
     GET_OUTCOME,
     /** Makes the shard refuse work bound to a catalog older than that of {@code work}. */
-    REQUIRE_CATALOG_VERSION
+    REQUIRE_CATALOG_VERSION,
+    /**
+     * Stands for a request that cannot run under its id, because it only reads or does not fit the
+     * schemas. It waits for a commit in progress, and gets the id's outcome or UNDECIDED.
+     */
+    CHECK_ID
   }
 
-  /** Returns whether running the request can give its id an outcome. */
+  public CoordinatorRequest(
+      Kind kind,
+      @Nullable String id,
+      @Nullable AttemptId attempt,
+      int step,
+      int timeoutMs,
+      byte[] fingerprint,
+      Work work) {
+    this(kind, id, attempt, step, timeoutMs, fingerprint, work, false);
+  }
+
+  /** Returns whether running the request, or the step that it stands for, can decide its id. */
   public boolean canDecide() {
-    return id != null && kind != Kind.BEGIN && kind != Kind.GET_OUTCOME;
+    return switch (kind) {
+      case BEGIN, GET_OUTCOME -> false;
+      case CHECK_ID -> attempt != null;
+      default -> id != null;
+    };
   }
 
   @Override
@@ -52,6 +74,7 @@ public record CoordinatorRequest(
         .writeVarint(timeoutMs)
         .writeBytes(fingerprint);
     work.encode(writer);
+    writer.writeBoolean(isBatched);
   }
 
   public static CoordinatorRequest decode(ByteReader reader) {
@@ -62,6 +85,7 @@ public record CoordinatorRequest(
         reader.readVarintAsInt(),
         reader.readVarintAsInt(),
         reader.readBytes(),
-        Work.decode(reader));
+        Work.decode(reader),
+        reader.readBoolean());
   }
 }

@@ -7,6 +7,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.transaction.AttemptId;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,11 +20,12 @@ final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
 
-  DecisionLog(ReplicatedStore store, Settings settings) {
+  DecisionLog(ReplicatedStore store, Settings settings, LongSupplier clusterClock) {
     this.store = store;
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
-    this.retention = new Retention(store, settings.get(CoordinatorSettings.OUTCOME_RETENTION));
+    this.retention =
+        new Retention(store, settings.get(CoordinatorSettings.OUTCOME_RETENTION), clusterClock);
   }
 
   /** Loads the watermark, and passes on the commits that earlier leaders did not finish. */
@@ -55,6 +57,12 @@ final class DecisionLog {
     return retention.isExpired(key.timeMs());
   }
 
+  /** Makes the expiry of an id final. */
+  void logExpiry(TransactionKey key, Runnable onDurable) {
+    retention.expire(key.timeMs());
+    store.whenDurable(onDurable);
+  }
+
   /** Logs a commit. The moment at which {@code onDurable} becomes due is the commit point (R1). */
   void logCommit(TransactionKey key, Outcome outcome, CommitRecord commit, Runnable onDurable) {
     if (!commit.votes().isEmpty()) {
@@ -65,6 +73,7 @@ final class DecisionLog {
 
   void logOutcome(TransactionKey key, Outcome outcome, Runnable onDurable) {
     Invariants.check(!isExpired(key), "an expired id gets no outcome");
+    retention.onOutcomeLogged(key.timeMs());
     store.put(key.outcomeKey(), outcome.toBytes());
     store.whenDurable(onDurable);
   }

@@ -58,6 +58,14 @@ final class InteractiveTransaction extends Transaction {
     }
   }
 
+  /** Returns whether the request names a step of this attempt that is running or has run. */
+  boolean hasStartedStep(CoordinatorRequest request) {
+    int startedCount = activeCall == null ? lastStep : lastStep + 1;
+    return attempt.id.equals(request.attempt())
+        && request.step() >= 1
+        && request.step() <= startedCount;
+  }
+
   @Override
   boolean isCommitting() {
     return activeCall != null && activeCall.request().kind() == Kind.COMMIT;

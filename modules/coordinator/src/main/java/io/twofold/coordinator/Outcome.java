@@ -41,14 +41,18 @@ record Outcome(
     if (results.isEmpty()) {
       return new Outcome(attempt, fingerprint, null, null);
     }
-    boolean fits = ShardResult.countBytes(results) <= Limits.MAX_STORED_RESULT_BYTES;
+
     return new Outcome(
         attempt,
         fingerprint,
         null,
-        fits
+        canStore(results)
             ? new StoredResults(work.fingerprint(), results)
             : new StoredResults(new byte[0], List.of()));
+  }
+
+  static boolean canStore(List<ShardResult> results) {
+    return results.isEmpty() || ShardResult.countBytes(results) <= Limits.MAX_STORED_RESULT_BYTES;
   }
 
   Status getStatus() {

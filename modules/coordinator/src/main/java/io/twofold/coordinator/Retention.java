@@ -5,19 +5,30 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.function.LongSupplier;
 
 /**
  * The replicated expiry watermark (R17).
  *
- * <p>It follows a replicated clock, which moves toward the wall clock but never backward, and at
- * most twice as fast as monotonic time, so that a wrong wall clock cannot make it jump.
+ * <p>It follows a replicated clock, which moves toward the cluster's wall clock but never backward,
+ * and at most twice as fast as monotonic time, so that a wrong wall clock cannot make it jump.
+ *
+ * <p>A wrong first value would therefore last. So the replicated clock starts only when the time in
+ * a transaction id agrees with the wall clock. Until then nothing is deleted, and the watermark
+ * rises no further than the ids that were answered EXPIRED.
  */
 public final class Retention {
   private static final byte[] KEY = {CoordinatorKeys.RETENTION};
   private static final int MAX_CLOCK_SPEED = 2;
+  private static final long NOT_STARTED = 0;
   private static final long MAX_DELETE_INTERVAL_MS = 3_600_000;
 
-  /** The stored record. Ids with a time below {@code watermarkMs} are expired. */
+  /**
+   * The stored record.
+   *
+   * @param clockMs the replicated clock, or 0 until it starts
+   * @param watermarkMs ids with a lower time are expired
+   */
   public record State(long clockMs, long watermarkMs, long deletedBelowMs) implements Message {
     private static final int FORMAT_VERSION = 1;
 
@@ -43,19 +54,28 @@ public final class Retention {
 
   private final ReplicatedStore store;
   private final long retentionMs;
-  private State state = new State(0, 0, 0);
+  private final LongSupplier wallClock;
+  private State state = new State(NOT_STARTED, 0, 0);
   private long advancedAtMs;
 
-  Retention(ReplicatedStore store, long retentionMs) {
+  /** Until the clock starts, the lowest id time that is accepted. It is not replicated. */
+  private long provisionalWatermarkMs;
+
+  Retention(ReplicatedStore store, long retentionMs, LongSupplier wallClock) {
     this.store = store;
     this.retentionMs = retentionMs;
+    this.wallClock = wallClock;
   }
 
   void load(Runnable onLoaded) {
     store.get(
         KEY,
         value -> {
-          state = value == null ? new State(store.loop().wallClockMs(), 0, 0) : State.decode(value);
+          if (value == null) {
+            save(state);
+          } else {
+            state = State.decode(value);
+          }
           advancedAtMs = store.loop().nowMs();
           advance();
           store.loop().scheduleRepeating(Math.clamp(retentionMs / 60, 100, 10_000), this::advance);
@@ -63,9 +83,28 @@ public final class Retention {
         });
   }
 
-  /** Returns whether an id's time is expired. That is a fact once earlier writes are durable. */
+  /** Returns whether an id's time is expired. That is a fact once {@link #expire} is durable. */
   boolean isExpired(long idTimeMs) {
-    return idTimeMs < state.watermarkMs;
+    return idTimeMs < state.watermarkMs || idTimeMs < provisionalWatermarkMs;
+  }
+
+  /** Raises the watermark past an id that {@link #isExpired}. */
+  void expire(long idTimeMs) {
+    if (idTimeMs >= state.watermarkMs) {
+      save(new State(state.clockMs, idTimeMs + 1, state.deletedBelowMs));
+    }
+  }
+
+  /** Starts the replicated clock, if the id is the first to agree with the wall clock. */
+  void onOutcomeLogged(long idTimeMs) {
+    if (state.clockMs == NOT_STARTED && idTimeMs != CoordinatorKeys.NO_TIME) {
+      long wallClockMs = wallClock.getAsLong();
+      if (Math.abs(idTimeMs - wallClockMs) <= retentionMs / 2) {
+        provisionalWatermarkMs = 0;
+        advancedAtMs = store.loop().nowMs();
+        setClock(wallClockMs);
+      }
+    }
   }
 
   private void advance() {
@@ -74,9 +113,16 @@ public final class Retention {
     if (store.isCongested() && elapsedMs > 0) {
       return;
     }
-    long clockMs =
-        Math.clamp(
-            store.loop().wallClockMs(), state.clockMs, state.clockMs + MAX_CLOCK_SPEED * elapsedMs);
+    if (state.clockMs == NOT_STARTED) {
+      provisionalWatermarkMs = wallClock.getAsLong() - retentionMs;
+    } else {
+      setClock(
+          Math.clamp(
+              wallClock.getAsLong(), state.clockMs, state.clockMs + MAX_CLOCK_SPEED * elapsedMs));
+    }
+  }
+
+  private void setClock(long clockMs) {
     long watermarkMs = Math.max(state.watermarkMs, clockMs - retentionMs);
     long deletedBelowMs = state.deletedBelowMs == 0 ? watermarkMs : state.deletedBelowMs;
     if (watermarkMs - deletedBelowMs > Math.min(retentionMs / 2, MAX_DELETE_INTERVAL_MS)) {
@@ -84,7 +130,11 @@ public final class Retention {
           CoordinatorKeys.encodeTimePrefix(0), CoordinatorKeys.encodeTimePrefix(watermarkMs));
       deletedBelowMs = watermarkMs;
     }
-    state = new State(clockMs, watermarkMs, deletedBelowMs);
+    save(new State(clockMs, watermarkMs, deletedBelowMs));
+  }
+
+  private void save(State newState) {
+    state = newState;
     store.put(KEY, state.toBytes());
   }
 }

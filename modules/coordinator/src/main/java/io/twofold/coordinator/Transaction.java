@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Invariants;
@@ -120,7 +121,7 @@ abstract sealed class Transaction implements Attempt.Listener
           });
       return;
     }
-    if (endIfExpired()) {
+    if (endIfExpired() || endIfResultsCouldBeLost(results)) {
       return;
     }
     CommitRecord commit = attempt.endForCommit();
@@ -180,6 +181,25 @@ abstract sealed class Transaction implements Attempt.Listener
     discardAttempt();
     end();
     coordinator.replyExpired(key, this::finishCall);
+    return true;
+  }
+
+  /** A full batch discards results, so a write in one commits only with results that are stored. */
+  private boolean endIfResultsCouldBeLost(List<ShardResult> results) {
+    if (key == null
+        || Outcome.canStore(results)
+        || !requireNonNull(activeCall).request().isBatched()) {
+      return false;
+    }
+    discardAttempt();
+    end();
+    finishCall(
+        CoordinatorReply.ofError(
+            Status.INVALID,
+            ErrorCode.TOO_LARGE,
+            "a transaction that writes may return "
+                + Limits.MAX_STORED_RESULT_BYTES
+                + " bytes in a batch; send it alone"));
     return true;
   }
 

@@ -7,6 +7,7 @@ public final class Limits {
   public static final int MAX_OPERATIONS = 10_000;
   public static final int MAX_REQUEST_BYTES = 32 << 20;
   public static final int MAX_RESULT_BYTES = 32 << 20;
+  public static final int MAX_BATCH_RESULT_BYTES = 32 << 20;
   public static final int MAX_DOCUMENT_BYTES = 16 << 20;
   public static final int MAX_ROW_BYTES = 1 << 20;
   public static final int MAX_NESTING_DEPTH = 100;

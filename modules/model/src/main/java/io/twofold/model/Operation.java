@@ -10,6 +10,15 @@ import org.jspecify.annotations.Nullable;
  * path is a JSON Pointer, which is empty for the whole document.
  */
 public sealed interface Operation {
+  /** Returns whether the operation changes data, rather than reading or checking it. */
+  default boolean isWrite() {
+    return !(this instanceof RowGet
+        || this instanceof RowScan
+        || this instanceof RowCheck
+        || this instanceof DocumentGet
+        || this instanceof DocumentCheck);
+  }
+
   /** An operation on the row store. */
   sealed interface RowOperation extends Operation {
     String table();

@@ -155,7 +155,7 @@ public final class Node implements AutoCloseable {
       case DOCUMENT -> services.add(documentServices.forDocumentShard());
       case METADATA -> services.add(topology.createMetadataService());
       case COORDINATOR -> {
-        services.add(gateway.createCoordinatorService(loop));
+        services.add(gateway.createCoordinatorService(loop, topology::getClusterTimeMs));
         services.add(documentServices.forCoordinatorShard());
       }
     }

@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -139,7 +138,10 @@ final class RequestExecution implements Runnable {
           hold.getMode() == LockMode.ESCROW
               ? addUnderEscrow(layout, add, hold)
               : writeRow(hold, RowEvaluator.applyAdd(layout, add, PendingWrite.readOwnRow(hold)));
-      case RowCommand.Get _ -> Objects.requireNonNullElse(PendingWrite.readOwnRow(hold), NO_RESULT);
+      case RowCommand.Get get -> {
+        byte[] row = PendingWrite.readOwnRow(hold);
+        yield row == null ? NO_RESULT : new RowResult(get.columnCount(), row).toBytes();
+      }
       case RowCommand.Write write ->
           writeRow(hold, RowEvaluator.applyWrite(layout, write, PendingWrite.readOwnRow(hold)));
       case RowCommand.Delete _ -> writeRow(hold, null);
@@ -249,7 +251,7 @@ final class RequestExecution implements Runnable {
     ScanPage page = scannedPage;
     if (page != null) {
       scannedPage = null;
-      return page.toBytes();
+      return new RowResult(scan.columnCount(), page.toBytes()).toBytes();
     }
     RowScanner.readPage(
         store,

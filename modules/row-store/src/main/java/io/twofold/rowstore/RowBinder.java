@@ -15,6 +15,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.OperationBinder;
+import io.twofold.transaction.StaleCatalogException;
 import java.util.List;
 import java.util.Map;
 
@@ -57,8 +58,12 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
               + Limits.MAX_ROW_BYTES
               + " bytes");
     }
+    byte[] meaning =
+        command instanceof RowCommand.Get get
+            ? new RowCommand.Get(key, get.forUpdate(), 0).toBytes()
+            : bytes;
     return new BoundOperation(
-        List.of(layout.locateKey(key, shardCounts)), command.isWrite(), bytes, bytes);
+        List.of(layout.locateKey(key, shardCounts)), command.isWrite(), bytes, meaning);
   }
 
   @Override
@@ -67,11 +72,15 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
     if (shardResults.getFirst().length == 0) {
       return Result.NONE;
     }
+    RowResult first = RowResult.decode(shardResults.getFirst());
     TableLayout layout = layouts.getLayout(catalog, operation.table());
+    if (first.columnCount() > layout.getColumnCount()) {
+      throw new StaleCatalogException("table " + layout.getName() + " has gained a column");
+    }
+    layout = layout.limitColumns(first.columnCount());
     return operation instanceof Operation.RowScan scan
         ? ScanBinder.mergePages(scan, layout, shardResults)
-        : new Result.Row(
-            layout.decodeColumns(bindRowKey(operation, layout), shardResults.getFirst()));
+        : new Result.Row(layout.decodeColumns(bindRowKey(operation, layout), first.content()));
   }
 
   @Override
@@ -89,7 +98,8 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
       Operation.RowOperation operation, TableLayout layout, byte[] key) {
     return switch (operation) {
       case Operation.RowAdd add -> bindAdd(layout, key, add.deltas());
-      case Operation.RowGet get -> new RowCommand.Get(key, get.forUpdate());
+      case Operation.RowGet get ->
+          new RowCommand.Get(key, get.forUpdate(), layout.getColumnCount());
       case Operation.RowInsert insert ->
           bindWrite(layout, key, RowCommand.WriteKind.INSERT, insert.values());
       case Operation.RowPut put -> bindWrite(layout, key, RowCommand.WriteKind.PUT, put.values());

@@ -31,7 +31,8 @@ sealed interface RowCommand extends Message {
     private static final WriteKind[] VALUES = values();
   }
 
-  record Get(byte[] key, boolean forUpdate) implements RowCommand {
+  /** Reads a row. The result repeats {@code columnCount}, see {@link RowResult}. */
+  record Get(byte[] key, boolean forUpdate, int columnCount) implements RowCommand {
     @Override
     public LockMode getLockMode() {
       return forUpdate ? LockMode.EXCLUSIVE : LockMode.SHARED;
@@ -39,7 +40,7 @@ sealed interface RowCommand extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(0).writeBytes(key).writeBoolean(forUpdate);
+      writer.writeByte(0).writeBytes(key).writeBoolean(forUpdate).writeVarint(columnCount);
     }
   }
 
@@ -110,7 +111,8 @@ sealed interface RowCommand extends Message {
   }
 
   /** Reads one shard's first rows from {@code fromKey} up to but excluding {@code toKey}. */
-  record Scan(byte[] key, byte[] fromKey, byte[] toKey, int maxRowCount, int maxBytes)
+  record Scan(
+      byte[] key, byte[] fromKey, byte[] toKey, int maxRowCount, int maxBytes, int columnCount)
       implements RowCommand {
     @Override
     public LockMode getLockMode() {
@@ -125,7 +127,8 @@ sealed interface RowCommand extends Message {
           .writeBytes(fromKey)
           .writeBytes(toKey)
           .writeVarint(maxRowCount)
-          .writeVarint(maxBytes);
+          .writeVarint(maxBytes)
+          .writeVarint(columnCount);
     }
   }
 
@@ -133,7 +136,7 @@ sealed interface RowCommand extends Message {
     int type = reader.readByte();
     byte[] key = reader.readBytes();
     return switch (type) {
-      case 0 -> new Get(key, reader.readBoolean());
+      case 0 -> new Get(key, reader.readBoolean(), reader.readVarintAsInt());
       case 1 ->
           new Write(key, reader.readEnum(WriteKind.VALUES), reader.readList(ColumnValue::decode));
       case 2 -> new Add(key, reader.readList(ColumnValue::decode));
@@ -150,6 +153,7 @@ sealed interface RowCommand extends Message {
               key,
               reader.readBytes(),
               reader.readBytes(),
+              reader.readVarintAsInt(),
               reader.readVarintAsInt(),
               reader.readVarintAsInt());
       default -> throw new DecodingException("unknown row command type " + type);

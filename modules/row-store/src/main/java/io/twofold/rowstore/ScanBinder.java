@@ -63,8 +63,14 @@ final class ScanBinder {
             ? estimateClusteredShardRowCount(pageRowCount, shards.size())
             : estimateShardRowCount(pageRowCount, shards.size());
     RowCommand command =
-        new RowCommand.Scan(prefix, fromKey, toKey, shardLimit, MAX_PAGE_BYTES / shards.size());
-    RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0);
+        new RowCommand.Scan(
+            prefix,
+            fromKey,
+            toKey,
+            shardLimit,
+            MAX_PAGE_BYTES / shards.size(),
+            layout.getColumnCount());
+    RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0);
     return new BoundOperation(shards, false, command.toBytes(), meaning.toBytes());
   }
 
@@ -74,7 +80,7 @@ final class ScanBinder {
     List<Entry> entries = new ArrayList<>();
     byte[] resumeKey = null;
     for (byte[] result : shardResults) {
-      ScanPage page = ScanPage.decode(new ByteReader(result));
+      ScanPage page = ScanPage.decode(new ByteReader(RowResult.decode(result).content()));
       entries.addAll(page.rows());
       if (page.resumeKey() != null && isBelow(page.resumeKey(), resumeKey)) {
         resumeKey = page.resumeKey();

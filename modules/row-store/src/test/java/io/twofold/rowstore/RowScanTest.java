@@ -153,7 +153,8 @@ class RowScanTest {
             .toList();
     byte[] resumeKey =
         entries.size() == maxCount ? KeyCodec.getSuccessor(entries.getLast().key()) : null;
-    return new ScanPage(entries, resumeKey).toBytes();
+    return new RowResult(DEPOTS.columns().size(), new ScanPage(entries, resumeKey).toBytes())
+        .toBytes();
   }
 
   private static RowCommand decodeCommand(BoundOperation operation) {

@@ -33,10 +33,21 @@ final class TimedTransactionService implements TransactionService {
 
   @Override
   public CompletableFuture<Reply> submit(Request request) {
-    if (ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) != 0) {
-      return delegate.submit(request);
-    }
-    Timer.Sample sample = Timer.start();
-    return delegate.submit(request).whenComplete((_, _) -> sample.stop(timer));
+    return isSampled() ? time(Timer.start(), delegate.submit(request)) : delegate.submit(request);
+  }
+
+  @Override
+  public CompletableFuture<Reply> submitInBatch(Request request) {
+    return isSampled()
+        ? time(Timer.start(), delegate.submitInBatch(request))
+        : delegate.submitInBatch(request);
+  }
+
+  private static boolean isSampled() {
+    return ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) == 0;
+  }
+
+  private CompletableFuture<Reply> time(Timer.Sample sample, CompletableFuture<Reply> reply) {
+    return reply.whenComplete((_, _) -> sample.stop(timer));
   }
 }

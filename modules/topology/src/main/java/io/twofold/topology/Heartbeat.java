@@ -15,6 +15,7 @@ import java.util.List;
  */
 record Heartbeat(
     long incarnation,
+    long wallClockMs,
     long metadataVersion,
     boolean declinesLeadership,
     List<Leadership> leaderships,
@@ -28,6 +29,7 @@ record Heartbeat(
 
   static Heartbeat decode(ByteReader reader) {
     return new Heartbeat(
+        reader.readLong(),
         reader.readLong(),
         reader.readVarint(),
         reader.readBoolean(),
@@ -43,6 +45,7 @@ record Heartbeat(
   public void encode(ByteWriter writer) {
     writer
         .writeLong(incarnation)
+        .writeLong(wallClockMs)
         .writeVarint(metadataVersion)
         .writeBoolean(declinesLeadership)
         .writeList(

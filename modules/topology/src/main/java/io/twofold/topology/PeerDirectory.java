@@ -1,6 +1,7 @@
 package io.twofold.topology;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,20 @@ final class PeerDirectory {
 
   boolean isReachable(int nodeId) {
     return findHeartbeat(nodeId) != null;
+  }
+
+  /**
+   * Returns the lower median of the reachable nodes' last reported clocks, or 0 if there is none.
+   */
+  long computeMedianWallClockMs() {
+    long[] times =
+        peers.keySet().stream()
+            .map(this::findHeartbeat)
+            .filter(Objects::nonNull)
+            .mapToLong(Heartbeat::wallClockMs)
+            .sorted()
+            .toArray();
+    return times.length == 0 ? 0 : times[(times.length - 1) / 2];
   }
 
   long getSilenceMs(int nodeId) {

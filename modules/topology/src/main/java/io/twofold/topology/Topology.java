@@ -158,6 +158,11 @@ public final class Topology {
     store.onClose(() -> loop.execute(() -> localLeaderships.remove(leadership)));
   }
 
+  /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
+  public long getClusterTimeMs() {
+    return peers.computeMedianWallClockMs();
+  }
+
   public boolean isReachable(int nodeId) {
     return peers.isReachable(nodeId);
   }
@@ -265,6 +270,7 @@ public final class Topology {
     Heartbeat heartbeat =
         new Heartbeat(
             incarnation,
+            loop.wallClockMs(),
             metadata.version(),
             isStopping || isShortOfSpace,
             List.copyOf(localLeaderships),

@@ -10,7 +10,11 @@ public interface OperationBinder<T extends Operation> {
   /** Validates and encodes an operation, or throws an INVALID {@link TwofoldException}. */
   BoundOperation bind(T operation, Catalog catalog);
 
-  /** Decodes an operation's result from the results of its shards, in the order that bind gave. */
+  /**
+   * Decodes an operation's result from the results of its shards, in the order that bind gave.
+   *
+   * @throws StaleCatalogException if they are those of an earlier send that had a newer catalog
+   */
   Result decodeResult(T operation, Catalog catalog, List<byte[]> shardResults);
 
   /** Returns how many bytes a decoded {@code result} may have beyond what its shards sent. */

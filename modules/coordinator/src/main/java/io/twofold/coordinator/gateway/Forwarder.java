@@ -118,10 +118,7 @@ final class Forwarder {
             CoordinatorReply reply = CoordinatorReply.decode(response);
             if (reply.equals(Coordinator.NOT_LEADER)) {
               sentInTerm = NOT_SENT;
-            } else if (reply.status() == Status.RETRY
-                && sendCount > 1
-                && request.canDecide()
-                && !reply.equals(Coordinator.STALE_CATALOG)) {
+            } else if (sendCount > 1 && request.canDecide() && isRefusal(reply)) {
               // Nor does a refusal of the later send say anything about the earlier one.
               answer(
                   CoordinatorReply.ofError(
@@ -135,6 +132,13 @@ final class Forwarder {
               answer(reply);
             }
           });
+    }
+
+    /** Returns whether a reply refuses work that another copy of the request may still commit. */
+    private boolean isRefusal(CoordinatorReply reply) {
+      return reply.status() == Status.RETRY
+          ? !reply.equals(Coordinator.STALE_CATALOG)
+          : reply.status() == Status.INVALID && request.isBatched();
     }
 
     private void answer(CoordinatorReply reply) {

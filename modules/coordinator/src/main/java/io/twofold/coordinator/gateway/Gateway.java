@@ -22,39 +22,23 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
-import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
-import io.twofold.replication.ShardRouter;
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.Message;
-import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.StaleCatalogException;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A node's {@link TransactionService}: it accepts any request and takes it to its shard's leader.
+ * A node's {@link TransactionService}: it accepts any request, binds it to the schemas, and has the
+ * leader of its coordinator shard run it.
  */
 public final class Gateway implements TransactionService {
-  /** The node addresses that a gateway uses: one for requests, then one for each loop. */
-  private static final int REQUEST_ADDRESS = Endpoint.FIRST_GATEWAY_NODE_ADDRESS;
-
-  private static final Set<ErrorCode> CATALOG_DEPENDENT_ERRORS =
-      EnumSet.of(
-          ErrorCode.UNKNOWN_TABLE,
-          ErrorCode.UNKNOWN_COLLECTION,
-          ErrorCode.UNKNOWN_COLUMN,
-          ErrorCode.TYPE_MISMATCH);
-
   private static final TransactionError OVERSIZE_RESULTS =
       new TransactionError(
           ErrorCode.TOO_LARGE,
@@ -62,16 +46,11 @@ public final class Gateway implements TransactionService {
               + Limits.MAX_RESULT_OVERHEAD_BYTES
               + " bytes");
 
-  /** A coordinator that leads on this node, and the loop that outlives its term. */
-  private record LocalLeader(EventLoop loop, Coordinator coordinator) {}
-
   private final ClusterContext context;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
   private final OperationCodec codec;
   private final RequestBinder binder;
-  private final List<Forwarder> forwarders = new ArrayList<>();
-  private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
-  private final AtomicInteger nextShardIndex = new AtomicInteger();
+  private final CoordinatorRouter router;
   private final ReplyCounters replyCounters;
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
@@ -84,43 +63,38 @@ public final class Gateway implements TransactionService {
     this.context = context;
     this.codec = codec;
     this.binder = new RequestBinder(codec, context.shardCounts());
-    this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
+    this.router = new CoordinatorRouter(loops, context);
     this.replyCounters = new ReplyCounters(context.meters());
-    for (EventLoop loop : loops) {
-      forwarders.add(
-          new Forwarder(
-              loop, context.router(), REQUEST_ADDRESS + 1 + forwarders.size(), REQUEST_ADDRESS));
-    }
-    EventLoop serverLoop = loops.getLast();
-    RpcServer.register(
-        serverLoop,
-        REQUEST_ADDRESS,
-        (reader, responder) -> onForwarded(serverLoop, reader, responder));
   }
 
-  /** Returns the service of a coordinator shard whose local replica runs on {@code loop}. */
-  public LeaderService createCoordinatorService(EventLoop loop) {
+  /**
+   * Returns the service of a coordinator shard whose local replica runs on {@code loop}.
+   *
+   * @param clusterClock returns the Unix milliseconds by which ids expire
+   */
+  public LeaderService createCoordinatorService(EventLoop loop, LongSupplier clusterClock) {
     return store ->
         Coordinator.start(
             store,
             context,
-            coordinator -> {
-              localLeaders.set(store.shard().index(), new LocalLeader(loop, coordinator));
-              store.onClose(() -> localLeaders.set(store.shard().index(), null));
-            });
+            clusterClock,
+            coordinator -> router.addLocalLeader(store, loop, coordinator));
   }
 
   /** Returns the gate of a coordinator shard that serves on this node, for use on its loop. */
   public @Nullable DecisionGate findDecisionGate(ShardId shard) {
-    LocalLeader leader = localLeaders.get(shard.index());
-    return leader == null ? null : leader.coordinator().getDecisionGate();
+    Coordinator leader = router.findLocalLeader(shard);
+    return leader == null ? null : leader.getDecisionGate();
   }
 
   @Override
   public CompletableFuture<Reply> submit(Request request) {
-    CompletableFuture<Reply> future = new CompletableFuture<>();
-    bindAndDeliver(request, context.catalog().get(), false, future);
-    return future;
+    return new Submission(request, false).start();
+  }
+
+  @Override
+  public CompletableFuture<Reply> submitInBatch(Request request) {
+    return new Submission(request, true).start();
   }
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */
@@ -130,7 +104,7 @@ public final class Gateway implements TransactionService {
     for (ShardId shard : context.shardCounts().listShards(Role.COORDINATOR)) {
       CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
       futures.add(future);
-      deliver(
+      router.deliver(
           shard,
           request,
           reply -> {
@@ -144,182 +118,172 @@ public final class Gateway implements TransactionService {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new));
   }
 
-  private void bindAndDeliver(
-      Request request, Catalog catalog, boolean isCatalogFetched, CompletableFuture<Reply> future) {
-    BoundRequest bound;
-    try {
-      bound = binder.bind(request, catalog);
-    } catch (TwofoldException e) {
-      boolean dependsOnCatalog = CATALOG_DEPENDENT_ERRORS.contains(e.getError().code());
-      if (dependsOnCatalog && !isCatalogFetched) {
-        retryWithNewestCatalog(request, future);
-      } else if (dependsOnCatalog
-          && request instanceof Request.OneShot oneShot
-          && oneShot.id() != null) {
-        refuseUnlessCommitted(oneShot, oneShot.id(), e, future);
+  /** One request on its way from the client to its reply. */
+  private final class Submission {
+    private final Request request;
+    private final boolean isBatched;
+    private final CompletableFuture<Reply> future = new CompletableFuture<>();
+    private Catalog catalog = context.catalog().get();
+    private boolean isCatalogFetched;
+
+    Submission(Request request, boolean isBatched) {
+      this.request = request;
+      this.isBatched = isBatched;
+    }
+
+    CompletableFuture<Reply> start() {
+      BoundRequest bound;
+      try {
+        bound = binder.bind(request, catalog, isBatched);
+      } catch (TwofoldException e) {
+        onUnbound(e.getError());
+        return future;
+      }
+      if (bound.id() != null && bound.request().id() == null) {
+        // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
+        checkId(() -> run(bound), UnaryOperator.identity());
       } else {
-        refuse(request, e, future);
+        run(bound);
       }
-      return;
+      return future;
     }
-    deliver(
-        chooseShard(bound.request()),
-        bound.request(),
-        reply -> {
-          if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
-            retryWithNewestCatalog(request, future);
-          } else {
-            future.complete(decodeReply(bound, catalog, reply));
-          }
-        });
-  }
 
-  private void retryWithNewestCatalog(Request request, CompletableFuture<Reply> future) {
-    catalogFetcher
-        .get()
-        .thenAccept(catalog -> bindAndDeliver(request, catalog, true, future))
-        .exceptionally(
-            failure -> {
-              refuse(
-                  request,
-                  TwofoldException.unavailable(
-                      "cannot read the current schemas: "
-                          + requireNonNull(failure.getCause()).getMessage()),
-                  future);
-              return null;
-            });
-  }
+    private void run(BoundRequest bound) {
+      router.deliver(
+          bound.request(),
+          reply -> {
+            if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
+              restartWithNewestCatalog();
+            } else {
+              decodeReply(bound, reply);
+            }
+          });
+    }
 
-  /**
-   * Answers a request that does not fit the schemas. An earlier copy may have committed before a
-   * table or collection was dropped, and INVALID would then claim that nothing has changed.
-   */
-  private void refuseUnlessCommitted(
-      Request request, String id, TwofoldException cause, CompletableFuture<Reply> future) {
-    CoordinatorRequest query =
-        binder.bind(new Request.GetOutcome(id), context.catalog().get()).request();
-    deliver(
-        chooseShard(query),
-        query,
-        reply -> {
-          switch (reply.status()) {
-            case COMMITTED -> future.complete(createSchemaConflict(id, cause));
-            case RETRY, UNKNOWN ->
+    /**
+     * Answers a request that could not be bound. If the schemas are the cause, an earlier copy may
+     * have run before they changed, and INVALID would then claim that nothing has changed.
+     */
+    private void onUnbound(TransactionError error) {
+      if (!RequestBinder.dependsOnSchemas(request, error)) {
+        refuse(Status.INVALID, error);
+      } else if (!isCatalogFetched) {
+        restartWithNewestCatalog();
+      } else {
+        checkId(
+            () -> refuse(Status.INVALID, error),
+            conflict ->
+                new TransactionError(
+                    ErrorCode.ID_CONFLICT,
+                    conflict.message()
+                        + ", or for this one under earlier schemas: "
+                        + error.message()));
+      }
+    }
+
+    /** Replies with what the id's outcome means for the request, unless there is no outcome. */
+    private void checkId(Runnable onUndecided, UnaryOperator<TransactionError> conflictDescriber) {
+      CoordinatorRequest check = RequestBinder.createIdCheck(request);
+      if (check.id() == null) {
+        onUndecided.run();
+        return;
+      }
+      router.deliver(
+          check,
+          reply -> {
+            // A step after the commit of its own attempt has not applied either.
+            boolean isLateStep =
+                request instanceof Request.Execute
+                    && reply.status() == Status.COMMITTED
+                    && !reply.duplicate();
+            if (reply.status() == Status.UNDECIDED || isLateStep) {
+              onUndecided.run();
+              return;
+            }
+            TransactionError error = reply.error();
+            complete(
+                new Reply(
+                    check.id(),
+                    reply.status(),
+                    List.of(),
+                    reply.status() == Status.ID_CONFLICT
+                        ? conflictDescriber.apply(requireNonNull(error))
+                        : error,
+                    reply.duplicate(),
+                    error == null,
+                    null,
+                    reply.outcome()));
+          });
+    }
+
+    private void restartWithNewestCatalog() {
+      catalogFetcher
+          .get()
+          .thenAccept(
+              newest -> {
+                catalog = newest;
+                isCatalogFetched = true;
+                start();
+              })
+          .exceptionally(
+              failure -> {
+                // To a commit, RETRY would say that no earlier copy of it has applied (R14).
                 refuse(
-                    request,
-                    new TwofoldException(Status.RETRY, requireNonNull(reply.error())),
-                    future);
-            default -> refuse(request, cause, future);
-          }
-        });
-  }
-
-  private Reply createSchemaConflict(String id, TwofoldException cause) {
-    TransactionError error =
-        new TransactionError(
-            ErrorCode.ID_CONFLICT,
-            "id "
-                + id
-                + " has committed, and this request does not fit the current schemas: "
-                + cause.getError().message());
-    replyCounters.count(Status.ID_CONFLICT, error);
-    return new Reply(
-        id, Status.ID_CONFLICT, List.of(), error, false, false, null, Status.COMMITTED);
-  }
-
-  private void refuse(Request request, TwofoldException cause, CompletableFuture<Reply> future) {
-    replyCounters.count(cause.getStatus(), cause.getError());
-    String id = request instanceof Request.OneShot oneShot ? oneShot.id() : null;
-    future.complete(Reply.ofError(id, cause.getStatus(), cause.getError()));
-  }
-
-  private void deliver(
-      ShardId shard, CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
-    Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
-    LocalLeader leader = localLeaders.get(shard.index());
-    if (leader == null) {
-      forwarder.forward(shard, request, false, responder);
-      return;
+                    request instanceof Request.Commit ? Status.UNKNOWN : Status.RETRY,
+                    new TransactionError(
+                        ErrorCode.UNAVAILABLE,
+                        "cannot read the current schemas: "
+                            + requireNonNull(failure.getCause()).getMessage()));
+                return null;
+              });
     }
-    leader.loop.execute(
-        () ->
-            leader.coordinator.submit(
-                request,
-                reply -> {
-                  if (reply.status() == Status.UNKNOWN && reply.equals(Coordinator.NOT_LEADER)) {
-                    forwarder.forward(shard, request, true, responder);
-                  } else {
-                    responder.accept(reply);
-                  }
-                }));
-  }
 
-  private ShardId chooseShard(CoordinatorRequest request) {
-    if (request.attempt() != null) {
-      return request.attempt().getCoordinator();
-    }
-    if (request.id() != null) {
-      return context.shardCounts().locateId(request.id());
-    }
-    // Any shard can run a transaction without an id. A local leader saves a round trip.
-    int shardCount = localLeaders.length();
-    int start = Math.floorMod((nextShardIndex.getAndIncrement() * 0x9E3779B9) >>> 8, shardCount);
-    ShardId fallback = null;
-    for (int offset = 0; offset < shardCount; offset++) {
-      ShardId shard = new ShardId(Role.COORDINATOR, (start + offset) % shardCount);
-      if (localLeaders.get(shard.index()) != null) {
-        return shard;
+    private void decodeReply(BoundRequest bound, CoordinatorReply reply) {
+      List<ShardResult> shardResults = reply.results();
+      List<Result> results;
+      try {
+        results =
+            reply.error() == null && shardResults != null
+                ? codec.decodeResults(bound.operations(), catalog, shardResults)
+                : List.of();
+      } catch (StaleCatalogException _) {
+        restartWithNewestCatalog();
+        return;
       }
-      if (fallback == null
-          && context.router().getAvailability(shard) == ShardRouter.Availability.AVAILABLE) {
-        fallback = shard;
+      CoordinatorRequest sent = bound.request();
+      if (results == null
+          && sent.kind() == CoordinatorRequest.Kind.ONE_SHOT
+          && !sent.work().writes()) {
+        // It has changed nothing and has no logged outcome, so it can still be reported as aborted.
+        refuse(Status.ABORTED, OVERSIZE_RESULTS);
+        return;
       }
+      complete(
+          new Reply(
+              bound.id(),
+              reply.status(),
+              results == null ? List.of() : results,
+              reply.error(),
+              reply.duplicate(),
+              shardResults == null || results == null,
+              formatHandle(reply.attempt(), bound.id()),
+              reply.outcome()));
     }
-    return fallback != null ? fallback : new ShardId(Role.COORDINATOR, start);
+
+    private void refuse(Status status, TransactionError error) {
+      String id = request instanceof Request.OneShot oneShot ? oneShot.id() : null;
+      complete(Reply.ofError(id, status, error));
+    }
+
+    private void complete(Reply reply) {
+      replyCounters.count(reply.status(), reply.error());
+      future.complete(reply);
+    }
   }
 
-  private void onForwarded(EventLoop serverLoop, ByteReader reader, Consumer<Message> responder) {
-    LocalLeader leader = localLeaders.get(reader.readVarintAsInt());
-    if (leader == null) {
-      responder.accept(Coordinator.NOT_LEADER);
-      return;
-    }
-    CoordinatorRequest request = CoordinatorRequest.decode(reader);
-    leader.loop.execute(
-        () ->
-            leader.coordinator.submit(
-                request, reply -> serverLoop.execute(() -> responder.accept(reply))));
-  }
-
-  private Reply decodeReply(BoundRequest bound, Catalog catalog, CoordinatorReply reply) {
-    List<ShardResult> shardResults = reply.results();
-    List<Result> results =
-        reply.error() == null && shardResults != null
-            ? codec.decodeResults(bound.operations(), catalog, shardResults)
-            : List.of();
-    CoordinatorRequest request = bound.request();
-    if (results == null
-        && request.kind() == CoordinatorRequest.Kind.ONE_SHOT
-        && !request.work().writes()) {
-      // It has changed nothing and has no logged outcome, so it can still be reported as aborted.
-      replyCounters.count(Status.ABORTED, OVERSIZE_RESULTS);
-      return Reply.ofError(bound.id(), Status.ABORTED, OVERSIZE_RESULTS);
-    }
-    replyCounters.count(reply.status(), reply.error());
-    AttemptId attempt = reply.attempt();
-    String handle =
-        attempt == null
-            ? null
-            : new Handle(attempt.coordinatorShard(), attempt.term(), attempt.sequence(), bound.id())
-                .format();
-    return new Reply(
-        bound.id(),
-        reply.status(),
-        results == null ? List.of() : results,
-        reply.error(),
-        reply.duplicate(),
-        shardResults == null || results == null,
-        handle,
-        reply.outcome());
+  private static @Nullable String formatHandle(@Nullable AttemptId attempt, @Nullable String id) {
+    return attempt == null
+        ? null
+        : new Handle(attempt.coordinatorShard(), attempt.term(), attempt.sequence(), id).format();
   }
 }

@@ -12,6 +12,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.transaction.AttemptId;
 import java.util.List;
@@ -22,6 +23,9 @@ final class RequestBinder {
   static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int DEFAULT_LEASE_MS = 5_000;
   private static final byte[] ANY_FINGERPRINT = {};
+
+  /** Differs from the fingerprint of every logged request. */
+  private static final byte[] UNMATCHED_FINGERPRINT = {1};
 
   /**
    * A request that is ready to send.
@@ -40,9 +44,9 @@ final class RequestBinder {
   }
 
   /** Throws an INVALID {@link TwofoldException} if the request is malformed or over a limit. */
-  BoundRequest bind(Request request, Catalog catalog) {
+  BoundRequest bind(Request request, Catalog catalog, boolean isBatched) {
     return switch (request) {
-      case Request.OneShot oneShot -> bindOneShot(oneShot, catalog);
+      case Request.OneShot oneShot -> bindOneShot(oneShot, catalog, isBatched);
       case Request.Begin begin -> bindBegin(begin);
       case Request.Execute(String handle, int step, List<Operation> operations, int timeoutMs) ->
           bindStep(Kind.EXECUTE, handle, step, operations, timeoutMs, catalog);
@@ -52,6 +56,32 @@ final class RequestBinder {
           bindStep(Kind.ROLLBACK, handle, 0, List.of(), 0, catalog);
       case Request.Resolve(String id) -> bindQuery(Kind.RESOLVE, id);
       case Request.GetOutcome(String id) -> bindQuery(Kind.GET_OUTCOME, id);
+    };
+  }
+
+  /** Returns whether {@link #bind} might not have thrown {@code error} under other schemas. */
+  static boolean dependsOnSchemas(Request request, TransactionError error) {
+    if (error.operationIndex() == TransactionError.NO_OPERATION) {
+      return false;
+    }
+    List<Operation> operations =
+        switch (request) {
+          case Request.OneShot oneShot -> oneShot.operations();
+          case Request.Execute execute -> execute.operations();
+          case Request.Commit commit -> commit.operations();
+          default -> throw new IllegalArgumentException("request has no operations: " + request);
+        };
+    return error.code() == ErrorCode.UNKNOWN_COLLECTION
+        || operations.get(error.operationIndex()) instanceof Operation.RowOperation;
+  }
+
+  /** Returns the {@link Kind#CHECK_ID} of a request whose id or handle is valid. */
+  static CoordinatorRequest createIdCheck(Request request) {
+    return switch (request) {
+      case Request.OneShot oneShot -> createIdCheck(oneShot.id(), null, 0, UNMATCHED_FINGERPRINT);
+      case Request.Execute execute -> createIdCheck(Handle.parse(execute.handle()), execute.step());
+      case Request.Commit commit -> createIdCheck(Handle.parse(commit.handle()), 0);
+      default -> throw new IllegalArgumentException("request has no operations: " + request);
     };
   }
 
@@ -66,7 +96,21 @@ final class RequestBinder {
         new Work(version, ANY_FINGERPRINT, List.of()));
   }
 
-  private BoundRequest bindOneShot(Request.OneShot request, Catalog catalog) {
+  private static CoordinatorRequest createIdCheck(Handle handle, int step) {
+    return createIdCheck(handle.id(), toAttemptId(handle), step, ANY_FINGERPRINT);
+  }
+
+  private static CoordinatorRequest createIdCheck(
+      @Nullable String id, @Nullable AttemptId attempt, int step, byte[] fingerprint) {
+    return new CoordinatorRequest(
+        Kind.CHECK_ID, id, attempt, step, DEFAULT_TIMEOUT_MS, fingerprint, Work.NONE);
+  }
+
+  private static AttemptId toAttemptId(Handle handle) {
+    return new AttemptId(handle.coordinatorShard(), handle.term(), handle.sequence());
+  }
+
+  private BoundRequest bindOneShot(Request.OneShot request, Catalog catalog, boolean isBatched) {
     require(!request.operations().isEmpty(), "operations is empty");
     Work work = bindWork(request.id(), request.operations(), catalog);
     int timeoutMs = bindDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
@@ -75,7 +119,7 @@ final class RequestBinder {
         request.id(),
         request.operations(),
         new CoordinatorRequest(
-            Kind.ONE_SHOT, loggedId, null, 0, timeoutMs, work.fingerprint(), work));
+            Kind.ONE_SHOT, loggedId, null, 0, timeoutMs, work.fingerprint(), work, isBatched));
   }
 
   private static BoundRequest bindBegin(Request.Begin request) {
@@ -108,14 +152,13 @@ final class RequestBinder {
             : handle.coordinatorShard() == shardCounts.locateId(id).index();
     require(isOfThisCluster, "handle is not one that begin returned");
     require(step >= (kind == Kind.EXECUTE ? 1 : 0), "step counts from 1");
-    AttemptId attempt = new AttemptId(handle.coordinatorShard(), handle.term(), handle.sequence());
     return new BoundRequest(
         id,
         operations,
         new CoordinatorRequest(
             kind,
             id,
-            attempt,
+            toAttemptId(handle),
             step,
             bindDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
             ANY_FINGERPRINT,

@@ -76,6 +76,25 @@ public final class TableLayout {
     return schema.name();
   }
 
+  public int getColumnCount() {
+    return schema.columns().size();
+  }
+
+  /** Returns the layout that the table had when it had {@code columnCount} columns. */
+  public TableLayout limitColumns(int columnCount) {
+    if (columnCount == getColumnCount()) {
+      return this;
+    }
+    return new TableLayout(
+        new Catalog.Table(
+            RowKeys.decodeTableId(prefix.bytes()),
+            new TableSchema(
+                schema.name(),
+                schema.partitionKey(),
+                schema.clusteringKey(),
+                schema.columns().subList(0, columnCount))));
+  }
+
   /** Returns the prefix of all keys of the table. */
   public ByteKey getPrefix() {
     return prefix;

@@ -11,4 +11,8 @@ public record GuardedServices(
   public Session openSession(@Nullable String authorization) {
     return new Session(this, authenticator.authenticate(authorization));
   }
+
+  GuardedServices withTransactions(TransactionService newTransactions) {
+    return new GuardedServices(authenticator, newTransactions, cluster);
+  }
 }

@@ -38,8 +38,7 @@ public enum Right {
     return switch (operation) {
       case Operation.RowGet get -> !get.forUpdate();
       case Operation.DocumentGet get -> !get.forUpdate();
-      case Operation.RowScan _, Operation.RowCheck _, Operation.DocumentCheck _ -> true;
-      default -> false;
+      default -> !operation.isWrite();
     };
   }
 }

@@ -15,7 +15,7 @@ import io.twofold.model.TwofoldException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,9 +49,13 @@ public final class Session {
     }
   }
 
-  /** Submits independent transactions, and completes with their replies in order. */
+  /**
+   * Submits independent transactions, and completes with their replies in order.
+   *
+   * @param submitter submits one of them through the session that it is given
+   */
   public <T> CompletableFuture<List<Reply>> submitBatch(
-      List<T> transactions, Function<T, CompletableFuture<Reply>> submitter) {
+      List<T> transactions, BiFunction<Session, T, CompletableFuture<Reply>> submitter) {
     if (transactions.size() > MAX_BATCH_TRANSACTIONS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
@@ -60,7 +64,12 @@ public final class Session {
               + " transactions is over the limit of "
               + MAX_BATCH_TRANSACTIONS);
     }
-    List<CompletableFuture<Reply>> replies = transactions.stream().map(submitter).toList();
+    Session batchSession =
+        new Session(services.withTransactions(new Batch(services.transactions())), grantedRight);
+    List<CompletableFuture<Reply>> replies =
+        transactions.stream()
+            .map(transaction -> submitter.apply(batchSession, transaction))
+            .toList();
     return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
         .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
   }

@@ -92,8 +92,8 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         session ->
             session.submitBatch(
                 request.getTransactionsList(),
-                transaction ->
-                    submit(session, Proto.Request.newBuilder().setTransact(transaction).build())),
+                (batch, transaction) ->
+                    submit(batch, Proto.Request.newBuilder().setTransact(transaction).build())),
         replies ->
             Proto.TransactBatchReply.newBuilder()
                 .addAllReplies(replies.stream().map(ReplyWire::toProto).toList())

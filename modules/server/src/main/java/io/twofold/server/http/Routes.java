@@ -172,7 +172,7 @@ final class Routes {
     return respond(
         session.submitBatch(
             RequestJson.splitBatch(call.parseBody()),
-            transaction -> submit(session, transaction, RequestJson::readOneShot)),
+            (batch, transaction) -> submit(batch, transaction, RequestJson::readOneShot)),
         ReplyJson::encodeBatch);
   }
 

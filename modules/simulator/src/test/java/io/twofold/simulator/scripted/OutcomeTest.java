@@ -1,22 +1,25 @@
 package io.twofold.simulator.scripted;
 
-import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
-import static io.twofold.simulator.scripted.Messages.matchSender;
+import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
-import io.twofold.replication.Endpoint;
+import io.twofold.model.TableSchema;
 import io.twofold.simulation.Interceptor;
-import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -59,6 +62,127 @@ final class OutcomeTest extends ScriptedCluster {
     assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
     assertThat(resend.outcome()).isEqualTo(Status.COMMITTED);
     assertThat(waitFor(submit(createId(), operations)).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void resendOfAnAbortedIdReportsTheOutcomeAfterItsTableIsRedefined() {
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.add(-1))).status()).isEqualTo(Status.ABORTED);
+    dropStore();
+    cluster.changeSchema(
+        new SchemaChange.CreateTable(
+            new TableSchema(
+                StoreKind.TABLE, List.of("key"), List.of("count"), Tally.SCHEMA.columns())));
+
+    Reply resend = waitFor(submit(ID, first.add(-1)));
+
+    assertThat(resend.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(resend.outcome()).isEqualTo(Status.ABORTED);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void resentCommitReturnsItsOutcomeAfterItsStoreIsDropped(StoreKind kind) {
+    startCluster(kind);
+    String handle = beginWith(ID, second.increment());
+    String openHandle = beginWith(createId(), createTallyInOtherStore().read());
+    Request commit = createCommit(handle, first.increment());
+    assertThat(call(commit).isCommitted()).isTrue();
+    dropStore();
+
+    assertThat(call(commit).status()).isEqualTo(Status.COMMITTED);
+    assertThat(call(createStep(handle, 3, first.read())).status()).isEqualTo(Status.INVALID);
+    assertThat(call(createCommit(openHandle, first.read())).status()).isEqualTo(Status.INVALID);
+    assertThat(call(createCommit(openHandle)).isCommitted()).isTrue();
+  }
+
+  @Test
+  void resendThatNoLongerFitsTheSchemasWaitsForTheCommitInProgress() {
+    startCluster(StoreKind.ROWS);
+    Request commit = createCommit(beginWith(ID), first.increment());
+    Interceptor votes =
+        network.hold(matchResponses(ParticipantResponse.Executed.class, first.shard()));
+    CompletableFuture<Reply> original = submit(commit);
+    waitUntilCaptured(votes);
+    dropStore();
+
+    CompletableFuture<Reply> resend = submit(commit);
+    world.runFor(50);
+    votes.release();
+
+    assertThat(List.of(original, resend)).allMatch(reply -> waitFor(reply).isCommitted());
+  }
+
+  @Test
+  void resentStepThatNoLongerFitsTheSchemasEndsItsAttempt() {
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    Operation[] operations = {first.increment(), document.increment()};
+    String handle = beginWith(ID, operations);
+    dropStore();
+
+    assertThat(call(createStep(handle, 1, operations)).status()).isEqualTo(Status.RETRY);
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readCounts(document)).containsExactly(0L);
+  }
+
+  private void dropStore() {
+    cluster.changeSchema(
+        store == StoreKind.ROWS
+            ? new SchemaChange.DropTable(StoreKind.TABLE)
+            : new SchemaChange.DropCollection(StoreKind.COLLECTION));
+  }
+
+  @Test
+  void resendShowsTheColumnsOfItsCommit() {
+    startCluster(StoreKind.ROWS);
+    addColumn("before");
+    Operation[] operations = {first.read(), Tally.scanTable(), second.increment()};
+    List<Result> results = waitFor(submit(ID, operations)).results();
+    addColumn("after");
+
+    assertThat(((Result.Row) results.getFirst()).columns()).containsKey("before");
+    assertThat(waitFor(submit(ID, operations)).results()).isEqualTo(results);
+  }
+
+  private void addColumn(String name) {
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of(name, ColumnType.BOOL).withNullable()));
+  }
+
+  @Test
+  void readOnlyTransactionLogsNothingAndNeverContradictsItsId() {
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.read())).isCommitted()).isTrue();
+    assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
+    assertThat(waitFor(submit(ID, first.add(-1))).status()).isEqualTo(Status.ABORTED);
+    call(new Request.Resolve("resolved"));
+
+    Reply conflict = waitFor(submit(ID, first.read()));
+
+    assertThat(conflict.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(conflict.outcome()).isEqualTo(Status.ABORTED);
+    assertThat(waitFor(submit("resolved", first.read())).error().code())
+        .isEqualTo(ErrorCode.RESOLVED);
+    assertThat(waitFor(submit("old@1000000000000", first.read())).status())
+        .isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void writeInABatchCommitsOnlyWithResultsThatAResendRepeats() {
+    startCluster(StoreKind.DOCUMENTS);
+    String json = '"' + "x".repeat(Limits.MAX_STORED_RESULT_BYTES) + '"';
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", json));
+    Operation read = new Operation.DocumentGet(StoreKind.COLLECTION, "large", "", false);
+    Request request = createOneShot(ID, 0, read, first.increment());
+
+    Reply refusal = waitFor(findFollowerGateway().node().transactions().submitInBatch(request));
+
+    assertThat(refusal.status()).isEqualTo(Status.INVALID);
+    assertThat(refusal.error().code()).isEqualTo(ErrorCode.TOO_LARGE);
+    assertThat(call(request).results()).first().isEqualTo(new Result.Document(json));
+    assertThat(readCounts(first)).containsExactly(1L);
   }
 
   @Test
@@ -172,71 +296,5 @@ final class OutcomeTest extends ScriptedCluster {
     assertThat(readCounts(first)).containsExactly(0L);
     assertThat(call(createCommit(handle)).error().code()).isEqualTo(ErrorCode.LEASE_EXPIRED);
     assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
-  }
-
-  @Test
-  void expiredIdNeverRunsAgainWhateverTheClocksSay() {
-    startCluster(StoreKind.ROWS, "outcome_retention=2s");
-    String id = createTimedId();
-    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
-    assertThat(waitFor(submit(ID, second.increment())).isCommitted()).isTrue();
-    world.runFor(5_000);
-    setWallClockOffsetMs(-3_600_000);
-    restartNodes(Role.COORDINATOR);
-    world.runFor(500);
-
-    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
-    assertThat(call(new Request.Resolve(id)).status()).isEqualTo(Status.EXPIRED);
-    assertThat(waitFor(submit(ID, second.increment())).duplicate()).isTrue();
-    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
-  }
-
-  @Test
-  void clockThatJumpsForwardExpiresNoRecentId() {
-    startCluster(StoreKind.ROWS, "outcome_retention=10s");
-    String id = createTimedId();
-    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
-    setWallClockOffsetMs(3_600_000);
-    world.runFor(500);
-    restartNodes(Role.COORDINATOR);
-    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
-  }
-
-  @Test
-  void idThatExpiresWhileItRunsDoesNotCommit() {
-    startCluster(StoreKind.ROWS, "outcome_retention=1s");
-    Interceptor prepares =
-        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
-    CompletableFuture<Reply> reply = submit(createTimedId(), first.increment());
-    world.runFor(1_500);
-    prepares.release();
-    assertThat(waitFor(reply).status()).isEqualTo(Status.EXPIRED);
-    assertThat(readCounts(first)).containsExactly(0L);
-  }
-
-  @Test
-  void idIsNotCalledExpiredBeforeTheWatermarkIsLogged() {
-    startCluster(StoreKind.ROWS, "outcome_retention=1s", "election_timeout=5s");
-    String id = createTimedId();
-    Interceptor replication = holdReplication();
-    world.runFor(1_500);
-    CompletableFuture<Reply> reply = submit(id, first.increment());
-    world.runFor(20);
-    assertThat(reply).isNotDone();
-    replication.release();
-    assertThat(waitFor(reply).status()).isEqualTo(Status.EXPIRED);
-  }
-
-  private Interceptor holdReplication() {
-    return network.hold(
-        matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchSender(getLeader(COORDINATOR))));
-  }
-
-  private String createTimedId() {
-    return "timed@" + (SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs());
-  }
-
-  private void setWallClockOffsetMs(long offsetMs) {
-    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(offsetMs));
   }
 }

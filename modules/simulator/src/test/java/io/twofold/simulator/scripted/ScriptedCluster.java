@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.participant.DocumentSettings;
@@ -13,6 +15,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
@@ -56,6 +59,12 @@ abstract class ScriptedCluster {
 
   /** Starts the cluster. {@code overrides} have the form {@code key=value}. */
   final void startCluster(StoreKind kind, String... overrides) {
+    bootCluster(kind, overrides);
+    createTallies();
+  }
+
+  /** The first half of {@link #startCluster}, after which no shard has a leader yet. */
+  final void bootCluster(StoreKind kind, String... overrides) {
     Settings settings = Settings.DEFAULTS.with(DocumentSettings.PLACEMENT.key(), kind.placement);
     for (String override : overrides) {
       settings = settings.with(override.split("=", 2)[0], override.split("=", 2)[1]);
@@ -72,11 +81,14 @@ abstract class ScriptedCluster {
             world,
             SimulatedCluster.createConfig(nodeRoles, new ShardCounts(1, 2, 2), 3, settings),
             1);
+  }
+
+  final void createTallies() {
     cluster.waitUntilHealthy();
     cluster.changeSchema(new SchemaChange.CreateTable(Tally.SCHEMA));
     cluster.changeSchema(new SchemaChange.CreateCollection(StoreKind.COLLECTION));
-    first = createTally(new ShardId(kind.role, 0));
-    second = createTally(new ShardId(kind.role, 1));
+    first = createTally(new ShardId(store.role, 0));
+    second = createTally(new ShardId(store.role, 1));
   }
 
   /** Returns an unused key of a shard. */
@@ -249,5 +261,11 @@ abstract class ScriptedCluster {
 
   private static boolean isActive(Host host) {
     return host.machine().isRunning() && !host.machine().isPaused();
+  }
+
+  /** Keeps the coordinator shard's leader from replicating. */
+  final Interceptor holdReplication() {
+    return network.hold(
+        matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchSender(getLeader(COORDINATOR))));
   }
 }

@@ -1,0 +1,124 @@
+package io.twofold.coordinator.gateway;
+
+import io.twofold.coordinator.Coordinator;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.replication.ClusterContext;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.RpcServer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes requests to the leaders of coordinator shards, on this node or another. Thread-safe. */
+final class CoordinatorRouter {
+  /** The node addresses that a gateway uses: one for requests, then one for each loop. */
+  private static final int REQUEST_ADDRESS = Endpoint.FIRST_GATEWAY_NODE_ADDRESS;
+
+  /** A coordinator that leads on this node, and the loop that outlives its term. */
+  private record LocalLeader(EventLoop loop, Coordinator coordinator) {}
+
+  private final ClusterContext context;
+  private final List<Forwarder> forwarders = new ArrayList<>();
+  private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
+  private final AtomicInteger nextShardIndex = new AtomicInteger();
+
+  CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
+    this.context = context;
+    this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
+    for (EventLoop loop : loops) {
+      forwarders.add(
+          new Forwarder(
+              loop, context.router(), REQUEST_ADDRESS + 1 + forwarders.size(), REQUEST_ADDRESS));
+    }
+    EventLoop serverLoop = loops.getLast();
+    RpcServer.register(
+        serverLoop,
+        REQUEST_ADDRESS,
+        (reader, responder) -> onForwarded(serverLoop, reader, responder));
+  }
+
+  /** Routes a shard's requests to {@code coordinator} for as long as {@code store} is open. */
+  void addLocalLeader(ReplicatedStore store, EventLoop loop, Coordinator coordinator) {
+    localLeaders.set(store.shard().index(), new LocalLeader(loop, coordinator));
+    store.onClose(() -> localLeaders.set(store.shard().index(), null));
+  }
+
+  @Nullable Coordinator findLocalLeader(ShardId shard) {
+    LocalLeader leader = localLeaders.get(shard.index());
+    return leader == null ? null : leader.coordinator;
+  }
+
+  /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
+  void deliver(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+    deliver(chooseShard(request), request, responder);
+  }
+
+  void deliver(ShardId shard, CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+    Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
+    LocalLeader leader = localLeaders.get(shard.index());
+    if (leader == null) {
+      forwarder.forward(shard, request, false, responder);
+      return;
+    }
+    leader.loop.execute(
+        () ->
+            leader.coordinator.submit(
+                request,
+                reply -> {
+                  if (reply.status() == Status.UNKNOWN && reply.equals(Coordinator.NOT_LEADER)) {
+                    forwarder.forward(shard, request, true, responder);
+                  } else {
+                    responder.accept(reply);
+                  }
+                }));
+  }
+
+  private ShardId chooseShard(CoordinatorRequest request) {
+    if (request.attempt() != null) {
+      return request.attempt().getCoordinator();
+    }
+    if (request.id() != null) {
+      return context.shardCounts().locateId(request.id());
+    }
+    // Any shard can run a transaction without an id. A local leader saves a round trip.
+    int shardCount = localLeaders.length();
+    int start = Math.floorMod((nextShardIndex.getAndIncrement() * 0x9E3779B9) >>> 8, shardCount);
+    ShardId fallback = null;
+    for (int offset = 0; offset < shardCount; offset++) {
+      ShardId shard = ShardId.of(Role.COORDINATOR, (start + offset) % shardCount);
+      if (localLeaders.get(shard.index()) != null) {
+        return shard;
+      }
+      if (fallback == null
+          && context.router().getAvailability(shard) == ShardRouter.Availability.AVAILABLE) {
+        fallback = shard;
+      }
+    }
+    return fallback != null ? fallback : ShardId.of(Role.COORDINATOR, start);
+  }
+
+  private void onForwarded(EventLoop serverLoop, ByteReader reader, Consumer<Message> responder) {
+    LocalLeader leader = localLeaders.get(reader.readVarintAsInt());
+    if (leader == null) {
+      responder.accept(Coordinator.NOT_LEADER);
+      return;
+    }
+    CoordinatorRequest request = CoordinatorRequest.decode(reader);
+    leader.loop.execute(
+        () ->
+            leader.coordinator.submit(
+                request, reply -> serverLoop.execute(() -> responder.accept(reply))));
+  }
+}

@@ -1,0 +1,115 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.Status;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An id with a time expires for good, and no wrong clock hastens or undoes that (R17). */
+final class ExpiryTest extends ScriptedCluster {
+  private static final long YEAR_MS = 365L * 86_400_000;
+
+  @Test
+  void leaderWhoseClockIsAheadFromItsFirstStartExpiresNoRecentId() {
+    bootCluster(StoreKind.ROWS, "outcome_retention=10s");
+    cluster
+        .hosts()
+        .forEach(
+            host ->
+                host.machine()
+                    .setWallClockOffsetMs(host.config().canHold(Role.COORDINATOR) ? YEAR_MS : 0));
+    createTallies();
+
+    assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {YEAR_MS, -YEAR_MS})
+  void expiryWorksOnceClocksThatWereAllWrongAtTheFirstStartAreSet(long offsetMs) {
+    bootCluster(StoreKind.ROWS, "outcome_retention=2s");
+    setWallClockOffsetMs(offsetMs);
+    createTallies();
+    String earlyId = createTimedId();
+    Status earlyStatus = waitFor(submit(earlyId, second.increment())).status();
+    assertThat(earlyStatus).isEqualTo(offsetMs > 0 ? Status.EXPIRED : Status.COMMITTED);
+    setWallClockOffsetMs(0);
+    restartNodes(Role.COORDINATOR);
+
+    String id = createTimedId();
+    assertThat(waitFor(submit(earlyId, second.increment())).status()).isEqualTo(earlyStatus);
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+    world.runFor(3_000);
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void expiredIdNeverRunsAgainWhateverTheClocksSay() {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+    assertThat(waitFor(submit(ID, second.increment())).isCommitted()).isTrue();
+    world.runFor(5_000);
+    setWallClockOffsetMs(-3_600_000);
+    restartNodes(Role.COORDINATOR);
+    world.runFor(500);
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+    assertThat(call(new Request.Resolve(id)).status()).isEqualTo(Status.EXPIRED);
+    assertThat(waitFor(submit(ID, second.increment())).duplicate()).isTrue();
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void clockThatJumpsForwardExpiresNoRecentId() {
+    startCluster(StoreKind.ROWS, "outcome_retention=10s");
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+    setWallClockOffsetMs(3_600_000);
+    world.runFor(500);
+    restartNodes(Role.COORDINATOR);
+    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+  }
+
+  @Test
+  void idThatExpiresWhileItRunsDoesNotCommit() {
+    startCluster(StoreKind.ROWS, "outcome_retention=1s");
+    Interceptor prepares =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    CompletableFuture<Reply> reply = submit(createTimedId(), first.increment());
+    world.runFor(1_500);
+    prepares.release();
+    assertThat(waitFor(reply).status()).isEqualTo(Status.EXPIRED);
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void idIsNotCalledExpiredBeforeTheWatermarkIsLogged() {
+    startCluster(StoreKind.ROWS, "outcome_retention=1s", "election_timeout=5s");
+    String id = createTimedId();
+    Interceptor replication = holdReplication();
+    world.runFor(1_500);
+    CompletableFuture<Reply> reply = submit(id, first.increment());
+    world.runFor(20);
+    assertThat(reply).isNotDone();
+    replication.release();
+    assertThat(waitFor(reply).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  private String createTimedId() {
+    return "timed@" + (SimulatedWorld.START_WALL_CLOCK_MS + world.nowMs());
+  }
+
+  private void setWallClockOffsetMs(long offsetMs) {
+    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(offsetMs));
+  }
+}

@@ -1,244 +1,234 @@
 package io.twofold.storage;
 
+import java.util.Arrays;
 import io.twofold.runtime.ByteWriter;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.nio.file.Path;
 import io.twofold.runtime.Settings;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
 import io.twofold.storage.memory.Slice;
-import io.twofold.storage.memory.TransientTable;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.List;
+import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.util.SplittableRandom;
-import org.rocksdb.FlushOptions;
-import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.WriteBatch;
-import org.rocksdb.WriteOptions;
 
 /**
- * Measures the CPU time and disk writes that one replica spends on storage, compaction included.
- * Linux only. Arguments: workload, method, checkpoint count, seed and an empty directory.
+ * Measures what one replica spends on checkpoints, compaction and disk reads as its data grows,
+ * with the keys and values of the check-in. Linux only. Arguments: workload, vehicles in the shard,
+ * operations for each checkpoint, checkpoint count, seed and an empty directory.
  */
 public final class CheckpointBenchmark {
-  private static final int OPERATIONS_PER_CHECKPOINT = 50_000;
   private static final int LIVE_TRANSIENT_COUNT = 100;
-  private static final int ROW_COUNT = 250_000;
-  private static final int DOCUMENT_COUNT = 62_500;
+  private static final int READINGS_PER_TRIP = 100;
+  private static final int READS_PER_CHECKPOINT = 1000;
+  private static final int REPORT_COUNT = 4;
 
   private enum Workload {
     ROWS,
-    OUTCOMES,
-    APPENDS,
-    /** The appends, each stored as a put of the whole document. */
-    REWRITES
+    TIMED_OUTCOMES,
+    UNTIMED_OUTCOMES,
+    DOCUMENTS
   }
 
-  private enum Method {
-    INGESTION,
-    WRITE_BATCH
-  }
-
-  private interface Sink {
-    void put(byte[] key, byte[] value);
-
-    void append(byte[] key, byte[] suffix);
-
-    void replaceTransient(byte[] oldKey, byte[] key, byte[] value);
-
-    void writeCheckpoint() throws IOException;
-  }
-
+  private final Workload workload;
   private final SplittableRandom random;
-  private final byte[][] documents = new byte[DOCUMENT_COUNT][0];
-  private long operationCount;
+  private final Database database;
+  private final int[] sequences;
+  private final SlabPool pool = new SlabPool();
 
-  private CheckpointBenchmark(long seed) {
-    random = new SplittableRandom(seed);
+  /** Evicts the CPU's caches between reads, as a node's other work does. */
+  private final long[] evictionBuffer = new long[256 << 10];
+
+  private Memtable memtable = new Memtable(pool, 0);
+  private Checkpoint checkpoint;
+  private long operationCount;
+  private long checkpointNanos;
+  private final long[] readNanos = new long[2];
+
+  private CheckpointBenchmark(Workload workload, int vehicleCount, long seed, Database database)
+      throws IOException {
+    this.workload = workload;
+    this.random = new SplittableRandom(seed);
+    this.database = database;
+    this.sequences = new int[vehicleCount];
+    this.checkpoint = database.openCheckpoint();
   }
 
   public static void main(String[] arguments) throws Exception {
-    Workload workload = Workload.valueOf(arguments[0]);
-    Method method = Method.valueOf(arguments[1]);
-    CheckpointBenchmark benchmark = new CheckpointBenchmark(Long.parseLong(arguments[3]));
-    Path directory = Path.of(arguments[4]);
-    StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS);
-    Sink sink =
-        method == Method.INGESTION
-            ? new IngestionSink(engine.openDatabase("shard"))
-            : new WriteBatchSink(directory);
-    long startCpuNanos = readCpuNanos();
+    Settings settings = Settings.DEFAULTS.with("block_cache_memory", System.getProperty("cache", "32MiB")).with("compaction_rate", "4GiB");
+    try (StorageEngine engine = RocksStorageEngine.open(Path.of(arguments[5]), settings)) {
+      CheckpointBenchmark benchmark =
+          new CheckpointBenchmark(
+              Workload.valueOf(arguments[0]),
+              Integer.parseInt(arguments[1]),
+              Long.parseLong(arguments[4]),
+              engine.openDatabase("shard"));
+      for (int i = 0; i < REPORT_COUNT; i++) {
+        benchmark.runPeriod(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]) / REPORT_COUNT);
+      }
+    }
+  }
+
+  private void runPeriod(int operationsPerCheckpoint, int checkpointCount) throws Exception {
+    long startCompactionNanos = readCompactionNanos();
     long startBytes = readWrittenBytes();
-    for (int remaining = Integer.parseInt(arguments[2]); remaining > 0; remaining--) {
-      for (int i = 0; i < OPERATIONS_PER_CHECKPOINT; i++) {
-        benchmark.runOperation(workload, sink);
+    checkpointNanos = 0;
+    Arrays.fill(readNanos, 0);
+    for (int i = 0; i < checkpointCount; i++) {
+      for (int j = 0; j < operationsPerCheckpoint; j++) {
+        runOperation();
       }
-      sink.writeCheckpoint();
+      writeCheckpoint();
+      awaitCompaction();
+      measureReads();
     }
-    awaitCompaction();
+    double count = (double) operationsPerCheckpoint * checkpointCount;
+    double readCount = (double) READS_PER_CHECKPOINT * checkpointCount;
     System.out.printf(
-        "%s %s: %.2f us of CPU and %d bytes written for each operation%n",
+        "%s after %d: checkpoint %.2f us, compaction %.2f us, %.0f bytes; read %.1f us, body read %.1f us%n",
         workload,
-        method,
-        (readCpuNanos() - startCpuNanos) / 1e3 / benchmark.operationCount,
-        (readWrittenBytes() - startBytes) / benchmark.operationCount);
-    engine.close();
+        operationCount,
+        checkpointNanos / 1e3 / count,
+        (readCompactionNanos() - startCompactionNanos) / 1e3 / count,
+        (readWrittenBytes() - startBytes) / count,
+        readNanos[0] / 1e3 / readCount,
+        readNanos[1] / 1e3 / readCount);
   }
 
-  private void runOperation(Workload workload, Sink sink) {
-    byte[] transientValue = createValue(workload == Workload.ROWS ? 45 : 150);
+  private void runOperation() {
     operationCount++;
-    sink.replaceTransient(
-        createKey(0, operationCount),
-        createKey(0, operationCount + LIVE_TRANSIENT_COUNT),
-        transientValue);
-    int document = pickSkewed(DOCUMENT_COUNT);
+    int vehicle = chooseVehicle();
+    Key key = Key.of(createKey(1, vehicle));
     switch (workload) {
-      case ROWS -> sink.put(createKey(1, pickSkewed(ROW_COUNT)), createValue(25));
-      case OUTCOMES -> sink.put(createKey(1, operationCount), createValue(70));
-      case APPENDS -> sink.append(createKey(1, document), createValue(110));
-      case REWRITES -> {
-        documents[document] =
-            new ByteWriter().writeRaw(documents[document]).writeRaw(createValue(110)).toByteArray();
-        sink.put(createKey(1, document), documents[document]);
+      case ROWS -> memtable.put(key, createValue(6, 20));
+      case TIMED_OUTCOMES, UNTIMED_OUTCOMES -> memtable.put(key, createValue(20, 28));
+      case DOCUMENTS -> {
+        memtable.put(key, createValue(2, 30));
+        Key bodyKey = Key.of(createKey(2, vehicle));
+        if (sequences[vehicle] % READINGS_PER_TRIP == 0) {
+          memtable.put(bodyKey, createReading(vehicle));
+        } else {
+          memtable.append(bodyKey, createReading(vehicle));
+        }
+      }
+    }
+    sequences[vehicle]++;
+  }
+
+  private void writeCheckpoint() throws IOException {
+    for (int i = 0; i < LIVE_TRANSIENT_COUNT; i++) {
+      memtable.put(createTransientKey(operationCount, i), createValue(40, 80));
+    }
+    checkpointNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+      memtable.writeTo(writer);
+      writer.put(new byte[] {(byte) KeyRange.RESERVED_KEYSPACE}, new byte[300]);
+      writer.commit();
+    }
+    Checkpoint previous = checkpoint;
+    checkpoint = database.openCheckpoint();
+    previous.close();
+    checkpointNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    memtable.release();
+    memtable = new Memtable(pool, memtable.getKeyCount());
+    for (int i = 0; i < LIVE_TRANSIENT_COUNT; i++) {
+      memtable.delete(createTransientKey(operationCount, i));
+    }
+  }
+
+  /** Reads what the next check-in of a vehicle would. Busy vehicles' small records are cached. */
+  private void measureReads() throws IOException {
+    for (int i = 0; i < READS_PER_CHECKPOINT; i++) {
+      readNanos[0] += measureRead(createKey(1, random.nextInt(sequences.length)));
+      if (workload == Workload.DOCUMENTS) {
+        readNanos[1] += measureRead(createKey(2, chooseVehicle()));
+      }
+      if (i % 2 == 0) {
+        Arrays.fill(evictionBuffer, i);
       }
     }
   }
 
-  /** Gives half of the operations to 3% of the keys. */
-  private int pickSkewed(int keyCount) {
-    return random.nextBoolean() ? 33 * random.nextInt(keyCount / 33) : random.nextInt(keyCount);
+  private long measureRead(byte[] key) throws IOException {
+    long startNanos = System.nanoTime();
+    checkpoint.getAll(List.of(key));
+    return System.nanoTime() - startNanos;
   }
 
-  private static byte[] createKey(int keyspace, long number) {
-    return new ByteWriter(13).writeByte(keyspace).writeInt(7).writeLong(number).toByteArray();
+  /** Gives half of the operations to 3% of the vehicles. */
+  private int chooseVehicle() {
+    return random.nextBoolean()
+        ? 33 * random.nextInt(sequences.length / 33)
+        : random.nextInt(sequences.length);
   }
 
-  /** Returns a value that compresses to about half its size. */
-  private byte[] createValue(int length) {
-    byte[] randomHalf = new byte[length / 2];
-    random.nextBytes(randomHalf);
-    return Arrays.copyOf(randomHalf, length);
+  private byte[] createKey(int keyspace, int vehicle) {
+    ByteWriter key = new ByteWriter().writeByte(keyspace);
+    switch (workload) {
+      case ROWS -> key.writeByte(7).writeLong(vehicle);
+      case TIMED_OUTCOMES -> key.writeLong(operationCount / 20 + random.nextInt(30)).writeRaw(createId(vehicle));
+      case UNTIMED_OUTCOMES -> key.writeRaw(createId(vehicle));
+      case DOCUMENTS -> key.writeByte(7).writeRaw(toBytes(vehicle + "/" + sequences[vehicle] / READINGS_PER_TRIP));
+    }
+    return key.toByteArray();
   }
 
+  private byte[] createId(int vehicle) {
+    return toBytes("89kse1d-" + vehicle + "-" + sequences[vehicle]);
+  }
+
+  private static Key createTransientKey(long checkpointNumber, int index) {
+    return Key.of(new ByteWriter().writeByte(3).writeLong(checkpointNumber).writeInt(index).toByteArray());
+  }
+
+  private Slice createReading(int vehicle) {
+    return Slice.of(
+        toBytes(
+            "{\"id\":\"89kse1d-" + vehicle + "-" + sequences[vehicle] + "@" + (1_799_337_129_193L + operationCount / 6)
+                + "\",\"charge\":" + random.nextInt(100)
+                + ",\"meters\":" + random.nextInt(1000)
+                + ",\"lat\":52." + random.nextInt(10_000, 100_000)
+                + ",\"lon\":13." + random.nextInt(10_000, 100_000) + "}"));
+  }
+
+  private Slice createValue(int randomLength, int length) {
+    byte[] randomPart = new byte[randomLength];
+    random.nextBytes(randomPart);
+    return Slice.of(Arrays.copyOf(randomPart, length));
+  }
+
+  private static byte[] toBytes(String text) {
+    return text.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** Lets compaction keep up, as it does when a shard receives only its part of the load. */
   private static void awaitCompaction() throws IOException, InterruptedException {
-    long writtenBytes;
+    long nanos;
     do {
-      writtenBytes = readWrittenBytes();
-      Thread.sleep(1000);
-    } while (readWrittenBytes() != writtenBytes);
+      nanos = readCompactionNanos();
+      Thread.sleep(30);
+    } while (readCompactionNanos() != nanos);
   }
 
-  private static long readCpuNanos() {
-    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  private static long readCompactionNanos() throws IOException {
+    long nanos = 0;
+    for (Path thread : Directories.list(Path.of("/proc/self/task"))) {
+      try {
+        if (Files.readString(thread.resolve("comm")).startsWith("rocksdb:")) {
+          nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
+        }
+      } catch (java.nio.file.NoSuchFileException _) {
+        // A compiler thread has ended.
+      }
+    }
+    return nanos;
   }
 
   private static long readWrittenBytes() throws IOException {
     return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).substring(7));
-  }
-
-  private static final class IngestionSink implements Sink {
-    private final Database database;
-    private final SlabPool pool = new SlabPool();
-    private final TransientTable transients = new TransientTable(pool);
-    private Memtable memtable = new Memtable(pool, 0);
-    private Checkpoint checkpoint;
-
-    IngestionSink(Database database) throws IOException {
-      this.database = database;
-      this.checkpoint = database.openCheckpoint();
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      memtable.put(Key.of(key), Slice.of(value));
-    }
-
-    @Override
-    public void append(byte[] key, byte[] suffix) {
-      memtable.append(Key.of(key), Slice.of(suffix));
-    }
-
-    @Override
-    public void replaceTransient(byte[] oldKey, byte[] key, byte[] value) {
-      transients.put(Key.of(key), Slice.of(value));
-      transients.delete(Key.of(oldKey), memtable);
-    }
-
-    @Override
-    public void writeCheckpoint() throws IOException {
-      transients.spillTo(memtable);
-      try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
-        memtable.writeTo(writer);
-        writer.put(new byte[] {(byte) KeyRange.RESERVED_KEYSPACE}, new byte[300]);
-        writer.commit();
-      }
-      Checkpoint previous = checkpoint;
-      checkpoint = database.openCheckpoint();
-      previous.close();
-      memtable.release();
-      memtable = new Memtable(pool, memtable.getKeyCount());
-    }
-  }
-
-  /** Writes batches of 100 without RocksDB's log, and flushes for a checkpoint. */
-  private static final class WriteBatchSink implements Sink {
-    private final RocksOptions options = new RocksOptions(Settings.DEFAULTS);
-    private final WriteOptions writeOptions = new WriteOptions().setDisableWAL(true);
-    private final WriteBatch batch = new WriteBatch();
-    private final RocksDB rocksDb;
-    private int batchedCount;
-
-    private interface Step {
-      void run() throws RocksDBException;
-    }
-
-    WriteBatchSink(Path directory) throws RocksDBException {
-      rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString());
-    }
-
-    @Override
-    public void put(byte[] key, byte[] value) {
-      runStep(() -> batch.put(key, value));
-    }
-
-    @Override
-    public void append(byte[] key, byte[] suffix) {
-      runStep(() -> batch.merge(key, suffix));
-    }
-
-    @Override
-    public void replaceTransient(byte[] oldKey, byte[] key, byte[] value) {
-      put(key, value);
-      runStep(() -> batch.singleDelete(oldKey));
-    }
-
-    @Override
-    public void writeCheckpoint() {
-      put(new byte[] {(byte) KeyRange.RESERVED_KEYSPACE}, new byte[300]);
-      try (FlushOptions flushOptions = new FlushOptions()) {
-        runStep(this::writeBatch);
-        runStep(() -> rocksDb.flush(flushOptions));
-      }
-    }
-
-    private void runStep(Step step) {
-      try {
-        step.run();
-        if (++batchedCount % 100 == 0) {
-          writeBatch();
-        }
-      } catch (RocksDBException e) {
-        throw new IllegalStateException(e);
-      }
-    }
-
-    private void writeBatch() throws RocksDBException {
-      rocksDb.write(writeOptions, batch);
-      batch.clear();
-    }
   }
 }

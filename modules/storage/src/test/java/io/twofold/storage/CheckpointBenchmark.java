@@ -1,19 +1,18 @@
 package io.twofold.storage;
 
-import java.util.Arrays;
 import io.twofold.runtime.ByteWriter;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
-import java.nio.file.Path;
 import io.twofold.runtime.Settings;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
 import io.twofold.storage.memory.Slice;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -59,7 +58,8 @@ public final class CheckpointBenchmark {
   }
 
   public static void main(String[] arguments) throws Exception {
-    Settings settings = Settings.DEFAULTS.with("block_cache_memory", System.getProperty("cache", "32MiB")).with("compaction_rate", "4GiB");
+    Settings settings =
+        Settings.DEFAULTS.with("block_cache_memory", "32MiB").with("compaction_rate", "4GiB");
     try (StorageEngine engine = RocksStorageEngine.open(Path.of(arguments[5]), settings)) {
       CheckpointBenchmark benchmark =
           new CheckpointBenchmark(
@@ -68,7 +68,8 @@ public final class CheckpointBenchmark {
               Long.parseLong(arguments[4]),
               engine.openDatabase("shard"));
       for (int i = 0; i < REPORT_COUNT; i++) {
-        benchmark.runPeriod(Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]) / REPORT_COUNT);
+        benchmark.runPeriod(
+            Integer.parseInt(arguments[2]), Integer.parseInt(arguments[3]) / REPORT_COUNT);
       }
     }
   }
@@ -170,9 +171,12 @@ public final class CheckpointBenchmark {
     ByteWriter key = new ByteWriter().writeByte(keyspace);
     switch (workload) {
       case ROWS -> key.writeByte(7).writeLong(vehicle);
-      case TIMED_OUTCOMES -> key.writeLong(operationCount / 20 + random.nextInt(30)).writeRaw(createId(vehicle));
+      case TIMED_OUTCOMES ->
+          key.writeLong(operationCount / 20 + random.nextInt(30)).writeRaw(createId(vehicle));
       case UNTIMED_OUTCOMES -> key.writeRaw(createId(vehicle));
-      case DOCUMENTS -> key.writeByte(7).writeRaw(toBytes(vehicle + "/" + sequences[vehicle] / READINGS_PER_TRIP));
+      case DOCUMENTS ->
+          key.writeByte(7)
+              .writeRaw(toBytes(vehicle + "/" + sequences[vehicle] / READINGS_PER_TRIP));
     }
     return key.toByteArray();
   }
@@ -182,17 +186,28 @@ public final class CheckpointBenchmark {
   }
 
   private static Key createTransientKey(long checkpointNumber, int index) {
-    return Key.of(new ByteWriter().writeByte(3).writeLong(checkpointNumber).writeInt(index).toByteArray());
+    return Key.of(
+        new ByteWriter().writeByte(3).writeLong(checkpointNumber).writeInt(index).toByteArray());
   }
 
   private Slice createReading(int vehicle) {
     return Slice.of(
         toBytes(
-            "{\"id\":\"89kse1d-" + vehicle + "-" + sequences[vehicle] + "@" + (1_799_337_129_193L + operationCount / 6)
-                + "\",\"charge\":" + random.nextInt(100)
-                + ",\"meters\":" + random.nextInt(1000)
-                + ",\"lat\":52." + random.nextInt(10_000, 100_000)
-                + ",\"lon\":13." + random.nextInt(10_000, 100_000) + "}"));
+            "{\"id\":\"89kse1d-"
+                + vehicle
+                + "-"
+                + sequences[vehicle]
+                + "@"
+                + (1_799_337_129_193L + operationCount / 6)
+                + "\",\"charge\":"
+                + random.nextInt(100)
+                + ",\"meters\":"
+                + random.nextInt(1000)
+                + ",\"lat\":52."
+                + random.nextInt(10_000, 100_000)
+                + ",\"lon\":13."
+                + random.nextInt(10_000, 100_000)
+                + "}"));
   }
 
   private Slice createValue(int randomLength, int length) {
@@ -221,7 +236,7 @@ public final class CheckpointBenchmark {
         if (Files.readString(thread.resolve("comm")).startsWith("rocksdb:")) {
           nanos += Long.parseLong(Files.readString(thread.resolve("schedstat")).split(" ", 2)[0]);
         }
-      } catch (java.nio.file.NoSuchFileException _) {
+      } catch (IOException _) {
         // A compiler thread has ended.
       }
     }

@@ -15,7 +15,7 @@ public record MachineSize(int coreCount, long memoryBytes) {
   /** Overrides the number of event loops of each local node. */
   private static final String LOOP_COUNT_VARIABLE = "TWOFOLD_NODE_LOOPS";
 
-  private static final long MAX_HEAP_MIB = 3 << 10;
+  private static final long MAX_HEAP_MIB = 2 << 10;
   private static final long MIN_HEAP_MIB = 384;
 
   /** With fewer cores, touching every heap page delays a start by many seconds. */
@@ -81,8 +81,8 @@ public record MachineSize(int coreCount, long memoryBytes) {
     // Only transactions in flight survive a young collection, however rare it is. A pause target
     // would shrink the young generation under load, and so pause as long but more often.
     options.add("-XX:+UnlockExperimentalVMOptions");
-    options.add("-XX:G1NewSizePercent=40");
-    options.add("-XX:G1MaxNewSizePercent=40");
+    options.add("-XX:G1NewSizePercent=75");
+    options.add("-XX:G1MaxNewSizePercent=75");
     options.add("-XX:MaxTenuringThreshold=1");
     options.add("-XX:G1HeapRegionSize=1m");
     options.add("-XX:ParallelGCThreads=" + Math.clamp(Math.ceilDiv(coreCount, nodeCount), 1, 16));

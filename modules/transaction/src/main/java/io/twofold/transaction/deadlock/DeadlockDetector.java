@@ -27,7 +27,7 @@ public final class DeadlockDetector implements LeaderService {
   public static final ShardId SHARD = new ShardId(Role.COORDINATOR, 0);
 
   /** Searches become rarer as the graph grows, so that they cannot take over the loop. */
-  private static final int SEARCHED_CONTENDERS_PER_MS = 1000;
+  private static final int SEARCHED_CONTENDERS_PER_MS = 200;
 
   private static final long REPORT_LIFETIME_MS = 3 * WaitReporter.REFRESH_INTERVAL_MS;
   private static final int MAX_KEYS_IN_MESSAGE = 8;

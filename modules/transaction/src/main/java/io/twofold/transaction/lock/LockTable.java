@@ -38,7 +38,7 @@ public final class LockTable {
   private static final long MAX_REPORT_INTERVAL_MS = 50;
 
   /** Reports become rarer as they grow, so that long queues cannot take over the loop. */
-  private static final int REPORTED_CONTENDERS_PER_MS = 100;
+  private static final int REPORTED_CONTENDERS_PER_MS = 10;
 
   /** Sparse, because following a collision chain costs a cache miss for each lock in it. */
   private static final float LOAD_FACTOR = 0.25f;
@@ -363,7 +363,8 @@ public final class LockTable {
     if (!contendedLocks.isEmpty()) {
       scheduleReport(
           Math.clamp(
-              Conflict.countContenders(conflicts) / REPORTED_CONTENDERS_PER_MS,
+              (contendedLocks.size() + Conflict.countContenders(conflicts))
+                  / REPORTED_CONTENDERS_PER_MS,
               MIN_REPORT_INTERVAL_MS,
               MAX_REPORT_INTERVAL_MS));
     }

@@ -90,6 +90,14 @@ final class RocksInstance {
         () -> new SstFileWriter(options.getFileOptions(), options.getDatabaseOptions()));
   }
 
+  void awaitWriteQuota(long byteCount) throws IOException {
+    callNative(
+        () -> {
+          options.awaitWriteQuota(byteCount);
+          return true;
+        });
+  }
+
   /** Deletes ranges durably. RocksJava cannot put a range tombstone into an SST file. */
   void deleteRanges(List<KeyRange> ranges) throws IOException {
     if (ranges.isEmpty()) {

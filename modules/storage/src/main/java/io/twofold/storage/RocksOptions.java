@@ -6,9 +6,11 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.Env;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -17,6 +19,8 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 import org.rocksdb.SstPartitionerFactory;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.StringAppendOperator;
@@ -25,36 +29,63 @@ import org.rocksdb.StringAppendOperator;
 final class RocksOptions implements AutoCloseable {
   static final long TARGET_FILE_BYTES = 64L << 20;
 
-  /** Each checkpoint adds a file for each keyspace, so this is about six checkpoints. */
-  private static final int LEVEL0_COMPACTION_FILE_COUNT = 24;
+  /** The number of sorted runs that starts a compaction. A read may consult each of them. */
+  private static final int LEVEL0_COMPACTION_FILE_COUNT = 10;
 
-  static final int LEVEL0_MAX_FILE_COUNT = 8 * LEVEL0_COMPACTION_FILE_COUNT;
+  /** Merging fewer runs at a time would rewrite each record more often. */
+  private static final int MIN_MERGED_RUN_COUNT = 5;
+
+  /** Runs count as equally large if they differ by this much, as checkpoints do. */
+  private static final int RUN_SIZE_TOLERANCE_PERCENT = 30;
+
+  static final int LEVEL0_MAX_FILE_COUNT = 64;
 
   /** Small, frequent write-backs leave the log's fdatasync no backlog to wait behind. */
-  private static final long WRITE_BACK_BYTES = 1L << 20;
+  static final long WRITE_BACK_BYTES = 256 << 10;
 
-  private static final long RATE_LIMIT_PERIOD_MICROS = 10_000;
+  /** Where the file system discards freed blocks, freeing more at once stalls every fdatasync. */
+  private static final long DELETE_CHUNK_BYTES = 2 << 20;
+
+  /** Once obsolete files exceed this multiple of the live ones, they are deleted at once. */
+  private static final double MAX_TRASH_RATIO = 1;
+
+  /** A data block is rarely read twice, so it should not evict an index or a filter. */
+  private static final double METADATA_CACHE_FRACTION = 0.8;
+
+  private static final long RATE_LIMIT_PERIOD_MICROS = 2_000;
 
   private final Filter filter = new BloomFilter(10);
   private final MergeOperator appendOperator = new StringAppendOperator("");
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
-  private final EnvOptions fileOptions = new EnvOptions().setBytesPerSync(WRITE_BACK_BYTES);
+  private final EnvOptions fileOptions =
+      new EnvOptions()
+          .setBytesPerSync(WRITE_BACK_BYTES)
+          .setWritableFileMaxBufferSize(WRITE_BACK_BYTES);
+  private final CompactionOptionsUniversal compactionOptions =
+      new CompactionOptionsUniversal()
+          .setMinMergeWidth(MIN_MERGED_RUN_COUNT)
+          .setSizeRatio(RUN_SIZE_TOLERANCE_PERCENT);
   private final Cache blockCache;
   private final RateLimiter rateLimiter;
+  private final SstFileManager fileManager;
   private final Options databaseOptions;
 
-  RocksOptions(Settings settings) {
-    blockCache = new LRUCache(settings.get(StorageSettings.BLOCK_CACHE_MEMORY));
-    rateLimiter =
-        new RateLimiter(
-            Math.max(1 << 20, settings.get(StorageSettings.COMPACTION_RATE)),
-            RATE_LIMIT_PERIOD_MICROS);
+  RocksOptions(Settings settings) throws RocksDBException {
+    blockCache =
+        new LRUCache(
+            settings.get(StorageSettings.BLOCK_CACHE_MEMORY), -1, false, METADATA_CACHE_FRACTION);
+    long bytesPerSecond = Math.max(1 << 20, settings.get(StorageSettings.COMPACTION_RATE));
+    rateLimiter = new RateLimiter(bytesPerSecond, RATE_LIMIT_PERIOD_MICROS);
+    fileManager =
+        new SstFileManager(
+            Env.getDefault(), null, bytesPerSecond, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
     databaseOptions =
         createBaseOptions()
             .setMergeOperator(appendOperator)
             .setTableFormatConfig(createTableConfig())
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
+            .setCompactionOptionsUniversal(compactionOptions)
             .setSstPartitionerFactory(keyspacePartitioner)
             .setTargetFileSizeBase(TARGET_FILE_BYTES)
             .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
@@ -64,6 +95,8 @@ final class RocksOptions implements AutoCloseable {
             .setMaxBackgroundJobs(4)
             .setRateLimiter(rateLimiter)
             .setBytesPerSync(WRITE_BACK_BYTES)
+            .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
+            .setSstFileManager(fileManager)
             .setAllowFAllocate(false)
             .setMaxFileOpeningThreads(1)
             .setMaxManifestFileSize(4L << 20)
@@ -106,6 +139,14 @@ final class RocksOptions implements AutoCloseable {
     return databaseOptions;
   }
 
+  /** Blocks until the node's compaction rate allows {@code byteCount} more bytes. */
+  void awaitWriteQuota(long byteCount) {
+    long burstBytes = rateLimiter.getSingleBurstBytes();
+    for (long remaining = byteCount; remaining > 0; remaining -= burstBytes) {
+      rateLimiter.request(Math.min(remaining, burstBytes));
+    }
+  }
+
   EnvOptions getFileOptions() {
     return fileOptions;
   }
@@ -114,6 +155,8 @@ final class RocksOptions implements AutoCloseable {
   public void close() {
     databaseOptions.close();
     fileOptions.close();
+    compactionOptions.close();
+    fileManager.close();
     rateLimiter.close();
     blockCache.close();
     appendOperator.close();

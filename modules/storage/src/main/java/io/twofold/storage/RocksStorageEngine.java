@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 
 /**
  * One RocksDB instance for each database, all sharing one block cache, one compaction rate limit
@@ -28,7 +29,11 @@ public final class RocksStorageEngine implements StorageEngine {
   public static RocksStorageEngine open(Path directory, Settings settings) throws IOException {
     loadNativeLibrary();
     Directories.createDurably(directory.toAbsolutePath());
-    return new RocksStorageEngine(directory.toAbsolutePath(), new RocksOptions(settings));
+    try {
+      return new RocksStorageEngine(directory.toAbsolutePath(), new RocksOptions(settings));
+    } catch (RocksDBException e) {
+      throw new IOException("cannot configure RocksDB: " + e.getMessage(), e);
+    }
   }
 
   /** RocksJava would delete its copy of the library only on a clean exit. */

@@ -12,10 +12,7 @@ import org.rocksdb.SstFileWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Stages a checkpoint's records as SST files. Each keyspace gets its own files: those of a keyspace
- * with ascending keys then overlap no older file, and RocksDB need not merge them.
- */
+/** Stages a checkpoint's records as SST files, within the node's compaction rate. */
 abstract class SstCheckpointWriter implements CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SstCheckpointWriter.class);
   private static final String STAGED_SUFFIX = ".staged";
@@ -23,8 +20,13 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   private final RocksInstance instance;
   private final List<String> files = new ArrayList<>();
   private @Nullable SstFileWriter fileWriter;
-  private byte fileKeyspace;
   private long fileBytes;
+
+  /** The size of the records since the last wait for the rate limit. */
+  private long unpacedBytes;
+
+  /** The size of the open file at that wait. */
+  private long pacedFileSize;
 
   SstCheckpointWriter(RocksInstance instance) {
     this.instance = instance;
@@ -95,16 +97,20 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
 
   private SstFileWriter selectFile(byte[] key, int valueLength)
       throws IOException, RocksDBException {
-    if (fileWriter == null
-        || key[0] != fileKeyspace
-        || fileBytes >= RocksOptions.TARGET_FILE_BYTES) {
+    if (fileWriter == null || fileBytes >= RocksOptions.TARGET_FILE_BYTES) {
       finishFile();
       files.add(instance.getDirectory().resolve(UUID.randomUUID() + STAGED_SUFFIX).toString());
       fileWriter = instance.createFileWriter();
       fileWriter.open(files.getLast());
-      fileKeyspace = key[0];
       fileBytes = 0;
+      pacedFileSize = 0;
     }
+    if (unpacedBytes >= RocksOptions.WRITE_BACK_BYTES) {
+      instance.awaitWriteQuota(fileWriter.fileSize() - pacedFileSize);
+      pacedFileSize = fileWriter.fileSize();
+      unpacedBytes = 0;
+    }
+    unpacedBytes += key.length + valueLength;
     fileBytes += key.length + valueLength;
     return fileWriter;
   }

@@ -23,7 +23,7 @@ public final class StorageSettings {
       Setting.ofSize(
           "compaction_rate",
           "128MiB",
-          "Bytes that compactions may write each second, so that they do not delay the log.");
+          "Bytes that checkpoints and compactions may write each second, so that they do not delay the log.");
 
   public static final List<Setting<?>> ALL =
       List.of(MEMTABLE_MEMORY, READ_CACHE_MEMORY, BLOCK_CACHE_MEMORY, COMPACTION_RATE);

@@ -20,6 +20,12 @@ final class CollectionDirectory {
     return collectionId < catalog.nextId() && !names.containsKey(collectionId);
   }
 
+  /** Returns the number of tables and collections that were ever dropped. */
+  int countDroppedIds() {
+    refreshNames();
+    return catalog.nextId() - Catalog.EMPTY.nextId() - catalog.tables().size() - names.size();
+  }
+
   String getName(int collectionId) {
     refreshNames();
     String name = names.get(collectionId);

@@ -21,12 +21,21 @@ final class Sweeper {
 
   private static final long INTENT_SWEEP_INTERVAL_MS = 2_000;
   private static final long COLLECTION_SWEEP_INTERVAL_MS = 10_000;
+
+  /** Without a new drop, a sweep finds only what an intent from before a drop has created since. */
+  private static final long COLLECTION_RECHECK_INTERVAL_MS = 600_000;
+
   private static final long PAGE_INTERVAL_MS = 10;
   private static final int PAGE_SIZE = 256;
 
   private final DocumentParticipant participant;
   private final EventLoop loop;
   private final DocumentStore store;
+
+  /** The number of dropped ids at the start of the last sweep, if that deleted nothing. */
+  private int sweptDropCount;
+
+  private long lastCollectionSweepMs;
 
   Sweeper(DocumentParticipant participant) {
     this.participant = participant;
@@ -36,7 +45,7 @@ final class Sweeper {
 
   void start() {
     loop.schedule(FIRST_SWEEP_DELAY_MS, () -> sweepIntents(DocumentKeys.MIN_KEY));
-    loop.schedule(COLLECTION_SWEEP_INTERVAL_MS, () -> sweepCollections(DocumentKeys.MIN_KEY));
+    loop.schedule(COLLECTION_SWEEP_INTERVAL_MS, this::sweepCollectionsIfDue);
   }
 
   private void sweepIntents(ByteKey fromKey) {
@@ -58,6 +67,10 @@ final class Sweeper {
   }
 
   private void adoptIntentIfUnlocked(ByteKey key, Runnable onCompleted) {
+    if (participant.lockTable().isLocked(key)) {
+      onCompleted.run();
+      return;
+    }
     store.get(
         key,
         null,
@@ -70,6 +83,19 @@ final class Sweeper {
         });
   }
 
+  /** Avoids needless sweeps, because a scan sorts the shard's recent keys on the loop. */
+  private void sweepCollectionsIfDue() {
+    int dropCount = participant.collections().countDroppedIds();
+    boolean isRecheckDue = loop.nowMs() - lastCollectionSweepMs >= COLLECTION_RECHECK_INTERVAL_MS;
+    if (dropCount != sweptDropCount || (dropCount > 0 && isRecheckDue)) {
+      sweptDropCount = dropCount;
+      lastCollectionSweepMs = loop.nowMs();
+      sweepCollections(DocumentKeys.MIN_KEY);
+    } else {
+      loop.schedule(COLLECTION_SWEEP_INTERVAL_MS, this::sweepCollectionsIfDue);
+    }
+  }
+
   /** Reads the first key of each collection that has documents, and skips the live collections. */
   private void sweepCollections(ByteKey fromKey) {
     store.scanKeys(
@@ -78,9 +104,9 @@ final class Sweeper {
         1,
         keys -> {
           if (keys.isEmpty()) {
-            loop.schedule(
-                COLLECTION_SWEEP_INTERVAL_MS, () -> sweepCollections(DocumentKeys.MIN_KEY));
+            loop.schedule(COLLECTION_SWEEP_INTERVAL_MS, this::sweepCollectionsIfDue);
           } else if (isDropped(keys.getFirst())) {
+            sweptDropCount = 0;
             deletePage(keys.getFirst());
           } else {
             ByteKey nextKey = DocumentKeys.getCollectionEnd(keys.getFirst());

@@ -18,6 +18,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -253,13 +255,27 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   @Override
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
+    if (filter == KeyFilter.WITH_ATTACHMENT) {
+      callback.accept(listAttachedKeys(fromKey, limit));
+      return;
+    }
     scanRecords(
-        filter == KeyFilter.WITH_BODY ? HEAD_KEYSPACE : ATTACHMENT_KEYSPACE,
+        HEAD_KEYSPACE,
         fromKey,
         limit,
         page ->
             callback.accept(
                 page.stream().map(entry -> DocumentFormat.toDocumentKey(entry.key())).toList()));
+  }
+
+  private List<ByteKey> listAttachedKeys(ByteKey fromKey, int limit) {
+    NavigableSet<ByteKey> lowestKeys = new TreeSet<>();
+    for (ByteKey key : attachments.keySet()) {
+      if (key.compareTo(fromKey) >= 0 && lowestKeys.add(key) && lowestKeys.size() > limit) {
+        lowestKeys.removeLast();
+      }
+    }
+    return List.copyOf(lowestKeys);
   }
 
   @Override

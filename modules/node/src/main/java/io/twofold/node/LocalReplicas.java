@@ -25,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * Creates and deletes this node's replicas as the placement changes. Runs on the first loop.
  *
  * <p>After a start the node's copy of the metadata may be as old as its disk. Until it is known to
- * be current, the node runs the replicas that it finds on disk and creates only that of the
- * metadata shard: it must neither delete a voter nor found a rival of a shard that has moved away.
+ * be current, the node runs only the replicas that it finds on disk: it must neither delete a voter
+ * nor found a rival of a shard that has moved away. The metadata shard may need this node before it
+ * can be read, so {@link Topology#mayCreateMetadataReplica} decides about its replica.
  */
 final class LocalReplicas implements Topology.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LocalReplicas.class);
@@ -65,11 +66,12 @@ final class LocalReplicas implements Topology.Listener {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
       // A restart with an older copy would create the metadata replica anew, as a rival.
       boolean deletable = shard.role() != Role.METADATA || topology.isMetadataStored();
+      boolean creatable =
+          shard.role() == Role.METADATA ? topology.mayCreateMetadataReplica() : current;
       if (current && !placed && deletable) {
         deleteReplica(shard);
-      } else if (shardsOnDisk.contains(shard)
-          || (placed && (current || shard.role() == Role.METADATA))) {
-        startReplica(shard, metadata.getReplicas(shard));
+      } else if (shardsOnDisk.contains(shard) || (placed && creatable)) {
+        startReplica(shard);
       }
     }
   }
@@ -77,6 +79,11 @@ final class LocalReplicas implements Topology.Listener {
   @Override
   public void onDiskVouchedFor() {
     agents.values().forEach(ReplicaAgent::vouchForDisk);
+  }
+
+  @Override
+  public boolean hasMetadataReplica() {
+    return shardsOnDisk.contains(ShardId.METADATA);
   }
 
   /** Completes once no replica leads that has a successor. */
@@ -87,17 +94,20 @@ final class LocalReplicas implements Topology.Listener {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private void startReplica(ShardId shard, List<Integer> initialVoters) {
+  private void startReplica(ShardId shard) {
     if (!agents.containsKey(shard)) {
       EventLoop loop = getLoop(shard);
       shardsOnDisk.add(shard);
-      agents.put(
-          shard,
-          ReplicaAgent.start(
-              shard,
-              loop,
-              topology,
-              () -> host.startReplica(shard, loop, initialVoters, services.apply(shard, loop))));
+      ReplicaAgent agent = new ReplicaAgent(shard, loop, topology);
+      agents.put(shard, agent);
+      loop.execute(
+          () ->
+              host.startReplica(
+                  shard,
+                  loop,
+                  () -> topology.getMetadata().getReplicas(shard),
+                  services.apply(shard, loop),
+                  agent::attach));
     }
   }
 
@@ -106,10 +116,11 @@ final class LocalReplicas implements Topology.Listener {
       logger.info("deleting the replica of {}, which has moved to other nodes", shard);
       runtime.meters().counter("twofold.replicas.deleted").increment();
       ReplicaAgent agent = agents.remove(shard);
+      EventLoop loop = getLoop(shard);
+      loop.execute(() -> host.removeReplica(shard, loop));
       if (agent != null) {
         agent.stop();
       }
-      getLoop(shard).execute(() -> host.removeReplica(shard));
     }
   }
 

@@ -15,7 +15,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,21 +40,17 @@ final class ReplicaAgent {
   private int preferredReadyPolls;
   private boolean reportingMove;
 
-  private ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
+  ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
     this.shard = shard;
     this.loop = loop;
     this.topology = topology;
   }
 
-  static ReplicaAgent start(
-      ShardId shard, EventLoop loop, Topology topology, Supplier<RaftGroup> starter) {
-    ReplicaAgent agent = new ReplicaAgent(shard, loop, topology);
-    loop.execute(
-        () -> {
-          agent.raft = starter.get();
-          agent.timer = loop.scheduleRepeating(POLL_INTERVAL_MS, agent::poll);
-        });
-    return agent;
+  /** Begins to steer a group that has just started. Called on the replica's loop. */
+  void attach(RaftGroup group) {
+    raft = group;
+    timer.cancel();
+    timer = loop.scheduleRepeating(POLL_INTERVAL_MS, this::poll);
   }
 
   void stop() {
@@ -67,7 +62,12 @@ final class ReplicaAgent {
   }
 
   void vouchForDisk() {
-    loop.execute(() -> getRaft().vouchForDisk());
+    loop.execute(
+        () -> {
+          if (raft != null) {
+            raft.vouchForDisk();
+          }
+        });
   }
 
   /** Completes once the replica does not lead, or no other voter can take over. */
@@ -78,8 +78,9 @@ final class ReplicaAgent {
   }
 
   private void continueHandover(CompletableFuture<Boolean> done) {
-    RaftStatus status = getRaft().getStatus();
-    if (status.leaderNodeId() != loop.nodeId()
+    RaftStatus status = raft == null ? null : raft.getStatus();
+    if (status == null
+        || status.leaderNodeId() != loop.nodeId()
         || listOtherVoters(status).stream().noneMatch(topology::canLead)) {
       done.complete(true);
       return;

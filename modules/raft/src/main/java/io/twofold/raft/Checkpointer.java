@@ -37,11 +37,12 @@ final class Checkpointer {
     }
   }
 
-  /** Lets the log discard what the newest checkpoint covers. */
-  void releaseLog() {
-    if (checkpointIndex > releasedIndex) {
-      releasedIndex = checkpointIndex;
-      state.log.release(checkpointIndex);
+  /** Lets the log discard what the newest checkpoint covers, up to {@code maxIndex}. */
+  void releaseLog(long maxIndex) {
+    long index = Math.min(checkpointIndex, maxIndex);
+    if (index > releasedIndex) {
+      releasedIndex = index;
+      state.log.release(index);
     }
   }
 

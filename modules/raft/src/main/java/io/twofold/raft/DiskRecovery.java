@@ -160,10 +160,10 @@ final class DiskRecovery {
     if (hasNoSource() || !findSilentVoters().isEmpty()) {
       return;
     }
-    LogPosition highest = LogPosition.ORIGIN;
+    // If the peers have lost their checkpoints too, only this shows what the shard once held.
+    LogPosition highest = state.getDiscardedPosition();
     for (int nodeId : findOtherVoters()) {
-      LogPosition last = requireNonNull(answers.get(nodeId)).last();
-      highest = last.reaches(highest) ? last : highest;
+      highest = LogPosition.max(highest, requireNonNull(answers.get(nodeId)).last());
     }
     setFloor(highest);
   }

@@ -10,9 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param votedFor a node id, {@link #NO_VOTE} or {@link #VOTE_FORFEITED}
  * @param committedConfiguration the last configuration entry known to be committed. Without it a
  *     restarted replica would wait for probe answers from voters that were removed and deleted.
+ * @param discardedPosition where the log ended when it was discarded with a lost checkpoint, until
+ *     the replica has recovered
  */
 record HardState(
-    long term, int votedFor, Provenance provenance, LogPosition committedConfiguration) {
+    long term,
+    int votedFor,
+    Provenance provenance,
+    LogPosition committedConfiguration,
+    LogPosition discardedPosition) {
   /** How the replica came by its log. Ordinals are stored. */
   enum Provenance {
     /** It has not yet caught up with its group for the first time. */
@@ -29,32 +35,47 @@ record HardState(
 
   static HardState fromBytes(byte @Nullable [] bytes) {
     if (bytes == null) {
-      return new HardState(0, NO_VOTE, Provenance.NEW, LogPosition.ORIGIN);
+      return new HardState(0, NO_VOTE, Provenance.NEW, LogPosition.ORIGIN, LogPosition.ORIGIN);
     }
     ByteReader reader = StoredFormat.createReader(bytes, "the Raft hard state");
     return new HardState(
         reader.readVarint(),
         reader.readInt(),
         reader.readEnum(Provenance.values()),
-        LogPosition.decode(reader));
+        LogPosition.decode(reader),
+        reader.hasRemaining() ? LogPosition.decode(reader) : LogPosition.ORIGIN);
   }
 
   HardState withVote(long newTerm, int newVotedFor) {
-    return new HardState(newTerm, newVotedFor, provenance, committedConfiguration);
+    return new HardState(
+        newTerm, newVotedFor, provenance, committedConfiguration, discardedPosition);
   }
 
-  HardState withProvenance(Provenance newProvenance) {
-    return new HardState(term, votedFor, newProvenance, committedConfiguration);
+  HardState withCheckpointLost(LogPosition last) {
+    return new HardState(
+        term,
+        votedFor,
+        Provenance.CHECKPOINT_LOST,
+        committedConfiguration,
+        LogPosition.max(last, discardedPosition));
+  }
+
+  HardState withRecoveryComplete() {
+    return new HardState(
+        term, votedFor, Provenance.RECOVERED, committedConfiguration, LogPosition.ORIGIN);
   }
 
   HardState withCommittedConfiguration(LogPosition position) {
-    return new HardState(term, votedFor, provenance, position);
+    return new HardState(term, votedFor, provenance, position, discardedPosition);
   }
 
   byte[] toBytes() {
     ByteWriter writer = StoredFormat.createWriter();
     committedConfiguration.encode(
         writer.writeVarint(term).writeInt(votedFor).writeEnum(provenance));
+    if (provenance == Provenance.CHECKPOINT_LOST) {
+      discardedPosition.encode(writer);
+    }
     return writer.toByteArray();
   }
 }

@@ -138,13 +138,13 @@ final class Leader implements RaftRole {
     return peers.getCaughtUpNodeIds();
   }
 
-  boolean needsLogRetained() {
+  /** Returns the last index that the log may discard without wasting a peer's snapshot. */
+  long getReleasableIndex() {
+    long index = Long.MAX_VALUE;
     for (Replicator replicator : peers) {
-      if (replicator.needsLogRetained()) {
-        return true;
-      }
+      index = Math.min(index, replicator.getReleasableIndex());
     }
-    return false;
+    return index;
   }
 
   void onAppendReply(int senderNodeId, AppendReply reply) {

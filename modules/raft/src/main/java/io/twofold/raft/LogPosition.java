@@ -7,6 +7,10 @@ import io.twofold.runtime.ByteWriter;
 record LogPosition(long term, long index) implements Comparable<LogPosition> {
   static final LogPosition ORIGIN = new LogPosition(0, 0);
 
+  static LogPosition max(LogPosition first, LogPosition second) {
+    return first.reaches(second) ? first : second;
+  }
+
   static LogPosition decode(ByteReader reader) {
     return new LogPosition(reader.readVarint(), reader.readVarint());
   }

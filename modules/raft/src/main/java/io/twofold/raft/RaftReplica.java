@@ -171,9 +171,10 @@ public final class RaftReplica implements RaftGroup {
     if (!snapshotReceiver.isActive()) {
       checkpointer.onTick();
     }
-    if (!(role instanceof Leader leader && leader.needsLogRetained()) || state.log.isCongested()) {
-      checkpointer.releaseLog();
-    }
+    long releasableIndex =
+        role instanceof Leader leader ? leader.getReleasableIndex() : Long.MAX_VALUE;
+    boolean retaining = releasableIndex < Long.MAX_VALUE && state.log.tryExtendRetention();
+    checkpointer.releaseLog(retaining ? releasableIndex : Long.MAX_VALUE);
   }
 
   private void onApplied() {

@@ -18,7 +18,7 @@ public final class RaftSettings {
       Setting.ofSize(
           "catch_up_rate",
           "64MiB",
-          "Bytes per second that a shard's leader reads from disk for one lagging replica.");
+          "Bytes per second that a shard's leader reads from disk for one lagging replica, on top of twice the rate at which the shard's log grows.");
 
   public static final List<Setting<?>> ALL =
       List.of(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, CATCH_UP_RATE);

@@ -20,6 +20,7 @@ final class ReplicaState {
   /** Below the version of every configuration, so that it overrides none. */
   private static final long NO_PLACEMENT_VERSION = -1;
 
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final Logger LOGGER = LoggerFactory.getLogger(RaftReplica.class);
 
   final int nodeId;
@@ -33,6 +34,7 @@ final class ReplicaState {
   private KnownPlacement placement;
   private HardState hardState;
   private long commitIndex;
+  private long appendedByteCount;
   private long recordedConfigurationIndex;
   private long membershipVersion;
   private int pendingSyncCount;
@@ -65,7 +67,7 @@ final class ReplicaState {
       logWarning(
           "the checkpoint ends at index %d but the log begins after %d; recovering from peers"
               .formatted(checkpointIndex, log.getBaseIndex()));
-      saveHardState(hardState.withProvenance(Provenance.CHECKPOINT_LOST));
+      saveHardState(hardState.withCheckpointLost(getLastPosition()));
     }
     if (checkpoint.position().term() > getTerm()) {
       saveVote(checkpoint.position().term(), HardState.VOTE_FORFEITED);
@@ -130,9 +132,14 @@ final class ReplicaState {
     return hardState.provenance() == Provenance.CHECKPOINT_LOST;
   }
 
+  /** Returns the end of the log that was discarded with a lost checkpoint, or else the origin. */
+  LogPosition getDiscardedPosition() {
+    return hardState.discardedPosition();
+  }
+
   /** Records that the log holds everything that the disk may have lost before this start. */
   void markRecovered() {
-    saveHardState(hardState.withProvenance(Provenance.RECOVERED));
+    saveHardState(hardState.withRecoveryComplete());
     log.markRecovered();
   }
 
@@ -214,6 +221,16 @@ final class ReplicaState {
     return low;
   }
 
+  /** Returns the total size of the entries that this replica has written since its start. */
+  long getAppendedByteCount() {
+    return appendedByteCount;
+  }
+
+  /** Returns about how many bytes an entry takes in a message or on disk. */
+  static int getSize(LogEntry entry) {
+    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+  }
+
   /** Writes an entry, discarding any at or after its index. */
   void appendEntry(LogEntry entry) {
     Invariants.check(entry.index() > commitIndex, "a committed entry is never overwritten");
@@ -222,6 +239,7 @@ final class ReplicaState {
       configurations.truncate(entry.index());
     }
     log.append(entry);
+    appendedByteCount += getSize(entry);
     if (entry.type() == EntryType.CONFIGURATION) {
       configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
     }

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
   private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
-  private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private enum Mode {
     /** Empty appends search for the last common entry. */
@@ -37,6 +36,7 @@ final class Replicator {
 
   private Mode mode = Mode.PIPELINING;
   private @Nullable SnapshotSender snapshotSender;
+  private @Nullable CatchUp catchUp;
   private long nextIndex;
   private long matchIndex;
   private long inFlightBytes;
@@ -44,7 +44,7 @@ final class Replicator {
   private long confirmedRound;
   private int silentTicks;
   private boolean readingLog;
-  private boolean catchingUpFromSnapshot;
+
   private boolean stopped;
 
   Replicator(ReplicaState state, StateMachine stateMachine, ReadIndexQueue reads, int nodeId) {
@@ -53,7 +53,7 @@ final class Replicator {
     this.reads = reads;
     this.nodeId = nodeId;
     this.session = state.loop.random().nextLong();
-    this.throttle = new Throttle(state.timing.catchUpBytesPerTick());
+    this.throttle = new Throttle(state);
     this.nextIndex = state.log.getLastIndex() + 1;
   }
 
@@ -82,9 +82,9 @@ final class Replicator {
     return mode == Mode.PIPELINING;
   }
 
-  /** Returns whether discarding more of the log would force another snapshot on this peer. */
-  boolean needsLogRetained() {
-    return catchingUpFromSnapshot;
+  /** Returns the last index that the log may discard without wasting this peer's snapshot. */
+  long getReleasableIndex() {
+    return catchUp == null ? Long.MAX_VALUE : catchUp.getReleasableIndex(matchIndex);
   }
 
   void onTick() {
@@ -92,8 +92,11 @@ final class Replicator {
     if (isReachable()) {
       silentTicks++;
     } else {
-      catchingUpFromSnapshot = false;
+      catchUp = null;
       search(nextIndex);
+    }
+    if (catchUp != null) {
+      catchUp.onTick(matchIndex, state.log.getLastIndex());
     }
     if (snapshotSender != null) {
       snapshotSender.onTick();
@@ -166,8 +169,8 @@ final class Replicator {
     if (candidateIndex < state.log.getBaseIndex()) {
       enterMode(Mode.SENDING_SNAPSHOT);
       nextIndex = matchIndex + 1;
-      catchingUpFromSnapshot = true;
       snapshotSender = SnapshotSender.start(state, stateMachine, nodeId, throttle);
+      catchUp = snapshotSender.getCatchUp();
     } else {
       search(candidateIndex + 1);
       sendHeartbeat();
@@ -217,7 +220,7 @@ final class Replicator {
         break;
       }
       entries.add(entry);
-      byteCount += getSize(entry);
+      byteCount += ReplicaState.getSize(entry);
     }
     return entries;
   }
@@ -247,12 +250,14 @@ final class Replicator {
     sendAppend(entries);
     int byteCount = 0;
     for (LogEntry entry : entries) {
-      byteCount += getSize(entry);
+      byteCount += ReplicaState.getSize(entry);
     }
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, byteCount));
     inFlightBytes += byteCount;
-    catchingUpFromSnapshot &= nextIndex <= state.log.getLastIndex();
+    if (nextIndex > state.log.getLastIndex()) {
+      catchUp = null;
+    }
     return byteCount;
   }
 
@@ -271,9 +276,5 @@ final class Replicator {
   /** Returns the index that the next append follows. The base is the earliest that one can name. */
   private long getPreviousIndex() {
     return Math.max(nextIndex - 1, state.log.getBaseIndex());
-  }
-
-  private static int getSize(LogEntry entry) {
-    return entry.payload().length + ENTRY_OVERHEAD_BYTES;
   }
 }

@@ -11,6 +11,7 @@ final class SnapshotSender {
   private final SnapshotSource source;
   private final int nodeId;
   private final Throttle throttle;
+  private final CatchUp catchUp;
   private final long transferId;
 
   private long sequence;
@@ -19,8 +20,10 @@ final class SnapshotSender {
   private boolean reading;
   private boolean closed;
 
-  private SnapshotSender(ReplicaState state, SnapshotSource source, int nodeId, Throttle throttle) {
+  private SnapshotSender(
+      ReplicaState state, SnapshotSource source, int nodeId, Throttle throttle, CatchUp catchUp) {
     this.state = state;
+    this.catchUp = catchUp;
     this.source = source;
     this.nodeId = nodeId;
     this.throttle = throttle;
@@ -32,9 +35,15 @@ final class SnapshotSender {
     SnapshotSource source = stateMachine.openSnapshot();
     LogPosition position = CheckpointMetadata.fromBytes(source.getMetadata()).position();
     state.logInfo("sending node " + nodeId + " a snapshot up to " + position);
-    SnapshotSender sender = new SnapshotSender(state, source, nodeId, throttle);
+    SnapshotSender sender =
+        new SnapshotSender(
+            state, source, nodeId, throttle, new CatchUp(state.timing, position.index()));
     sender.readChunk();
     return sender;
+  }
+
+  CatchUp getCatchUp() {
+    return catchUp;
   }
 
   void onTick() {
@@ -52,6 +61,7 @@ final class SnapshotSender {
     }
     if (unacknowledged != null && reply.nextSequence() == sequence + 1) {
       sequence++;
+      catchUp.onChunkAcknowledged();
       unacknowledged = null;
       readChunk();
     }

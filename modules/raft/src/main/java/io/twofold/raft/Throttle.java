@@ -1,17 +1,28 @@
 package io.twofold.raft;
 
-/** A byte budget that is refilled at each tick. An overdraft is repaid from later ticks. */
+/**
+ * The bytes that a leader may read from disk for one lagging peer. Each tick grants a fixed amount
+ * plus a multiple of the log's growth, so the peer gains on the log at any write rate. An overdraft
+ * is repaid from later ticks.
+ */
 final class Throttle {
-  private final long bytesPerTick;
+  private static final int GROWTH_MULTIPLIER = 2;
+
+  private final ReplicaState state;
+  private long appendedByteCount;
   private long budgetBytes;
 
-  Throttle(long bytesPerTick) {
-    this.bytesPerTick = bytesPerTick;
-    this.budgetBytes = bytesPerTick;
+  Throttle(ReplicaState state) {
+    this.state = state;
+    this.appendedByteCount = state.getAppendedByteCount();
+    this.budgetBytes = state.timing.catchUpBytesPerTick();
   }
 
   void refill() {
-    budgetBytes = Math.min(budgetBytes + bytesPerTick, bytesPerTick);
+    long growthBytes = state.getAppendedByteCount() - appendedByteCount;
+    appendedByteCount += growthBytes;
+    long grantBytes = state.timing.catchUpBytesPerTick() + GROWTH_MULTIPLIER * growthBytes;
+    budgetBytes = Math.min(budgetBytes, 0) + grantBytes;
   }
 
   void consume(long byteCount) {

@@ -216,6 +216,23 @@ class DiskRecoveryTest {
   }
 
   @Test
+  void replicasThatLostTheirCheckpointsDoNotFollowAPeerThatLacksCommittedEntries() {
+    RaftCluster cluster = RaftCluster.startWithLeader(9);
+    cluster.network.isolate(3);
+    cluster.commit(1_500);
+    cluster.world.runFor(3_000);
+    cluster.eraseCheckpoint(1, PROCESS_KILL);
+    cluster.eraseCheckpoint(2, PROCESS_KILL);
+    cluster.network.heal();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      cluster.getNode(1).restart(PROCESS_KILL);
+      cluster.getNode(2).restart(PROCESS_KILL);
+      cluster.world.runFor(3_000);
+      assertThat(cluster.findLeaders()).isEmpty();
+    }
+  }
+
+  @Test
   void singleReplicaThatLostItsCheckpointRefusesToServe() {
     RaftCluster cluster = new RaftCluster(10, 1);
     cluster.commit(1_500);

@@ -33,7 +33,7 @@ final class RaftCluster {
   private static final int ADDRESS = 7;
   private static final int COMMAND_PADDING_BYTES = 56;
   private static final long TIMEOUT_MS = 30_000;
-  private static final Settings SETTINGS =
+  static final Settings SETTINGS =
       Settings.DEFAULTS
           .with(LogSettings.RETENTION_SIZE.key(), "32KiB")
           .with(LogSettings.CACHE_SIZE.key(), "4KiB")
@@ -41,11 +41,12 @@ final class RaftCluster {
 
   record DiskImage(SimulatedDisk.Image log, Checkpoint checkpoint) {}
 
-  private record Replica(RaftGroup group, ListStateMachine stateMachine) {}
+  private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
 
   final SimulatedWorld world;
   final SimulatedNetwork network;
 
+  private final Settings settings;
   private final CommittedHistory history = new CommittedHistory();
   private final Map<Integer, Checkpoint> checkpoints = new HashMap<>();
   private final Map<Integer, Replica> replicas = new TreeMap<>();
@@ -56,6 +57,11 @@ final class RaftCluster {
 
   /** Starts nodes 1 to {@code voterCount} as a new group that prefers node 1. */
   RaftCluster(long seed, int voterCount) {
+    this(seed, voterCount, SETTINGS);
+  }
+
+  RaftCluster(long seed, int voterCount, Settings settings) {
+    this.settings = settings;
     world = new SimulatedWorld(seed);
     network = world.network();
     bootstrapVoters = IntStream.rangeClosed(1, voterCount).boxed().toList();
@@ -87,11 +93,11 @@ final class RaftCluster {
   private void startReplica(NodeRuntime runtime) {
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);
-    RaftOptions options = new RaftOptions("test", ADDRESS, bootstrapVoters, SETTINGS);
+    RaftOptions options = new RaftOptions("test", ADDRESS, bootstrapVoters, settings);
     try {
-      GroupLog log = SharedLog.open(runtime, SETTINGS).openGroup(1, loop);
+      GroupLog log = SharedLog.open(runtime, settings).openGroup(1, loop);
       RaftGroup group = RaftReplica.start(options, loop, log, stateMachine, runtime.meters());
-      replicas.put(runtime.nodeId(), new Replica(group, stateMachine));
+      replicas.put(runtime.nodeId(), new Replica(group, log, stateMachine));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -107,6 +113,10 @@ final class RaftCluster {
 
   RaftGroup getGroup(int nodeId) {
     return replicas.get(nodeId).group;
+  }
+
+  GroupLog getLog(int nodeId) {
+    return replicas.get(nodeId).log;
   }
 
   RaftStatus getStatus(int nodeId) {

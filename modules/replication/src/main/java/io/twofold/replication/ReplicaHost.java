@@ -14,25 +14,25 @@ import io.twofold.storage.StorageEngine;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The shard replicas of one node, with the log, workers and memory that they share. */
 public final class ReplicaHost implements AutoCloseable {
   private final NodeRuntime runtime;
-  private final StorageEngine engine;
+  private final List<DatabaseWorker> workers;
   private final Settings settings;
   private final SharedLog log;
   private final StorageResources resources;
-  private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
-
-  private record Replica(RaftGroup raft, LocalStore store) {}
+  private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
 
   private ReplicaHost(NodeRuntime runtime, StorageEngine engine, Settings settings, SharedLog log) {
     this.runtime = runtime;
-    this.engine = engine;
+    this.workers =
+        runtime.loops().stream().map(loop -> new DatabaseWorker(runtime, engine, loop)).toList();
     this.settings = settings;
     this.log = log;
     this.resources = new StorageResources(runtime, settings);
@@ -53,40 +53,42 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /**
-   * Opens or creates a replica. Runs on {@code loop}, and blocks it while the database opens.
+   * Opens or creates a replica in the background. Called on {@code loop}.
    *
-   * @param initialVoters see {@link RaftOptions}
+   * @param initialVoters see {@link RaftOptions}; asked at each start of the group
    * @param service started each time that the replica acquires leadership
+   * @param onStarted gets the group, and its successor after each repair of a damaged database
    */
-  public RaftGroup startReplica(
-      ShardId shard, EventLoop loop, List<Integer> initialVoters, LeaderService service) {
-    Invariants.check(!replicas.containsKey(shard), "a node runs one replica of a shard");
-    LocalStore store = openStore(shard, loop);
-    GroupLog groupLog = log.openGroup(shard.code(), loop);
-    ShardStateMachine stateMachine =
-        new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
-    RaftOptions options =
-        new RaftOptions(shard.toString(), Endpoint.RAFT.getAddress(shard), initialVoters, settings);
-    RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
-    stateMachine.attach(raft);
-    replicas.put(shard, new Replica(raft, store));
-    return raft;
+  public void startReplica(
+      ShardId shard,
+      EventLoop loop,
+      Supplier<List<Integer>> initialVoters,
+      LeaderService service,
+      Consumer<RaftGroup> onStarted) {
+    HostedReplica replica =
+        new HostedReplica(
+            shard.toString(),
+            loop,
+            getWorker(loop),
+            resources,
+            initialVoters.get().size() > 1,
+            store -> {
+              RaftGroup raft = startGroup(shard, loop, store, initialVoters.get(), service);
+              onStarted.accept(raft);
+              return raft;
+            });
+    Invariants.check(replicas.put(shard, replica) == null, "a node runs one replica of a shard");
+    replica.start();
   }
 
-  /** Stops a replica if it runs, in which case the caller is on its loop, and deletes its data. */
-  public void removeReplica(ShardId shard) {
-    Replica replica = replicas.remove(shard);
+  /** Stops a replica if it runs, and deletes its data in the background. Called on its loop. */
+  public void removeReplica(ShardId shard, EventLoop loop) {
+    HostedReplica replica = replicas.remove(shard);
     if (replica != null) {
-      replica.raft().close();
-      replica.store().close();
+      replica.stop();
     }
-    try {
-      engine.deleteDatabase(shard.toString());
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot delete the data of " + shard, e);
-    }
-    // Last, so that listReplicas still names the shard if a crash interrupts the removal.
-    log.removeGroup(shard.code());
+    // The log goes last, so that listReplicas still names the shard if a crash interrupts this.
+    getWorker(loop).delete(shard.toString(), () -> log.removeGroup(shard.code()));
   }
 
   /** Returns whether the replicas refuse new work until disk space is freed. Thread-safe. */
@@ -94,20 +96,29 @@ public final class ReplicaHost implements AutoCloseable {
     return log.isShortOfSpace();
   }
 
-  /** Closes the databases and the log. The replicas' loops must have stopped. */
+  /** Closes the log. The loops must have stopped. Closing the engine closes the databases. */
   @Override
   public void close() {
-    replicas.values().forEach(replica -> replica.store().close());
-    replicas.clear();
     log.close();
   }
 
-  private LocalStore openStore(ShardId shard, EventLoop loop) {
-    try {
-      String name = shard.toString();
-      return new LocalStore(name, engine.openDatabase(name), loop, resources);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot open the data of " + shard + ": " + e.getMessage(), e);
-    }
+  private RaftGroup startGroup(
+      ShardId shard,
+      EventLoop loop,
+      LocalStore store,
+      List<Integer> voters,
+      LeaderService service) {
+    GroupLog groupLog = log.openGroup(shard.code(), loop);
+    ShardStateMachine stateMachine =
+        new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
+    RaftOptions options =
+        new RaftOptions(shard.toString(), Endpoint.RAFT.getAddress(shard), voters, settings);
+    RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
+    stateMachine.attach(raft);
+    return raft;
+  }
+
+  private DatabaseWorker getWorker(EventLoop loop) {
+    return workers.get(runtime.loops().indexOf(loop));
   }
 }

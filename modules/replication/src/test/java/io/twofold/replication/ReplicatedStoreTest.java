@@ -226,12 +226,13 @@ class ReplicatedStoreTest {
   }
 
   @Test
-  void damagedDataStopsTheNodeAndIsNotServed() {
+  void damagedDataIsReportedAndNotServed() {
     replica.run(() -> store.append(KEY, encode("a")));
     replica.checkpointAll();
-    engine.setCorrupted(true);
+    engine.damageDatabases();
 
-    assertThatThrownBy(() -> replica.get(KEY)).hasRootCauseMessage("injected checksum mismatch");
+    assertThatThrownBy(() -> replica.get(KEY)).hasMessageContaining("the call has returned");
+    assertThat(replica.getDamages()).hasSize(1);
   }
 
   @Test

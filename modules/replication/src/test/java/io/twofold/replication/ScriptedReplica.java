@@ -18,6 +18,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.storage.DamagedDataException;
+import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.StorageEngine;
 import io.twofold.storage.state.LocalStore;
@@ -37,7 +39,9 @@ final class ScriptedReplica implements RaftGroup {
   private final SimulatedNode node;
   private final List<byte[]> log = new ArrayList<>();
   private final List<Runnable> confirmations = new ArrayList<>();
+  private final List<DamagedDataException> damages = new ArrayList<>();
   private StorageResources resources;
+  private Database database;
   private LocalStore localStore;
   private ShardStateMachine stateMachine;
   private ReplicatedStore store;
@@ -57,7 +61,8 @@ final class ScriptedReplica implements RaftGroup {
     resources = new StorageResources(runtime, settings);
     String name = "node-" + runtime.nodeId();
     try {
-      localStore = new LocalStore(name, engine.openDatabase(name), loop, resources);
+      database = engine.openDatabase(name);
+      localStore = new LocalStore(name, database, loop, resources, damages::add);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,6 +80,10 @@ final class ScriptedReplica implements RaftGroup {
 
   StateMachine getStateMachine() {
     return stateMachine;
+  }
+
+  List<DamagedDataException> getDamages() {
+    return damages;
   }
 
   int getLogLength() {
@@ -159,7 +168,8 @@ final class ScriptedReplica implements RaftGroup {
   /** Loses everything but the log and the database, and replays the log. */
   void restart() {
     node.crash(CrashMode.POWER_LOSS);
-    localStore.close();
+    localStore.stop();
+    database.close();
     node.start();
     applyAll();
     acquireLeadership();
@@ -167,7 +177,7 @@ final class ScriptedReplica implements RaftGroup {
 
   /** Closes the store, and returns the native memory that is still in use once workers are idle. */
   long closeAndCountLeakedBytes() {
-    run(localStore::close);
+    run(localStore::stop);
     world.runFor(100);
     return resources.getPool().getUsedBytes();
   }

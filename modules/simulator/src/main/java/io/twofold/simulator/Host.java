@@ -26,13 +26,14 @@ public final class Host {
   private final NodeConfig config;
   private final SimulatedNode machine;
   private MemoryStorageEngine engine = new MemoryStorageEngine();
+  private ClusterConfig clusterConfig;
   private @Nullable Node node;
   private boolean corrupted;
 
   Host(SimulatedWorld world, ClusterConfig clusterConfig, NodeConfig config, int loopCount) {
     this.config = config;
-    this.machine =
-        world.addNode(config.id(), loopCount, runtime -> startNode(runtime, clusterConfig));
+    this.clusterConfig = clusterConfig;
+    this.machine = world.addNode(config.id(), loopCount, this::startNode);
   }
 
   public NodeConfig config() {
@@ -54,6 +55,11 @@ public final class Host {
   /** Returns the node of the most recent start. */
   public Node node() {
     return requireNonNull(node);
+  }
+
+  /** Replaces the configuration file, which the node reads at its next start. */
+  public void setClusterConfig(ClusterConfig newConfig) {
+    clusterConfig = newConfig;
   }
 
   public Image takeImage() {
@@ -79,17 +85,16 @@ public final class Host {
     corrupted |= machine.disk().flipRandomBit();
   }
 
-  /** Makes every read of a checkpoint fail its checksum. */
+  /** Makes every read of the present checkpoints fail its checksum. The node must repair them. */
   void corruptCheckpoints() {
-    corrupted = true;
-    engine.setCorrupted(true);
+    engine.damageDatabases();
   }
 
   boolean isCorrupted() {
     return corrupted;
   }
 
-  private void startNode(NodeRuntime runtime, ClusterConfig clusterConfig) {
+  private void startNode(NodeRuntime runtime) {
     try {
       node = Node.start(runtime, engine, clusterConfig);
     } catch (IOException e) {

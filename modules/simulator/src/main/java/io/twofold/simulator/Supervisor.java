@@ -8,8 +8,8 @@ import java.util.function.Predicate;
 
 /**
  * Does what a process supervisor and an operator would: restarts a node that stopped because of an
- * injected disk failure, and replaces a disk that the node reports as corrupt. Any other halt fails
- * the simulation.
+ * injected disk failure, and replaces a disk whose log the node reports as corrupt. Any other halt
+ * fails the simulation.
  */
 final class Supervisor {
   private static final int RESTART_DELAY_MS = 200;
@@ -25,7 +25,7 @@ final class Supervisor {
   void onHalt(SimulatedNode machine, Throwable cause) {
     Host host = cluster.hosts().get(machine.id());
     timeline.log("%s halted: %s", host, cause);
-    if (host.isCorrupted() && hasCause(cause, Supervisor::isCorruptionReport)) {
+    if (host.isCorrupted() && hasCause(cause, LogDamagedException.class::isInstance)) {
       timeline.count("halt.corruption");
       host.eraseDisk();
     } else if (hasCause(cause, Supervisor::isInjected)) {
@@ -35,11 +35,6 @@ final class Supervisor {
       return;
     }
     cluster.world().schedule(RESTART_DELAY_MS, machine::start);
-  }
-
-  private static boolean isCorruptionReport(Throwable failure) {
-    return failure instanceof LogDamagedException
-        || hasMessage(failure, "injected checksum mismatch");
   }
 
   private static boolean isInjected(Throwable failure) {

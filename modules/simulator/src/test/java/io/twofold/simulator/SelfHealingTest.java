@@ -13,6 +13,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
@@ -62,6 +63,80 @@ class SelfHealingTest {
     cluster.hosts().subList(3, 6).forEach(host -> host.machine().start());
     cluster.waitUntilSettled();
     assertAllKeysPresent(3);
+  }
+
+  @Test
+  void foundersWithEmptyDisksFoundNoRivalWhileCutOffFromTheMovedShards() {
+    start(3);
+    addHosts(3);
+    change(3, new ClusterChange.DrainNodes(List.of("node-0", "node-1", "node-2")));
+    cluster.waitUntil("the founders hold nothing", 30_000, () -> countReplicas(3, "node-0") == 0);
+    cluster.waitUntilSettled();
+    world.network().partition(List.of(0, 1, 2), List.of(3, 4, 5));
+    restartWithEmptyDisks(0, 1, 2);
+    world.runFor(5_000);
+    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
+    assertThat(getStatus(0).toString()).contains("waiting for nodes [3, 4, 5] to confirm");
+
+    world.network().heal();
+    cluster.waitUntilSettled();
+    assertAllKeysPresent(0);
+  }
+
+  @Test
+  void metadataShardThatLostEveryDiskIsNotFoundedAgain() {
+    start(4);
+    restartWithEmptyDisks(0, 1, 2);
+    world.runFor(5_000);
+    assertThat(cluster.findLeader(cluster.hosts().get(0), ShardId.METADATA)).isEmpty();
+    assertThat(getStatus(0).toString()).contains("every replica of the shard is lost");
+  }
+
+  @Test
+  void emptyMetadataReplicaRejoinsARestartedPeerWhileAnUnrelatedNodeIsDown() {
+    start(4);
+    getMachine(3).crash(POWER_LOSS);
+    getMachine(1).restart(POWER_LOSS);
+    restartWithEmptyDisks(0);
+    world.runFor(3_000);
+    assertThat(cluster.findLeader(cluster.hosts().get(0), ShardId.METADATA)).isPresent();
+  }
+
+  @Test
+  void runningNodeReplacesDamagedCheckpointsFromItsPeers() {
+    start(3);
+    forceCheckpoints();
+    Host damaged = cluster.hosts().getFirst();
+    damaged.engine().damageDatabases();
+    forceCheckpoints();
+    assertThat(world.getCounter("twofold.replicas.quarantined")).isPositive();
+    world.runFor(2_000);
+    cluster.waitUntilSettled();
+    assertThat(damaged.engine().listQuarantinedDatabases()).isEmpty();
+
+    getMachine(1).crash(POWER_LOSS);
+    world.runFor(1_500);
+    assertAllKeysPresent(0);
+  }
+
+  @Test
+  void shardThatIsDamagedOnEveryNodeKeepsItsFilesAndDoesNotServe() {
+    start(3);
+    forceCheckpoints();
+    cluster.hosts().forEach(host -> host.engine().damageDatabases());
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(5_000);
+    // A shard recovers only if some log still reaches back to its first entry.
+    List<String> stoppedShards =
+        getStatus(0).shards().stream()
+            .filter(shard -> shard.leader() == null)
+            .map(shard -> shard.shard().toString())
+            .toList();
+    assertThat(stoppedShards).contains(ShardId.METADATA.toString());
+    for (Host host : cluster.hosts()) {
+      assertThat(host.engine().listQuarantinedDatabases())
+          .containsExactlyInAnyOrderElementsOf(stoppedShards);
+    }
   }
 
   @Test
@@ -179,6 +254,29 @@ class SelfHealingTest {
     cluster.changeSchema(new SchemaChange.CreateCollection("items"));
     assertThat(submit(0, key -> new Operation.DocumentPut("items", key, "{}")).isCommitted())
         .isTrue();
+  }
+
+  /**
+   * Writes several times the log's retention size, so that the log alone cannot restore a shard.
+   */
+  private void forceCheckpoints() {
+    String json = "{\"text\":\"" + "x".repeat(1_000) + "\"}";
+    for (int i = 0; i < 30; i++) {
+      Reply reply = submit(1, key -> new Operation.DocumentPut("items", "large-" + key, json));
+      assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
+      world.runFor(100);
+    }
+  }
+
+  /** Also gives the nodes the newest configuration file. */
+  private void restartWithEmptyDisks(int... nodeIds) {
+    for (int nodeId : nodeIds) {
+      Host host = cluster.hosts().get(nodeId);
+      host.machine().crash(POWER_LOSS);
+      host.eraseDisk();
+      host.setClusterConfig(cluster.config());
+      host.machine().start();
+    }
   }
 
   private void addHosts(int count) {

@@ -5,10 +5,13 @@ import io.twofold.runtime.Invariants;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +23,9 @@ public final class MemoryStorageEngine implements StorageEngine {
   /** Each state is immutable once it is stored here. */
   private final Map<String, NavigableMap<byte[], byte[]>> states = new TreeMap<>();
 
+  private final Set<String> damagedNames = new HashSet<>();
+  private final Set<String> quarantinedNames = new TreeSet<>();
   private boolean diskFull;
-  private boolean corrupted;
   private boolean nextCommitFails;
 
   /** Returns an independent engine with the committed data of this one, and no faults. */
@@ -36,9 +40,13 @@ public final class MemoryStorageEngine implements StorageEngine {
     this.diskFull = diskFull;
   }
 
-  /** Makes reads fail, as they do after a checksum mismatch. */
-  public void setCorrupted(boolean corrupted) {
-    this.corrupted = corrupted;
+  /** Makes reads of the databases that exist now fail, as they do after a checksum mismatch. */
+  public void damageDatabases() {
+    damagedNames.addAll(states.keySet());
+  }
+
+  public List<String> listQuarantinedDatabases() {
+    return List.copyOf(quarantinedNames);
   }
 
   /** Makes the next commit fail, as it does after a failed fsync. */
@@ -54,6 +62,18 @@ public final class MemoryStorageEngine implements StorageEngine {
   @Override
   public void deleteDatabase(String name) {
     states.remove(name);
+    damagedNames.remove(name);
+  }
+
+  @Override
+  public void quarantineDatabase(String name) {
+    deleteDatabase(name);
+    quarantinedNames.add(name);
+  }
+
+  @Override
+  public void deleteQuarantinedDatabase(String name) {
+    quarantinedNames.remove(name);
   }
 
   @Override
@@ -73,7 +93,7 @@ public final class MemoryStorageEngine implements StorageEngine {
 
     @Override
     public Checkpoint openCheckpoint() throws IOException {
-      return new MemoryCheckpoint(getState());
+      return new MemoryCheckpoint(name, getState());
     }
 
     @Override
@@ -115,10 +135,12 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   private final class MemoryCheckpoint implements Checkpoint {
+    private final String name;
     private final NavigableMap<byte[], byte[]> state;
     private boolean closed;
 
-    MemoryCheckpoint(NavigableMap<byte[], byte[]> state) {
+    MemoryCheckpoint(String name, NavigableMap<byte[], byte[]> state) {
+      this.name = name;
       this.state = state;
     }
 
@@ -150,8 +172,8 @@ public final class MemoryStorageEngine implements StorageEngine {
 
     private void checkReadable() throws IOException {
       Invariants.check(!closed, "a checkpoint is open while it is read");
-      if (corrupted) {
-        throw new IOException("injected checksum mismatch");
+      if (damagedNames.contains(name)) {
+        throw new DamagedDataException("injected checksum mismatch");
       }
     }
   }

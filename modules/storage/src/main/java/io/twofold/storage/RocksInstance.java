@@ -66,7 +66,8 @@ final class RocksInstance {
 
   static RocksInstance openExisting(Path directory, RocksOptions options) throws IOException {
     if (!Files.exists(directory.resolve("CURRENT"))) {
-      throw new IOException("database " + directory + " is damaged: file CURRENT is missing");
+      throw new DamagedDataException(
+          "database " + directory + " is damaged: file CURRENT is missing");
     }
     SstCheckpointWriter.deleteStagedFiles(directory);
     return new RocksInstance(directory, options);
@@ -174,6 +175,9 @@ final class RocksInstance {
   IOException translateException(RocksDBException exception) {
     Status status = exception.getStatus();
     String message = "database " + directory + ": " + exception.getMessage();
+    if (status != null && status.getCode() == Status.Code.Corruption) {
+      return new DamagedDataException(message);
+    }
     return status != null && status.getSubCode() == Status.SubCode.NoSpace
         ? new DiskFullException(message)
         : new IOException(message, exception);

@@ -4,6 +4,7 @@ import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.rocksdb.NativeLibraryLoader;
@@ -58,6 +59,27 @@ public final class RocksStorageEngine implements StorageEngine {
   public void deleteDatabase(String name) throws IOException {
     databases.remove(name);
     RocksDatabase.delete(directory.resolve(name));
+  }
+
+  @Override
+  public void quarantineDatabase(String name) throws IOException {
+    Path target = getQuarantineDirectory(name);
+    if (Files.exists(target)) {
+      deleteDatabase(name);
+    } else {
+      databases.remove(name);
+      Files.move(directory.resolve(name), target, StandardCopyOption.ATOMIC_MOVE);
+      Directories.sync(directory);
+    }
+  }
+
+  @Override
+  public void deleteQuarantinedDatabase(String name) throws IOException {
+    Directories.deleteRecursively(getQuarantineDirectory(name));
+  }
+
+  private Path getQuarantineDirectory(String name) {
+    return directory.resolve(name + ".damaged");
   }
 
   @Override

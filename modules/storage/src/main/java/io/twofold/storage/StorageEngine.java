@@ -10,6 +10,15 @@ public interface StorageEngine extends AutoCloseable {
   /** Deletes a database that is not open. A crash leaves it whole or absent. */
   void deleteDatabase(String name) throws IOException;
 
+  /**
+   * Moves a damaged database that is not open aside, so that its name is free. If one of that name
+   * is in quarantine already, that older one stays and this one is deleted.
+   */
+  void quarantineDatabase(String name) throws IOException;
+
+  /** Deletes the quarantined database of this name, if there is one. */
+  void deleteQuarantinedDatabase(String name) throws IOException;
+
   /** Closes the engine and every database that is still open. */
   @Override
   void close();

@@ -83,8 +83,11 @@ class RocksStorageEngineTest {
     openDatabase();
 
     try (Checkpoint checkpoint = database.openCheckpoint()) {
-      assertThatThrownBy(() -> checkpoint.getAll(List.of(KEY))).hasMessageContaining("checksum");
+      assertThatThrownBy(() -> checkpoint.getAll(List.of(KEY)))
+          .isInstanceOf(DamagedDataException.class)
+          .hasMessageContaining("checksum");
       assertThatThrownBy(() -> checkpoint.scan(KeyRange.USER_KEYS, 10, 1000))
+          .isInstanceOf(DamagedDataException.class)
           .hasMessageContaining("checksum");
     }
   }
@@ -95,7 +98,26 @@ class RocksStorageEngineTest {
     database.close();
     Files.delete(findFiles("CURRENT").getFirst());
 
-    assertThatThrownBy(() -> engine.openDatabase(NAME)).hasMessageContaining("is damaged");
+    assertThatThrownBy(() -> engine.openDatabase(NAME))
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContaining("is damaged");
+  }
+
+  @Test
+  void quarantineFreesTheNameAndKeepsTheFirstDamagedFilesUntilTheyAreDeleted() throws IOException {
+    appendAndCommit(database.beginUpdate(List.of(), false), "value");
+    for (int i = 0; i < 2; i++) {
+      database.close();
+      engine.quarantineDatabase(NAME);
+      database = engine.openDatabase(NAME);
+    }
+    try (Checkpoint checkpoint = database.openCheckpoint()) {
+      assertThat(checkpoint.getAll(List.of(KEY))).containsOnlyNulls();
+    }
+    assertThat(findFiles(".sst")).hasSize(1);
+
+    engine.deleteQuarantinedDatabase(NAME);
+    assertThat(findFiles(".sst")).isEmpty();
   }
 
   @Test

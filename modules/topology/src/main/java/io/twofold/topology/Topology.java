@@ -38,6 +38,8 @@ public final class Topology {
     void onMetadata(ClusterMetadata metadata, boolean current);
 
     void onDiskVouchedFor();
+
+    boolean hasMetadataReplica();
   }
 
   private static final Logger logger = LoggerFactory.getLogger(Topology.class);
@@ -48,6 +50,8 @@ public final class Topology {
   private static final int METADATA_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 3;
   private static final int VOUCH_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 4;
   private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
+  private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
+  private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
 
   private final NodeRuntime runtime;
   private final ClusterConfig config;
@@ -60,6 +64,7 @@ public final class Topology {
   private final PeerDirectory peers = new PeerDirectory();
   private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
+  private final MetadataSurvey survey;
   private @Nullable Listener listener;
   private long incarnation;
   private long storedMetadataVersion;
@@ -86,6 +91,7 @@ public final class Topology {
             shard -> directory.getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER,
             config.settings());
     vouchChannel = new VouchChannel(loop, peers, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
+    survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     file = new MetadataFile(runtime);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
     metadata =
@@ -100,6 +106,7 @@ public final class Topology {
           this.listener = listener;
           incarnation = loop.random().nextLong();
           vouchChannel.listen(incarnation, listener::onDiskVouchedFor);
+          survey.listen(() -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), metadata));
           config.nodes().forEach(this::setAddress);
           loop.register(
               HEARTBEAT_ADDRESS,
@@ -127,6 +134,14 @@ public final class Topology {
   /** Returns whether a restart would begin with {@link #getMetadata}. Called on the first loop. */
   public boolean isMetadataStored() {
     return storedMetadataVersion == metadata.version();
+  }
+
+  /**
+   * Returns whether a new replica of the metadata shard cannot become part of a rival. Its node
+   * must have stored the placement, to report it to later surveys. Called on the first loop.
+   */
+  public boolean mayCreateMetadataReplica() {
+    return isMetadataStored() && (isMetadataCurrent || survey.getStallReason(metadata) == null);
   }
 
   /** Returns metadata that has every change completed before this call. */
@@ -242,6 +257,18 @@ public final class Topology {
             loop);
   }
 
+  private void surveyIfReplicaIsMissing() {
+    Listener replicas = requireNonNull(listener);
+    if (isMetadataCurrent || replicas.hasMetadataReplica()) {
+      return;
+    }
+    if (metadata.getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
+      survey.sendRound(metadata, this::adoptIfNewer);
+      setWarning(ShardId.METADATA, survey.getStallReason(metadata));
+      replicas.onMetadata(metadata, false);
+    }
+  }
+
   private void rebalanceIfLeader() {
     boolean leads = directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId();
     if (leads && !isRebalancing && !rebalancer.takeStep(metadata).equals(metadata)) {
@@ -256,6 +283,7 @@ public final class Topology {
     directory.onHeartbeatInterval();
     queueHeartbeat();
     rebalanceIfLeader();
+    surveyIfReplicaIsMissing();
   }
 
   private void queueHeartbeat() {
@@ -324,6 +352,10 @@ public final class Topology {
   }
 
   private void publishMetadata() {
+    if (!requireNonNull(listener).hasMetadataReplica()) {
+      // The survey's warning is outdated. A replica reports its own.
+      setWarning(ShardId.METADATA, null);
+    }
     for (Member member : metadata.members()) {
       setAddress(member.node());
       peers.addNode(member.id());

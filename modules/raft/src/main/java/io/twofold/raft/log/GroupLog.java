@@ -63,6 +63,12 @@ public interface GroupLog {
   boolean isCongested();
 
   /**
+   * Lets the shared log outgrow its size limit for the next seconds, because this group holds
+   * entries back for a replica that is catching up. Returns false if the disk has no room for that.
+   */
+  boolean tryExtendRetention();
+
+  /**
    * Returns whether this replica had called {@link #markRecovered}, and the witness has proved at
    * every start since then that the log lost nothing. False for a new group.
    */

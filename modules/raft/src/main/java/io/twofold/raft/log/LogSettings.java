@@ -9,7 +9,7 @@ public final class LogSettings {
       Setting.ofSize(
           "log_retention_size",
           "1GiB",
-          "Log that a node keeps for lagging replicas. It refuses new work at four times this size.");
+          "Log that a node keeps for lagging replicas. It refuses new work at four times this size, unless a replica that is catching up needs more.");
   public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize("log_cache_size", "128MiB", "Memory for recent log entries in each node.");
   public static final Setting<Long> DISK_RESERVE =

@@ -180,6 +180,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public boolean tryExtendRetention() {
+    return log.tryExtendRetention();
+  }
+
+  @Override
   public boolean isProvenIntact() {
     return provenIntact;
   }
@@ -190,6 +195,10 @@ final class SharedGroupLog implements GroupLog {
       recovered = true;
       write(describeState());
     }
+  }
+
+  void reopen() {
+    releasedIndex = getBaseIndex();
   }
 
   EventLoop getLoop() {

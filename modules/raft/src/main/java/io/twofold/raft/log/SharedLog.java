@@ -56,11 +56,15 @@ public final class SharedLog implements AutoCloseable {
     return log;
   }
 
-  /** Returns a group's log, creating it if it is absent. A group stays on its first loop. */
+  /**
+   * Returns a group's log, creating it if it is absent. A group stays on its first loop. Opening it
+   * again revokes its releases, as a restart does, because its checkpoint may be gone.
+   */
   public synchronized GroupLog openGroup(int groupId, EventLoop loop) {
     SharedGroupLog group = openGroups.get(groupId);
     if (group != null) {
       Invariants.check(group.getLoop().equals(loop), "a group's log stays on one loop");
+      group.reopen();
       return group;
     }
     LoopBatcher batcher = batchers.computeIfAbsent(loop, _ -> new LoopBatcher(loop, writer));
@@ -130,6 +134,14 @@ public final class SharedLog implements AutoCloseable {
 
   boolean isCongested() {
     return writer.isCongested();
+  }
+
+  boolean tryExtendRetention() {
+    if (isShortOfSpace()) {
+      return false;
+    }
+    space.extendRetention();
+    return true;
   }
 
   void countRelocation() {

@@ -5,6 +5,7 @@ import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,6 +16,12 @@ import org.slf4j.LoggerFactory;
  */
 final class SpaceManager {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceManager.class);
+
+  /** For how many polls after an extension a group is taken to be still holding entries back. */
+  private static final int EXTENSION_POLLS = 2;
+
+  /** For how many polls after an extension the size is unlimited, so that the log can shrink. */
+  private static final int EXTENSION_GRACE_POLLS = 40;
 
   /** Receives requests to need nothing before a position. */
   interface ReclaimListener {
@@ -32,6 +39,7 @@ final class SpaceManager {
   private final long retentionSize;
   private final long diskReserve;
   private final Map<Integer, Long> retainedPositions = new TreeMap<>();
+  private final AtomicInteger pollsSinceExtension = new AtomicInteger(EXTENSION_GRACE_POLLS);
   private long reclaimPosition;
   private long reclaimablePosition;
   private boolean mayRequestCopies = true;
@@ -71,7 +79,13 @@ final class SpaceManager {
   }
 
   boolean isExhausted() {
-    return diskLow || logSize > 4 * retentionSize;
+    return diskLow
+        || (logSize > 4 * retentionSize && pollsSinceExtension.get() >= EXTENSION_GRACE_POLLS);
+  }
+
+  /** See {@link GroupLog#tryExtendRetention}. Thread-safe. */
+  void extendRetention() {
+    pollsSinceExtension.set(0);
   }
 
   void onSynced(PendingWrite write) {
@@ -121,7 +135,10 @@ final class SpaceManager {
           LogSettings.DISK_RESERVE.key(),
           diskReserve);
     }
-    mayRequestCopies = true;
+    // Copying what a group holds back would only make the log grow faster.
+    mayRequestCopies =
+        pollsSinceExtension.updateAndGet(count -> Math.min(count + 1, EXTENSION_GRACE_POLLS))
+            > EXTENSION_POLLS;
     if (reclaimablePosition < reclaimPosition) {
       requestReclaim();
     }

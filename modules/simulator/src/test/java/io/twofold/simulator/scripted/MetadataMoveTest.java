@@ -62,6 +62,18 @@ class MetadataMoveTest {
   }
 
   @Test
+  void founderThatRestartsEmptyAfterAMoveFoundsNoRivalMetadataShard() {
+    drainFounderWhileItsDiskFills();
+    disk.clearFaults();
+    world.network().isolate(founder.id());
+    founder.machine().crash(CrashMode.POWER_LOSS);
+    founder.eraseDisk();
+    founder.machine().start();
+    world.runFor(3_000);
+    assertThat(cluster.findLeader(founder, ShardId.METADATA)).isEmpty();
+  }
+
+  @Test
   void nodeThatCouldNotStoreAMoveFoundsNoRivalMetadataShard() {
     drainFounderWhileItsDiskFills();
     disk.clearFaults();

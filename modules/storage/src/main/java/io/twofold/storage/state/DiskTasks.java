@@ -2,6 +2,7 @@ package io.twofold.storage.state;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ final class DiskTasks {
   private final String storeName;
   private final EventLoop loop;
   private final StorageResources resources;
+  private final Consumer<DamagedDataException> onDamaged;
   private final Counter diskFullCounter;
   private boolean diskFull;
   private volatile boolean closed;
@@ -27,7 +29,12 @@ final class DiskTasks {
     T run() throws IOException;
   }
 
-  DiskTasks(String storeName, EventLoop loop, StorageResources resources) {
+  DiskTasks(
+      String storeName,
+      EventLoop loop,
+      StorageResources resources,
+      Consumer<DamagedDataException> onDamaged) {
+    this.onDamaged = onDamaged;
     this.storeName = storeName;
     this.loop = loop;
     this.resources = resources;
@@ -39,7 +46,7 @@ final class DiskTasks {
     return diskFull;
   }
 
-  /** Runs a task that reads {@code checkpoint}, keeping it open. A failure stops the node. */
+  /** Runs a task that reads {@code checkpoint}, keeping it open. A failure ends the store. */
   <T> void read(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
     checkpoint.retain();
     Consumer<T> onResult =
@@ -47,7 +54,7 @@ final class DiskTasks {
           release(checkpoint);
           callback.accept(result);
         };
-    submit(resources.getReaders(), task, onResult, this::stopNode);
+    submit(resources.getReaders(), task, onResult, this::reportFailure);
   }
 
   /** Runs a task that writes, again and again while the disk is full. */
@@ -64,7 +71,7 @@ final class DiskTasks {
         });
   }
 
-  /** Runs a task that writes. A failure other than a full disk stops the node (R19). */
+  /** Runs a task that writes. A failure other than a full disk ends the store (R19). */
   <T> void write(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
     submit(
         resources.getWriters(),
@@ -72,7 +79,8 @@ final class DiskTasks {
         callback,
         failure -> {
           if (!(failure instanceof DiskFullException)) {
-            stopNode(failure);
+            reportFailure(failure);
+            return;
           }
           if (!diskFull) {
             LOG.warn("{} waits for disk space: {}", storeName, failure.getMessage());
@@ -119,7 +127,13 @@ final class DiskTasks {
     }
   }
 
-  private void stopNode(IOException cause) {
+  /** Reports damaged data to the store's owner. Any other failure stops the node. */
+  private void reportFailure(IOException cause) {
+    if (cause instanceof DamagedDataException damage) {
+      close();
+      onDamaged.accept(damage);
+      return;
+    }
     throw new UncheckedIOException(
         "storage of " + storeName + " failed: " + cause.getMessage(), cause);
   }

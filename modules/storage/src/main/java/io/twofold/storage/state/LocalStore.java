@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
+import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -60,13 +61,23 @@ public final class LocalStore {
   /** The part of its share that fills the active memtable; random, to spread checkpoints out. */
   private double checkpointFraction;
 
-  /** Reads the newest checkpoint of {@code database}, which this store then owns. Blocks. */
-  public LocalStore(String name, Database database, EventLoop loop, StorageResources resources)
+  /**
+   * Reads the newest checkpoint of {@code database}, which the caller closes after {@link #stop}.
+   * Blocks.
+   *
+   * @param onDamaged runs on the loop if a later access finds damaged data. No callback follows it.
+   */
+  public LocalStore(
+      String name,
+      Database database,
+      EventLoop loop,
+      StorageResources resources,
+      Consumer<DamagedDataException> onDamaged)
       throws IOException {
     this.database = database;
     this.loop = loop;
     this.resources = resources;
-    this.diskTasks = new DiskTasks(name, loop, resources);
+    this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
@@ -276,10 +287,9 @@ public final class LocalStore {
     return new SnapshotInstaller(database, diskTasks, this::replaceState);
   }
 
-  /** Closes the database, waiting for calls in progress. No callback follows. */
-  public void close() {
+  /** Releases the store's memory budget. No callback follows. */
+  public void stop() {
     diskTasks.close();
-    database.close();
     disableCache();
     transients.release();
     retireLinksBefore(null);

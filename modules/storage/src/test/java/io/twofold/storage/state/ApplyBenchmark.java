@@ -36,7 +36,8 @@ public final class ApplyBenchmark {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       try {
         Database database = new MemoryStorageEngine().openDatabase("row");
-        stores.add(new LocalStore("row", database, runtime.loops().getFirst(), resources));
+        stores.add(
+            new LocalStore("row", database, runtime.loops().getFirst(), resources, runtime::halt));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -1,0 +1,71 @@
+package io.twofold.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.raft.RaftMessage.SnapshotChunk;
+import io.twofold.runtime.Settings;
+import org.junit.jupiter.api.Test;
+
+/** Node 3 needs a snapshot while node 1 keeps writing. The log's retention size is 32 KiB. */
+class CatchUpTest {
+  private RaftCluster cluster;
+  private boolean wasCongested;
+
+  @Test
+  void throttleBelowTheWriteRateDoesNotKeepAFollowerBehind() {
+    startWithLaggingFollower(RaftCluster.SETTINGS.with(RaftSettings.CATCH_UP_RATE.key(), "4KiB"));
+    cluster.network.heal();
+    writeFor(3_000);
+    assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
+    assertThat(cluster.getCounter("snapshots.installed")).isEqualTo(1);
+  }
+
+  @Test
+  void logOutgrowsItsLimitForASlowSnapshotAndShrinksAfterIt() {
+    startWithLaggingFollower(RaftCluster.SETTINGS);
+    cluster.getNode(3).setMaxWorkerDelayMs(1_000);
+    cluster.network.heal();
+    writeFor(3_000);
+    assertThat(cluster.getCounter("snapshots.installed")).isZero();
+    assertThat(countRetainedEntries()).isGreaterThan(2_500);
+
+    cluster.getNode(3).setMaxWorkerDelayMs(1);
+    writeFor(3_000);
+    assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
+    assertThat(cluster.getCounter("snapshots.installed")).isEqualTo(1);
+    assertThat(countRetainedEntries()).isLessThan(1_000);
+    assertThat(wasCongested).isFalse();
+  }
+
+  @Test
+  void followerThatAnswersButMakesNoProgressDoesNotHoldTheLogBack() {
+    startWithLaggingFollower(RaftCluster.SETTINGS);
+    cluster.network.drop(RaftCluster.matchMessages(SnapshotChunk.class));
+    cluster.network.heal();
+    writeFor(12_000);
+    assertThat(countRetainedEntries()).isLessThan(1_000);
+    assertThat(wasCongested).isFalse();
+  }
+
+  private void startWithLaggingFollower(Settings settings) {
+    cluster = new RaftCluster(1, 3, settings);
+    cluster.commit(5);
+    cluster.network.isolate(3);
+    writeFor(2_000);
+  }
+
+  /** Proposes 1,000 commands a second, which is about three times the retention size. */
+  private void writeFor(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 10) {
+      for (int i = 0; i < 10; i++) {
+        cluster.propose(1);
+      }
+      cluster.world.runFor(10);
+      wasCongested |= cluster.getLog(1).isCongested();
+    }
+  }
+
+  private long countRetainedEntries() {
+    return cluster.getLog(1).getLastIndex() - cluster.getLog(1).getBaseIndex();
+  }
+}

@@ -1,0 +1,116 @@
+package io.twofold.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.raft.RaftGroup;
+import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.EventLoop;
+import io.twofold.storage.DamagedDataException;
+import io.twofold.storage.Database;
+import io.twofold.storage.state.LocalStore;
+import io.twofold.storage.state.StorageResources;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One replica from its start to its removal. Runs on the replica's loop; databases are opened and
+ * deleted on a worker, so that the loop's other shards keep running.
+ *
+ * <p>A damaged database is quarantined, and the replica restarts without a checkpoint. Raft then
+ * treats it as an empty disk (R18) and copies the shard from a peer (R19). The damaged files are
+ * kept until that has succeeded, in case the peers are damaged too.
+ */
+final class HostedReplica {
+  /** Starts the Raft group over an open store. */
+  interface GroupFactory {
+    RaftGroup startGroup(LocalStore store);
+  }
+
+  private record Running(LocalStore store, RaftGroup raft) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(HostedReplica.class);
+  private static final int RECOVERY_POLL_INTERVAL_MS = 1_000;
+
+  private final String name;
+  private final EventLoop loop;
+  private final DatabaseWorker databases;
+  private final StorageResources resources;
+  private final boolean hasPeers;
+  private final GroupFactory groupFactory;
+  private @Nullable Running running;
+  private Cancellable recoveryTimer = () -> {};
+  private boolean isStopped;
+
+  HostedReplica(
+      String name,
+      EventLoop loop,
+      DatabaseWorker databases,
+      StorageResources resources,
+      boolean hasPeers,
+      GroupFactory groupFactory) {
+    this.name = name;
+    this.loop = loop;
+    this.databases = databases;
+    this.resources = resources;
+    this.hasPeers = hasPeers;
+    this.groupFactory = groupFactory;
+  }
+
+  void start() {
+    databases.open(name, this::onOpened, this::repair);
+  }
+
+  /** Stops the replica for good. Its database stays open until it is deleted. */
+  void stop() {
+    isStopped = true;
+    stopGroup();
+  }
+
+  private void onOpened(Database database) {
+    if (isStopped) {
+      return;
+    }
+    try {
+      LocalStore store = new LocalStore(name, database, loop, resources, this::repair);
+      running = new Running(store, groupFactory.startGroup(store));
+      recoveryTimer = loop.scheduleRepeating(RECOVERY_POLL_INTERVAL_MS, this::pollRecovery);
+    } catch (DamagedDataException e) {
+      repair(e);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot open the data of " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void repair(DamagedDataException cause) {
+    if (isStopped) {
+      return;
+    }
+    if (!hasPeers) {
+      throw new UncheckedIOException(
+          "the only replica of " + name + " is damaged: " + cause.getMessage(), cause);
+    }
+    LOG.warn("{} is damaged and will be copied from a peer: {}", name, cause.getMessage());
+    stopGroup();
+    databases.quarantine(name);
+    start();
+  }
+
+  private void pollRecovery() {
+    if (requireNonNull(running).raft().getStatus().stallReason() == null) {
+      recoveryTimer.cancel();
+      databases.deleteQuarantined(name);
+    }
+  }
+
+  private void stopGroup() {
+    recoveryTimer.cancel();
+    if (running != null) {
+      running.raft().close();
+      running.store().stop();
+      running = null;
+    }
+  }
+}

@@ -2,9 +2,10 @@ package io.twofold.api;
 
 import io.twofold.model.Limits;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +14,9 @@ import org.jspecify.annotations.Nullable;
  * Hands items from any thread to one I/O thread in batches.
  *
  * <p>While little is in flight, an item wakes the I/O thread at once. Under load that thread polls
- * every millisecond instead, so a producer pays for one queue insertion and no wake-up, and each
- * network write carries many items. With many streams it polls less often, so that this stays true.
- * The owner bounds the number of items.
+ * instead, up to a millisecond apart, so a producer pays for one queue insertion and no wake-up,
+ * and each network write carries many items. With many streams it polls less often, so that this
+ * stays true. The owner bounds the number of items.
  */
 public final class Batcher<T> {
   /** The largest gRPC message of either side: a request or result at its limit, and framing. */
@@ -32,8 +33,14 @@ public final class Batcher<T> {
   /** The number of unanswered requests from which the I/O thread polls. */
   public static final int POLLING_THRESHOLD = 16;
 
-  private static final int MAX_POLL_INTERVAL_MS = 10;
-  private static final int STREAMS_PER_POLL_MS = 3;
+  private static final int MIN_POLL_INTERVAL_US = 400;
+  private static final int MAX_POLL_INTERVAL_US = 1_000;
+  private static final int POLL_INTERVAL_US_PER_REQUEST = 4;
+
+  /** Each further group of this many streams lengthens the interval by its own length. */
+  private static final int STREAMS_PER_GROUP = 3;
+
+  private static final int MAX_GROUP_COUNT = 10;
   private static final int MAX_ITEMS_PER_DRAIN = 4096;
 
   /** Runs on the I/O thread. */
@@ -52,10 +59,10 @@ public final class Batcher<T> {
 
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
-  private final ScheduledExecutorService ioThread;
+  private final Executor ioThread;
   private final Sink<T> sink;
 
-  public Batcher(ScheduledExecutorService ioThread, Sink<T> sink) {
+  public Batcher(Executor ioThread, Sink<T> sink) {
     this.ioThread = ioThread;
     this.sink = sink;
   }
@@ -93,13 +100,20 @@ public final class Batcher<T> {
     }
   }
 
+  private long computePollIntervalUs() {
+    long intervalUs = (long) sink.getInFlightCount() * POLL_INTERVAL_US_PER_REQUEST;
+    int groupCount = sink.getStreamCount() / STREAMS_PER_GROUP;
+    return Math.max(MIN_POLL_INTERVAL_US, Math.min(intervalUs, MAX_POLL_INTERVAL_US))
+        * Math.max(1, Math.min(groupCount, MAX_GROUP_COUNT));
+  }
+
   private void scheduleNextDrain(int itemCount) {
     if (itemCount > 0
         && itemCount < MAX_ITEMS_PER_DRAIN
         && sink.getInFlightCount() >= POLLING_THRESHOLD) {
-      int intervalMs =
-          Math.max(1, Math.min(sink.getStreamCount() / STREAMS_PER_POLL_MS, MAX_POLL_INTERVAL_MS));
-      ioThread.schedule(this::drain, intervalMs, TimeUnit.MILLISECONDS);
+      // Netty's own timer spins through the last half millisecond before a deadline.
+      CompletableFuture.delayedExecutor(computePollIntervalUs(), TimeUnit.MICROSECONDS, ioThread)
+          .execute(this::drain);
       return;
     }
     isDrainScheduled.set(false);

@@ -16,6 +16,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Settings;
@@ -208,7 +209,10 @@ final class PeerTransport {
       protected void initChannel(Channel channel) {
         channel.config().setWriteBufferWaterMark(WATER_MARK).setRecvByteBufAllocator(READ_BUFFERS);
         if (tls != null) {
-          channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+          SslHandler handler = tls.newHandler(channel.alloc());
+          // A silent peer never takes the closing alert, and the link must move on without it.
+          handler.setCloseNotifyFlushTimeoutMillis(1);
+          channel.pipeline().addLast(handler);
         }
         PeerConnection.install(PeerTransport.this, channel, dialingLink);
       }

@@ -48,7 +48,7 @@ final class RequestExecution implements Runnable {
   private final ExecutionBudget budget = new ExecutionBudget();
   private long resultBytes;
   private boolean isWaitingForRead;
-  private @Nullable ScanPage scannedPage;
+  private @Nullable ScanExecution runningScan;
 
   RequestExecution(
       RowParticipant participant,
@@ -128,6 +128,9 @@ final class RequestExecution implements Runnable {
           new TransactionError(ErrorCode.UNAVAILABLE, "a table of the transaction was dropped"));
       return null;
     }
+    if (command instanceof RowCommand.Scan scan) {
+      return scanRows(layout, scan);
+    }
     Hold hold = acquireLocks(layout, command);
     if (hold == null || (needsStoredRow(command) && !loadRow(hold))) {
       return null;
@@ -149,7 +152,7 @@ final class RequestExecution implements Runnable {
         RowEvaluator.evaluateCheck(layout, check, PendingWrite.readOwnRow(hold));
         yield NO_RESULT;
       }
-      case RowCommand.Scan scan -> scanRows(scan);
+      case RowCommand.Scan _ -> throw new IllegalArgumentException("a scan has no row");
     };
   }
 
@@ -157,7 +160,8 @@ final class RequestExecution implements Runnable {
   private @Nullable Hold acquireLocks(TableLayout layout, RowCommand command) {
     byte[] keyBytes = command.key();
     if (command.isWrite()) {
-      if (lockTable.acquire(attempt, layout.getPrefix(), LockMode.INTENTION, this) == null) {
+      if (lockTable.acquire(attempt, layout.getPrefix(), LockMode.INTENTION, this) == null
+          || !participant.getScannedRanges().lockForWrite(attempt, keyBytes, this)) {
         return null;
       }
       if (layout.isClustered()) {
@@ -247,21 +251,16 @@ final class RequestExecution implements Runnable {
     return NO_RESULT;
   }
 
-  private byte @Nullable [] scanRows(RowCommand.Scan scan) {
-    ScanPage page = scannedPage;
-    if (page != null) {
-      scannedPage = null;
-      return new RowResult(scan.columnCount(), page.toBytes()).toBytes();
+  private byte @Nullable [] scanRows(TableLayout layout, RowCommand.Scan scan) {
+    if (runningScan == null) {
+      runningScan = new ScanExecution(participant, attempt, layout, scan, this);
     }
-    RowScanner.readPage(
-        store,
-        attempt,
-        scan,
-        readPage -> {
-          scannedPage = readPage;
-          run();
-        });
-    return null;
+    ScanPage page = runningScan.advance();
+    if (page == null) {
+      return null;
+    }
+    runningScan = null;
+    return new RowResult(scan.columnCount(), page.toBytes()).toBytes();
   }
 
   private void requireWithinLimit(long byteCount, long limit, String subject) throws Rejection {

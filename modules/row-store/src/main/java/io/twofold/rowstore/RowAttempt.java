@@ -13,4 +13,7 @@ final class RowAttempt extends Attempt {
 
   /** An estimate of the memory that its locks and locked rows use. */
   long lockedBytes;
+
+  /** The row that it will write once a scanned range is free, or null. */
+  byte @Nullable [] awaitedRowKey;
 }

@@ -114,6 +114,10 @@ sealed interface RowCommand extends Message {
   record Scan(
       byte[] key, byte[] fromKey, byte[] toKey, int maxRowCount, int maxBytes, int columnCount)
       implements RowCommand {
+    Scan withToKey(byte[] newToKey) {
+      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount);
+    }
+
     @Override
     public LockMode getLockMode() {
       return LockMode.SHARED;

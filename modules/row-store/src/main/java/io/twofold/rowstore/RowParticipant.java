@@ -34,6 +34,8 @@ final class RowParticipant implements Participant<RowAttempt> {
   private final Supplier<Catalog> catalog;
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowAttempt> server;
+  private final ScannedRanges scannedRanges;
+  private long commitCount;
 
   /** Reused for every encoding, so that a prepared attempt's objects lie close together. */
   private ByteWriter buffer = new ByteWriter();
@@ -45,6 +47,7 @@ final class RowParticipant implements Participant<RowAttempt> {
     this.store = store;
     this.catalog = context.catalog();
     this.server = new ParticipantServer<>(store.loop(), store.shard(), store.term(), context, this);
+    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
   }
 
   void start() {
@@ -58,6 +61,15 @@ final class RowParticipant implements Participant<RowAttempt> {
 
   LockTable getLockTable() {
     return server.getLockTable();
+  }
+
+  ScannedRanges getScannedRanges() {
+    return scannedRanges;
+  }
+
+  /** Returns a number that changes whenever rows do. */
+  long getCommitCount() {
+    return commitCount;
   }
 
   @Nullable TableLayout findLayout(byte[] key) {
@@ -83,7 +95,9 @@ final class RowParticipant implements Participant<RowAttempt> {
         Integer.MAX_VALUE,
         entries -> {
           for (ReplicatedStore.Entry entry : entries) {
-            loadEscrowRows(PrepareRecord.restoreAttempt(entry, store.shard(), server), onReadDone);
+            RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);
+            scannedRanges.restore(attempt);
+            loadEscrowRows(attempt, onReadDone);
           }
           onReadDone.run();
         });
@@ -139,6 +153,7 @@ final class RowParticipant implements Participant<RowAttempt> {
       store.confirmLeadership(onDurable);
       return;
     }
+    commitCount++;
     for (Hold hold : attempt.getHolds()) {
       if (hold.getAttachment() instanceof PendingWrite write) {
         applyWrite(hold, write);
@@ -182,12 +197,19 @@ final class RowParticipant implements Participant<RowAttempt> {
   @Override
   public boolean isLeafKey(ByteKey key) {
     TableLayout layout = findLayout(key.bytes());
-    return layout != null && layout.decodeKey(key.bytes()).size() == layout.getKeyColumns().size();
+    return layout != null
+        && !RowKeys.isRangeLockKey(key.bytes())
+        && layout.decodeKey(key.bytes()).size() == layout.getKeyColumns().size();
   }
 
   @Override
   public String describeKey(ByteKey key) {
     TableLayout layout = findLayout(key.bytes());
-    return layout == null ? "a key of a dropped table" : layout.describeKey(key.bytes());
+    if (layout == null) {
+      return "a key of a dropped table";
+    }
+    return RowKeys.isRangeLockKey(key.bytes())
+        ? "a scanned range of table " + layout.getName()
+        : layout.describeKey(key.bytes());
   }
 }

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class RowScanner {
   private RowScanner() {}
 
-  /** Reads a range that the attempt has locked. {@code onRead} is always asynchronous. */
+  /** Reads the first rows of a range. {@code onRead} is always asynchronous. */
   static void readPage(
       ReplicatedStore store, RowAttempt attempt, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
     NavigableMap<byte[], Hold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);

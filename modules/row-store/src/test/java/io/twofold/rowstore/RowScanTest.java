@@ -98,6 +98,83 @@ class RowScanTest {
   }
 
   @Test
+  void tableScanConflictsOnlyWithWritesInsideItsPage() {
+    commitDepots(10, 20, 30, 40, 50);
+    Transaction laterWriter = shard.begin().prepare(addStock(50, 1));
+
+    Transaction scanner = shard.begin().execute(scanTable("depots", 2, null));
+
+    assertThat(listIds(scanner)).containsExactly(10L, 20L);
+    assertThat(shard.begin().prepare(putDepot(45, 1)).isWaiting()).isFalse();
+    assertThat(scanner.execute(putDepot(5, 1)).isWaiting()).isFalse();
+    laterWriter.commit();
+    Transaction phantom = shard.begin().prepare(putDepot(15, 1));
+    assertThat(phantom.isWaiting()).isTrue();
+    scanner.abort();
+    assertThat(phantom.isWaiting()).isFalse();
+  }
+
+  @Test
+  void pageThatLosesItsRowsWhileItWaitsEndsWhereItsLockEnds() {
+    commitDepots(10, 20, 30, 40);
+    Transaction writer = shard.begin().prepare(deleteDepot(10), deleteDepot(20), deleteDepot(30));
+    Transaction scanner = shard.begin().execute(scanTable("depots", 2, null));
+    assertThat(scanner.isWaiting()).isTrue();
+
+    writer.commit();
+
+    assertThat(listIds(scanner)).isEmpty();
+    String cursor = ((Result.Rows) scanner.getResults().getFirst()).cursor();
+    assertThat(listIds(scanner.execute(scanTable("depots", 2, cursor)))).containsExactly(40L);
+  }
+
+  @Test
+  void rangeOfAPreparedScanStaysLockedAcrossFailover() {
+    commitDepots(10, 20, 30, 40);
+    Transaction scanner = shard.begin().prepare(scanTable("depots", 2, null), putDepot(90, 1));
+    shard.failOver();
+
+    Transaction phantom = shard.begin().prepare(putDepot(15, 1));
+
+    assertThat(phantom.isWaiting()).isTrue();
+    assertThat(shard.begin().prepare(putDepot(35, 1)).isWaiting()).isFalse();
+    scanner.commit();
+    assertThat(phantom.isWaiting()).isFalse();
+  }
+
+  @Test
+  void laterScansDoNotStarveAWaitingWriter() {
+    Transaction firstScanner = shard.begin().execute(scanTable("depots", 0, null));
+    Transaction writer = shard.begin().prepare(putDepot(1, 1));
+    Transaction secondScanner = shard.begin().execute(scanTable("depots", 0, null));
+
+    firstScanner.abort();
+    writer.commit();
+
+    assertThat(listIds(secondScanner)).containsExactly(1L);
+  }
+
+  @Test
+  void scanPastTheLimitOfRangesLocksItsTable() {
+    commitDepots(10, 20, 30, 40);
+    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT; i++) {
+      shard.begin().execute(scanTable("events", 0, null));
+    }
+
+    assertThat(listIds(shard.begin().execute(scanTable("depots", 1, null)))).containsExactly(10L);
+    assertThat(shard.begin().prepare(putDepot(40, 1)).isWaiting()).isTrue();
+  }
+
+  private void commitDepots(long... ids) {
+    Arrays.stream(ids).forEach(id -> shard.commit(putDepot(id, 1)));
+  }
+
+  private static List<Long> listIds(Transaction scanner) {
+    Result.Rows page = (Result.Rows) scanner.getResults().getFirst();
+    return page.rows().stream().map(row -> row.get("id").asLong()).toList();
+  }
+
+  @Test
   void pagesOfLargeRowsAreCutByBytes() {
     for (int sequence = 0; sequence < 12; sequence++) {
       shard.commit(

@@ -1,6 +1,7 @@
 package io.twofold.server;
 
 import static io.twofold.server.Waiting.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.grpc.Grpc;
@@ -15,12 +16,16 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.logging.Logger;
+import java.util.logging.SimpleFormatter;
+import java.util.logging.StreamHandler;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,6 +34,17 @@ import org.junit.jupiter.api.Timeout;
 /** The limits of one stream, against a client of generated classes that ignores them. */
 @Timeout(60)
 class StreamBackpressureTest {
+  private static final Reply LARGE_REPLY =
+      new Reply(
+          null,
+          Status.COMMITTED,
+          List.of(new Result.Document("1".repeat(2 << 20))),
+          null,
+          false,
+          false,
+          null,
+          null);
+
   private final Queue<Proto.TaggedReply> replies = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<io.grpc.Status> failure = new CompletableFuture<>();
   private StubCluster cluster;
@@ -71,17 +87,7 @@ class StreamBackpressureTest {
 
   @Test
   void clientThatLeavesLargeRepliesUnreadIsDisconnected() {
-    Reply large =
-        new Reply(
-            null,
-            Status.COMMITTED,
-            List.of(new Result.Document("1".repeat(2 << 20))),
-            null,
-            false,
-            false,
-            null,
-            null);
-    cluster.script = call -> CompletableFuture.completedFuture(large);
+    cluster.script = call -> CompletableFuture.completedFuture(LARGE_REPLY);
     ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
     stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1000));
     waitUntil("the node has every request", () -> cluster.received.size() == 1000);
@@ -89,6 +95,36 @@ class StreamBackpressureTest {
     stream.request(Integer.MAX_VALUE);
     assertThat(failure.join().getCode()).isEqualTo(io.grpc.Status.Code.RESOURCE_EXHAUSTED);
     assertThat(replies).hasSizeLessThan(200);
+  }
+
+  @Test
+  void clientThatLeavesWithRepliesUnreadCausesNoWarning() {
+    cluster.script = call -> CompletableFuture.completedFuture(LARGE_REPLY);
+    ByteArrayOutputStream log = new ByteArrayOutputStream();
+    StreamHandler handler = new StreamHandler(log, new SimpleFormatter());
+    Logger grpcLogger = Logger.getLogger("io.grpc");
+    grpcLogger.addHandler(handler);
+    try {
+      ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+      stream.onNext(createBatch(new Request.OneShot(null, List.of()), 10));
+      waitUntil("the node has every request", () -> cluster.received.size() == 10);
+      waitForRoundTrip();
+      stream.cancel("the client leaves", null);
+      waitForRoundTrip();
+    } finally {
+      grpcLogger.removeHandler(handler);
+      handler.close();
+    }
+
+    assertThat(log.toString(UTF_8)).isEmpty();
+  }
+
+  /** Returns once the connection's I/O thread has handled everything that was sent before. */
+  private void waitForRoundTrip() {
+    assertThat(
+            TwofoldGrpc.newBlockingStub(channel)
+                .getStatus(Proto.GetStatusRequest.getDefaultInstance()))
+        .isNotNull();
   }
 
   private static Proto.RequestBatch createBatch(Request request, int count) {

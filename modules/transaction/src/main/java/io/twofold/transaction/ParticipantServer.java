@@ -24,6 +24,7 @@ import io.twofold.transaction.deadlock.DeadlockPolicies;
 import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.lock.LockTable;
 import java.util.Arrays;
+import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +100,11 @@ public final class ParticipantServer<A extends Attempt> {
 
   public LockTable getLockTable() {
     return lockTable;
+  }
+
+  /** Returns a view of the attempts that have not ended. */
+  public Collection<A> getAttempts() {
+    return attempts.getAll();
   }
 
   /** Returns an attempt that has not ended, or null. */

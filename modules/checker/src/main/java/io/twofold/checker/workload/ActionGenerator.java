@@ -122,7 +122,7 @@ final class ActionGenerator {
 
   private Action drawScan(int partition) {
     if (random.nextInt(4 + keyCount) == 0) {
-      return registers.scanTable();
+      return registers.scanTable(random.nextInt(4));
     }
     int fromSlot = random.nextInt(2);
     int toSlot = RowRegister.SLOT_COUNT - random.nextInt(2);

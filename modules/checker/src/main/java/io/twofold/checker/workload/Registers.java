@@ -7,10 +7,8 @@ import io.twofold.model.Result;
 import io.twofold.model.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -69,14 +67,14 @@ final class Registers {
             toSlot == RowRegister.SLOT_COUNT ? Map.of() : Map.of("slot", Value.of(toSlot)),
             limit,
             null);
-    return Action.ofRead(scan, result -> toReads((Result.Rows) result, range, true));
+    return Action.ofRead(scan, result -> toReads((Result.Rows) result, range));
   }
 
-  Action scanTable() {
+  Action scanTable(int limit) {
     List<RowRegister> range = listAllRows().toList();
     return Action.ofRead(
-        new Operation.RowScan(RowRegister.TABLE, Map.of(), Map.of(), Map.of(), 0, null),
-        result -> toReads((Result.Rows) result, range, false));
+        new Operation.RowScan(RowRegister.TABLE, Map.of(), Map.of(), Map.of(), limit, null),
+        result -> toReads((Result.Rows) result, range));
   }
 
   Stream<Action> readAll() {
@@ -86,23 +84,24 @@ final class Registers {
   }
 
   /** Returns a read of every row in a page, and of every absent row that the page covers. */
-  private List<Access> toReads(Result.Rows page, List<RowRegister> range, boolean sorted) {
+  private List<Access> toReads(Result.Rows page, List<RowRegister> range) {
     List<Access> reads = new ArrayList<>();
-    Set<RowRegister> absent = new LinkedHashSet<>(range);
-    int lastSlot = -1;
+    int nextIndex = 0;
     for (Map<String, Value> row : page.rows()) {
       RowRegister register = RowRegister.ofRow(payloads, row);
-      if (!absent.remove(register) || (sorted && register.slot() < lastSlot)) {
+      int index = range.indexOf(register);
+      if (index < nextIndex) {
         throw new IllegalArgumentException(
             register.key() + " is repeated, unsorted or not in range");
       }
-      lastSlot = register.slot();
+      range.subList(nextIndex, index).forEach(absent -> reads.add(toRead(absent, Result.NONE)));
       reads.add(toRead(register, new Result.Row(row)));
+      nextIndex = index + 1;
     }
-    for (RowRegister register : absent) {
-      if (page.cursor() == null || (sorted && register.slot() < lastSlot)) {
-        reads.add(toRead(register, Result.NONE));
-      }
+    if (page.cursor() == null) {
+      range
+          .subList(nextIndex, range.size())
+          .forEach(absent -> reads.add(toRead(absent, Result.NONE)));
     }
     return reads;
   }

@@ -16,6 +16,11 @@ public final class RowKeys {
   /** Holds one transient record for each prepared attempt. */
   public static final byte PREPARE_KEYSPACE = 2;
 
+  /**
+   * Stores nothing. Its keys name the locks of scanned ranges, and also start with the table id.
+   */
+  private static final byte RANGE_LOCK_KEYSPACE = 3;
+
   private RowKeys() {}
 
   public static byte[] encodeTablePrefix(int tableId) {
@@ -24,7 +29,25 @@ public final class RowKeys {
     return writer.toByteArray();
   }
 
-  /** Returns the table id of a row key, or of a partition or table prefix. */
+  /** Returns a writer that holds the prefix of the range locks of {@code key}'s table. */
+  public static ByteWriter startRangeLockKey(byte[] key) {
+    ByteWriter writer = new ByteWriter().writeByte(RANGE_LOCK_KEYSPACE);
+    KeyCodec.encodeInteger(decodeTableId(key), writer);
+    return writer;
+  }
+
+  /** Returns a reader of what follows the prefix that {@link #startRangeLockKey} wrote. */
+  public static ByteReader openRangeLockKey(byte[] lockKey) {
+    ByteReader reader = new ByteReader(lockKey, 1, lockKey.length - 1);
+    KeyCodec.decodeInteger(reader);
+    return reader;
+  }
+
+  public static boolean isRangeLockKey(byte[] lockKey) {
+    return lockKey[0] == RANGE_LOCK_KEYSPACE;
+  }
+
+  /** Returns the table id of a row key, a partition or table prefix, or a range lock. */
   public static int decodeTableId(byte[] key) {
     return (int) KeyCodec.decodeInteger(new ByteReader(key, 1, key.length - 1));
   }

@@ -16,6 +16,8 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
@@ -29,6 +31,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 
 /** The gRPC port. */
@@ -39,6 +42,14 @@ public final class GrpcServer implements AutoCloseable {
       Metadata.Key.of("authorization", Metadata.ASCII_STRING_MARSHALLER);
   private static final int MAX_IO_THREADS = 8;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
+
+  /** Referenced here because java.util.logging drops an unreferenced logger with its filter. */
+  private static final Logger TRANSPORT_LOGGER =
+      Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
+
+  static {
+    TRANSPORT_LOGGER.setFilter(logRecord -> !isCausedByDisconnect(logRecord.getThrown()));
+  }
 
   private final EventLoopGroup ioThreads;
   private final Server server;
@@ -96,6 +107,12 @@ public final class GrpcServer implements AutoCloseable {
   public void close() {
     server.shutdownNow();
     ioThreads.shutdownGracefully(50, 2000, TimeUnit.MILLISECONDS).awaitUninterruptibly();
+  }
+
+  /** gRPC warns when a client leaves while replies are unsent, which is no fault of either side. */
+  private static boolean isCausedByDisconnect(@Nullable Throwable failure) {
+    return failure instanceof Http2Exception http2
+        && (http2.error() == Http2Error.STREAM_CLOSED || http2.getCause() instanceof IOException);
   }
 
   private static ServerCredentials createCredentials(@Nullable NodeCertificate certificate)

@@ -1,0 +1,85 @@
+package io.twofold.rowstore;
+
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.lock.LockMode;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks and reads one shard's page of a scan.
+ *
+ * <p>A partition scan locks its partition. A table scan locks only the keys that its page covers.
+ * It finds their end by reading the page first, and reads again if anything has committed by the
+ * time it has the lock.
+ */
+final class ScanExecution {
+  private final RowParticipant participant;
+  private final RowAttempt attempt;
+  private final RowCommand.Scan scan;
+  private final Runnable continuation;
+
+  /** Null until a table scan has found the end of its page. */
+  private @Nullable ByteKey lockKey;
+
+  private byte[] endKey;
+  private @Nullable ScanPage page;
+  private long commitCountAtRead;
+  private boolean isLocked;
+
+  /** {@code continuation} runs when a call of {@link #advance} can get further than the last. */
+  ScanExecution(
+      RowParticipant participant,
+      RowAttempt attempt,
+      TableLayout layout,
+      RowCommand.Scan scan,
+      Runnable continuation) {
+    this.participant = participant;
+    this.attempt = attempt;
+    this.scan = scan;
+    this.continuation = continuation;
+    this.endKey = scan.toKey();
+    ByteKey prefix = new ByteKey(scan.key());
+    this.lockKey = prefix.equals(layout.getPrefix()) ? null : prefix;
+  }
+
+  /** Returns the page, or null if the scan must wait for a lock or a read. */
+  @Nullable ScanPage advance() {
+    if (lockKey == null) {
+      if (page == null) {
+        readPage();
+        return null;
+      }
+      endKey = Objects.requireNonNullElse(page.resumeKey(), endKey);
+      ByteKey rangeKey =
+          participant.getScannedRanges().add(attempt, scan.key(), scan.fromKey(), endKey);
+      lockKey = rangeKey != null ? rangeKey : new ByteKey(scan.key());
+    }
+    if (!isLocked) {
+      if (participant.getLockTable().acquire(attempt, lockKey, LockMode.SHARED, continuation)
+          == null) {
+        return null;
+      }
+      isLocked = true;
+      if (page == null || commitCountAtRead != participant.getCommitCount()) {
+        readPage();
+        return null;
+      }
+    }
+    return page;
+  }
+
+  private void readPage() {
+    commitCountAtRead = participant.getCommitCount();
+    RowScanner.readPage(
+        participant.getStore(),
+        attempt,
+        scan.withToKey(endKey),
+        read -> {
+          boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());
+          page = endsEarly ? new ScanPage(read.rows(), endKey) : read;
+          continuation.run();
+        });
+  }
+}

@@ -13,10 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Hands items from any thread to one I/O thread in batches.
  *
- * <p>While little is in flight, an item wakes the I/O thread at once. Under load that thread polls
- * instead, up to a millisecond apart, so a producer pays for one queue insertion and no wake-up,
- * and each network write carries many items. With many streams it polls less often, so that this
- * stays true. The owner bounds the number of items.
+ * <p>An item wakes the I/O thread at once, unless the sink asks that thread to poll. A producer
+ * then pays for one queue insertion and no wake-up, and each network write carries many items. The
+ * owner bounds the number of items.
  */
 public final class Batcher<T> {
   /** The largest gRPC message of either side: a request or result at its limit, and framing. */
@@ -30,17 +29,11 @@ public final class Batcher<T> {
   /** The size at which a sender starts another message. */
   public static final int TARGET_MESSAGE_BYTES = 128 << 10;
 
-  /** The number of unanswered requests from which the I/O thread polls. */
+  /** The number of unanswered requests below which polling would save no network write. */
   public static final int POLLING_THRESHOLD = 16;
 
-  private static final int MIN_POLL_INTERVAL_US = 400;
-  private static final int MAX_POLL_INTERVAL_US = 1_000;
-  private static final int POLL_INTERVAL_US_PER_REQUEST = 4;
-
-  /** Each further group of this many streams lengthens the interval by its own length. */
-  private static final int STREAMS_PER_GROUP = 3;
-
-  private static final int MAX_GROUP_COUNT = 10;
+  private static final int MAX_POLL_INTERVAL_US = 10_000;
+  private static final int POLL_INTERVAL_US_PER_STREAM = 330;
   private static final int MAX_ITEMS_PER_DRAIN = 4096;
 
   /** Runs on the I/O thread. */
@@ -50,11 +43,8 @@ public final class Batcher<T> {
     /** Ends a batch. */
     void flush();
 
-    /** Returns the number of unanswered requests, which measures the load. */
-    int getInFlightCount();
-
-    /** Returns the number of streams that share the load. Each poll may cost a packet on each. */
-    int getStreamCount();
+    /** Returns how long to collect items before the next batch, or 0 to be woken by the first. */
+    int getPollIntervalUs();
   }
 
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();
@@ -65,6 +55,11 @@ public final class Batcher<T> {
   public Batcher(Executor ioThread, Sink<T> sink) {
     this.ioThread = ioThread;
     this.sink = sink;
+  }
+
+  /** Returns the interval that bounds the packet rate when each poll writes to every stream. */
+  public static int computePollIntervalUs(int streamCount) {
+    return Math.min(streamCount * POLL_INTERVAL_US_PER_STREAM, MAX_POLL_INTERVAL_US);
   }
 
   /** Adds an item. Once the I/O thread has stopped, the item stays queued. */
@@ -100,19 +95,12 @@ public final class Batcher<T> {
     }
   }
 
-  private long computePollIntervalUs() {
-    long intervalUs = (long) sink.getInFlightCount() * POLL_INTERVAL_US_PER_REQUEST;
-    int groupCount = sink.getStreamCount() / STREAMS_PER_GROUP;
-    return Math.max(MIN_POLL_INTERVAL_US, Math.min(intervalUs, MAX_POLL_INTERVAL_US))
-        * Math.max(1, Math.min(groupCount, MAX_GROUP_COUNT));
-  }
-
   private void scheduleNextDrain(int itemCount) {
-    if (itemCount > 0
-        && itemCount < MAX_ITEMS_PER_DRAIN
-        && sink.getInFlightCount() >= POLLING_THRESHOLD) {
+    int intervalUs =
+        itemCount > 0 && itemCount < MAX_ITEMS_PER_DRAIN ? sink.getPollIntervalUs() : 0;
+    if (intervalUs > 0) {
       // Netty's own timer spins through the last half millisecond before a deadline.
-      CompletableFuture.delayedExecutor(computePollIntervalUs(), TimeUnit.MICROSECONDS, ioThread)
+      CompletableFuture.delayedExecutor(intervalUs, TimeUnit.MICROSECONDS, ioThread)
           .execute(this::drain);
       return;
     }

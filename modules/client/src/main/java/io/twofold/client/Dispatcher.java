@@ -39,6 +39,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   /** A call takes one permit, and one more for each multiple of this size. */
   private static final int BYTES_PER_PERMIT = 2048;
 
+  private static final int MIN_POLLED_STREAMS = 3;
+  private static final int HIGH_LOAD_CALL_COUNT = 256;
+
   private final EventLoop loop;
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
@@ -144,14 +147,16 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
   }
 
+  /** Waits longer as more calls are in flight, because the wait is then less of their latency. */
   @Override
-  public int getInFlightCount() {
-    return usedPermits.get();
-  }
-
-  @Override
-  public int getStreamCount() {
-    return flushedStreamCount;
+  public int getPollIntervalUs() {
+    int inFlightCount = usedPermits.get();
+    if (inFlightCount < Batcher.POLLING_THRESHOLD) {
+      return 0;
+    }
+    int intervalUs =
+        Batcher.computePollIntervalUs(Math.max(flushedStreamCount, MIN_POLLED_STREAMS));
+    return inFlightCount < HIGH_LOAD_CALL_COUNT ? intervalUs / 3 : intervalUs;
   }
 
   @Override

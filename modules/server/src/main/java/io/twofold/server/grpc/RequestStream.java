@@ -34,6 +34,9 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   /** Small reads can have large replies, so pausing the requests does not bound those. */
   private static final long MAX_UNREAD_REPLY_BYTES = 256L << 20;
 
+  /** Event loops reply in bursts. With few streams, each burst is a large enough batch. */
+  private static final int MAX_UNPOLLED_STREAMS = 4;
+
   record Answer(long tag, int requestBytes, Reply reply) {}
 
   private final ServerCallStreamObserver<byte[]> sender;
@@ -159,13 +162,11 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   }
 
   @Override
-  public int getInFlightCount() {
-    return inFlightCount;
-  }
-
-  @Override
-  public int getStreamCount() {
-    return busyStreamCount.get();
+  public int getPollIntervalUs() {
+    int streamCount = busyStreamCount.get();
+    return isBusy && streamCount > MAX_UNPOLLED_STREAMS
+        ? Batcher.computePollIntervalUs(streamCount)
+        : 0;
   }
 
   private void setBusy(boolean busy) {

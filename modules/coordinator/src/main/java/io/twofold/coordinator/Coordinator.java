@@ -15,6 +15,7 @@ import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
+import io.twofold.transaction.TransactionSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -70,7 +71,7 @@ public final class Coordinator {
         new Admission(
             Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW)),
             this::handle);
-    maxRunningTransactions = context.settings().get(CoordinatorSettings.MAX_RUNNING_TRANSACTIONS);
+    maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     retryCounter = context.meters().counter("twofold.coordinator.retries");
     inheritedCommitCounter = context.meters().counter("twofold.coordinator.inherited.commits");
     presumedAbortCounter = context.meters().counter("twofold.coordinator.presumed.aborts");

@@ -10,18 +10,12 @@ public final class CoordinatorSettings {
           "outcome_retention",
           "35d",
           "How long after the time in a transaction id its outcome is remembered.");
-  public static final Setting<Integer> MAX_RUNNING_TRANSACTIONS =
-      Setting.ofCount(
-          "max_running_transactions",
-          20_000,
-          "Running and queued transactions on one coordinator shard above which new ones are refused.");
   public static final Setting<Integer> ADMISSION_WINDOW =
       Setting.ofCount(
           "admission_window",
           1_536,
           "One-shot transactions that a coordinator shard starts before it queues further ones.");
-  public static final List<Setting<?>> ALL =
-      List.of(OUTCOME_RETENTION, MAX_RUNNING_TRANSACTIONS, ADMISSION_WINDOW);
+  public static final List<Setting<?>> ALL = List.of(OUTCOME_RETENTION, ADMISSION_WINDOW);
 
   private CoordinatorSettings() {}
 }

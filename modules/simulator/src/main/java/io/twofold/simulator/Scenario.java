@@ -110,7 +110,7 @@ record Scenario(
     choose.accept(StorageSettings.READ_CACHE_MEMORY, List.of("1KiB", "1MiB"));
     choose.accept(CoordinatorSettings.OUTCOME_RETENTION, List.of("300ms", "2s", "35d"));
     choose.accept(
-        CoordinatorSettings.MAX_RUNNING_TRANSACTIONS, List.of("8", "100", "100", "100", "100"));
+        TransactionSettings.MAX_RUNNING_TRANSACTIONS, List.of("8", "100", "100", "100", "100"));
     choose.accept(DocumentSettings.PLACEMENT, List.of("store", "coordinator"));
     choose.accept(TransactionSettings.DEADLOCK_POLICY, List.of("detector", "wound_wait"));
     choose.accept(TransactionSettings.LOCK_QUEUE_LIMIT, List.of("3", "100", "100"));

@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -72,6 +73,7 @@ public final class ParticipantServer<A extends Attempt> {
         new LockTable(
             loop,
             context.settings(),
+            computeWaiterBudget(context),
             meters,
             DeadlockPolicies.createPolicy(loop, shard, context),
             participant::describeKey);
@@ -133,6 +135,22 @@ public final class ParticipantServer<A extends Attempt> {
       attempts.inquireAboutAdopted(attempt);
     }
     return attempt;
+  }
+
+  /**
+   * A waiter occupies its coordinator shard and usually a few other participants. All waiters
+   * together may take half of the coordinators' limits, and those of a shard a quarter of its own.
+   */
+  private static int computeWaiterBudget(ClusterContext context) {
+    ShardCounts counts = context.shardCounts();
+    long clusterBudget =
+        (long) context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS)
+            * counts.coordinator()
+            / 2;
+    return (int)
+        Math.min(
+            clusterBudget / (counts.row() + counts.document()),
+            context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT) / 4);
   }
 
   private void onMessage(int senderNodeId, ByteReader reader) {

@@ -3,7 +3,7 @@ package io.twofold.transaction;
 import io.twofold.runtime.Setting;
 import java.util.List;
 
-/** The settings of participants and their lock tables. */
+/** The settings of lock tables, and the limits on open transactions. */
 public final class TransactionSettings {
   /** How deadlocks are broken. */
   public enum DeadlockPolicyKind {
@@ -44,13 +44,20 @@ public final class TransactionSettings {
           16_384,
           "The most open transactions on one row or document shard.");
 
+  public static final Setting<Integer> MAX_RUNNING_TRANSACTIONS =
+      Setting.ofCount(
+          "max_running_transactions",
+          20_000,
+          "Running and queued transactions on one coordinator shard above which new ones are refused.");
+
   public static final List<Setting<?>> ALL =
       List.of(
           DEADLOCK_POLICY,
           WOUND_GRACE_PERIOD,
           LOCK_QUEUE_LIMIT,
           LOCK_STALL_TIMEOUT,
-          PARTICIPANT_ATTEMPT_LIMIT);
+          PARTICIPANT_ATTEMPT_LIMIT,
+          MAX_RUNNING_TRANSACTIONS);
 
   private TransactionSettings() {}
 }

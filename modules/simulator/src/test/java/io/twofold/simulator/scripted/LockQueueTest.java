@@ -4,9 +4,11 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.runtime.Cancellable;
 import io.twofold.transaction.ParticipantRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -38,11 +40,11 @@ final class LockQueueTest extends ScriptedCluster {
   @EnumSource
   void commitOfAPreparedHolderPassesEveryFullQueue(StoreKind kind) {
     startCluster(
-        kind, "lock_queue_limit=20", "participant_attempt_limit=21", "max_running_transactions=20");
+        kind, "lock_queue_limit=4", "participant_attempt_limit=5", "max_running_transactions=4");
     Cancellable loss = network.drop(matchRequests(ParticipantRequest.Commit.class, first.shard()));
     assertThat(waitFor(submit(ID, first.readForUpdate(), first.increment())).isCommitted())
         .isTrue();
-    List<CompletableFuture<Reply>> waiters = submitWaiters(20);
+    List<CompletableFuture<Reply>> waiters = submitWaiters(4);
     world.runFor(50);
     assertThat(waitFor(submit(createId(), first.increment())).error().code())
         .isEqualTo(ErrorCode.OVERLOADED);
@@ -50,11 +52,40 @@ final class LockQueueTest extends ScriptedCluster {
 
     loss.cancel();
     assertThat(waiters).allMatch(reply -> waitFor(reply).isCommitted());
-    assertThat(readCounts(first)).containsExactly(21L);
+    assertThat(readCounts(first)).containsExactly(5L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void manySaturatedKeysLeaveRoomForOtherTransactions(StoreKind kind) {
+    startCluster(kind, "participant_attempt_limit=1600", "max_running_transactions=2000");
+    List<Tally> hotKeys = Stream.generate(() -> createTally(first.shard())).limit(100).toList();
+    String handle =
+        beginWith(ID, hotKeys.stream().map(Tally::readForUpdate).toArray(Operation[]::new));
+    List<CompletableFuture<Reply>> waiters = new ArrayList<>();
+    for (Tally hotKey : hotKeys) {
+      waiters.addAll(submitWaiters(hotKey, 30));
+      world.runFor(5);
+    }
+
+    assertThat(
+            call(createOneShot(createId(), 20, first.increment(), second.increment()))
+                .isCommitted())
+        .isTrue();
+    assertThat(call(createCommit(handle)).isCommitted()).isTrue();
+    long commitCount = waiters.stream().filter(reply -> waitFor(reply).isCommitted()).count();
+    List<Long> counts = readCounts(hotKeys.toArray(Tally[]::new));
+    assertThat(counts).allMatch(count -> count >= 4);
+    assertThat(counts.stream().mapToLong(Long::longValue).sum()).isEqualTo(commitCount);
+    assertThat(submitWaiters(first, 200)).allMatch(reply -> waitFor(reply).isCommitted());
   }
 
   private List<CompletableFuture<Reply>> submitWaiters(int count) {
-    return Stream.generate(() -> submit(createId(), first.readForUpdate(), first.increment()))
+    return submitWaiters(first, count);
+  }
+
+  private List<CompletableFuture<Reply>> submitWaiters(Tally tally, int count) {
+    return Stream.generate(() -> submit(createId(), tally.readForUpdate(), tally.increment()))
         .limit(count)
         .toList();
   }

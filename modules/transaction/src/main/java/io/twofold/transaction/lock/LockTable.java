@@ -43,22 +43,36 @@ public final class LockTable {
   /** Sparse, because following a collision chain costs a cache miss for each lock in it. */
   private static final float LOAD_FACTOR = 0.25f;
 
+  /** A queue this short is never refused for the sake of other keys. */
+  private static final int MIN_QUEUE_LIMIT = 4;
+
+  /** A queue may hold this many waiters for each that the table still has room for. */
+  private static final int QUEUE_LENGTH_PER_FREE_SLOT = 8;
+
   private final EventLoop loop;
   private final DeadlockPolicy deadlockPolicy;
   private final Function<ByteKey, String> keyDescriber;
   private final int maxQueueLength;
+  private final int waiterBudget;
   private final long stallTimeoutMs;
   private final Counter waitCounter;
   private final Map<ByteKey, Lock> locks = new HashMap<>(16, LOAD_FACTOR);
   private final Set<Lock> contendedLocks = new LinkedHashSet<>();
   private final FrequentKeys awaitedKeys = new FrequentKeys();
+  private int waiterCount;
   private long nextWaiterSequence;
   private boolean isReportScheduled;
 
-  /** Creates a table. {@code keyDescriber} names a key in error messages. */
+  /**
+   * Creates a table.
+   *
+   * @param waiterBudget the number of waiters that the queues of all keys share
+   * @param keyDescriber names a key in error messages
+   */
   public LockTable(
       EventLoop loop,
       Settings settings,
+      int waiterBudget,
       MeterRegistry meters,
       DeadlockPolicy deadlockPolicy,
       Function<ByteKey, String> keyDescriber) {
@@ -66,6 +80,7 @@ public final class LockTable {
     this.deadlockPolicy = deadlockPolicy;
     this.keyDescriber = keyDescriber;
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
+    this.waiterBudget = waiterBudget;
     this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
     this.waitCounter = meters.counter("twofold.lock.waits");
   }
@@ -127,7 +142,7 @@ public final class LockTable {
     Waiter waiter = owner.waiter;
     owner.waiter = null;
     if (waiter != null && waiter.lock.queue != null) {
-      waiter.lock.queue.remove(waiter);
+      dequeue(waiter.lock.queue, waiter);
       onLockChanged(waiter.lock);
     }
   }
@@ -210,7 +225,7 @@ public final class LockTable {
       @Nullable BooleanSupplier condition,
       Runnable continuation) {
     WaitQueue queue = getOrCreateQueue(lock);
-    if (queue.size() >= maxQueueLength) {
+    if (queue.size() >= getQueueLimit()) {
       refuse(
           owner,
           ErrorCode.OVERLOADED,
@@ -230,6 +245,21 @@ public final class LockTable {
     return true;
   }
 
+  /**
+   * Returns a limit that falls as the budget is used up. Saturated keys thus get equal shares, and
+   * their waiters cannot fill the admission limits that all transactions depend on.
+   */
+  private long getQueueLimit() {
+    long share = (long) QUEUE_LENGTH_PER_FREE_SLOT * (waiterBudget - waiterCount);
+    return Math.min(maxQueueLength, Math.max(MIN_QUEUE_LIMIT, share));
+  }
+
+  private void dequeue(WaitQueue queue, Waiter waiter) {
+    if (queue.remove(waiter)) {
+      waiterCount--;
+    }
+  }
+
   private Waiter createWaiter(
       Lock lock,
       LockOwner owner,
@@ -238,6 +268,7 @@ public final class LockTable {
       Runnable continuation) {
     Invariants.check(owner.waiter == null, "an owner waits for one key at a time");
     waitCounter.increment();
+    waiterCount++;
     awaitedKeys.add(lock.key, loop.nowMs());
     Waiter waiter =
         new Waiter(lock, owner, mode, condition, continuation, nextWaiterSequence++, loop.nowMs());
@@ -293,7 +324,7 @@ public final class LockTable {
       } else {
         grant(lock, waiter.owner, waiter.mode, isPassingWaiters);
       }
-      queue.remove(waiter);
+      dequeue(queue, waiter);
     }
     group.forEach(LockTable::resumeWaiter);
     if (queue.size() == 0) {
@@ -308,7 +339,7 @@ public final class LockTable {
   private void resumeConditionWaiters(Lock lock, WaitQueue queue) {
     for (Waiter waiter : List.copyOf(queue.conditionWaiters)) {
       if (waiter.owner.waiter == waiter && requireNonNull(waiter.condition).getAsBoolean()) {
-        queue.remove(waiter);
+        dequeue(queue, waiter);
         // It has waited its turn already. Behind the queue, later requests could block it again.
         if (waiter.owner.findHold(lock) == null && lock.admitsMode(waiter.mode)) {
           grant(lock, waiter.owner, waiter.mode, isPassingWaiters(lock));

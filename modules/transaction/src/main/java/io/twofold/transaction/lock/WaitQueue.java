@@ -53,16 +53,17 @@ final class WaitQueue {
     (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).add(waiter);
   }
 
-  void remove(Waiter waiter) {
+  /** Returns whether the waiter was in the queue. */
+  boolean remove(Waiter waiter) {
     if (waiter.timeout != null) {
       waiter.timeout.cancel();
     }
     blockingWaiters.remove(waiter);
     if (waiter == upgrader) {
       upgrader = null;
-    } else {
-      (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).remove(waiter);
+      return true;
     }
+    return (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).remove(waiter);
   }
 
   int size() {

@@ -23,7 +23,12 @@ final class LockTableFixture implements DeadlockPolicy {
   LockTableFixture(Settings settings) {
     table =
         new LockTable(
-            loop, settings, new SimpleMeterRegistry(), this, key -> new String(key.bytes(), UTF_8));
+            loop,
+            settings,
+            Integer.MAX_VALUE,
+            new SimpleMeterRegistry(),
+            this,
+            key -> new String(key.bytes(), UTF_8));
   }
 
   static ByteKey toKey(String name) {

@@ -22,6 +22,7 @@ final class LeaderReads {
   private final LocalStore localStore;
   private final UnappliedWrites unappliedWrites;
   private List<Miss> misses = new ArrayList<>();
+  private long appliedBatchCount;
   private int pendingCount;
   private boolean closed;
 
@@ -39,8 +40,7 @@ final class LeaderReads {
   }
 
   void get(Key key, Consumer<byte @Nullable []> callback) {
-    Lookup lookup = new Lookup(key);
-    unappliedWrites.lookUp(lookup);
+    Lookup lookup = beginLookup(key);
     if (!lookup.isComplete()) {
       localStore.lookUpInMemory(lookup);
     }
@@ -55,8 +55,25 @@ final class LeaderReads {
     pendingCount++;
   }
 
+  void onBatchApplied() {
+    appliedBatchCount++;
+    removeFlushedWrites();
+  }
+
   void close() {
     closed = true;
+  }
+
+  private Lookup beginLookup(Key key) {
+    removeFlushedWrites();
+    Lookup lookup = new Lookup(key);
+    unappliedWrites.lookUp(lookup);
+    return lookup;
+  }
+
+  /** Leaves each write in exactly one layer, or a suffix would be read twice. */
+  private void removeFlushedWrites() {
+    unappliedWrites.removeBatches(appliedBatchCount - localStore.getPendingBatchCount());
   }
 
   private void readMisses() {
@@ -74,8 +91,7 @@ final class LeaderReads {
   private void completeMisses(List<Miss> batch, DiskRead result) {
     for (int i = 0; i < batch.size() && !closed; i++) {
       pendingCount--;
-      Lookup lookup = new Lookup(batch.get(i).key());
-      unappliedWrites.lookUp(lookup);
+      Lookup lookup = beginLookup(batch.get(i).key());
       result.complete(i, lookup);
       batch.get(i).callback().accept(lookup.getValue());
     }

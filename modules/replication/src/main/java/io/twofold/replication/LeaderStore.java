@@ -97,7 +97,7 @@ final class LeaderStore implements ReplicatedStore {
   public void put(byte[] key, byte[] value) {
     if (openBatch()) {
       batch.put(key, value);
-      unappliedWrites.addValue(lastBatchNumber, Key.of(key), value);
+      unappliedWrites.addValue(lastBatchNumber, key, value);
     }
   }
 
@@ -105,7 +105,7 @@ final class LeaderStore implements ReplicatedStore {
   public void delete(byte[] key) {
     if (openBatch()) {
       batch.delete(key);
-      unappliedWrites.addValue(lastBatchNumber, Key.of(key), null);
+      unappliedWrites.addValue(lastBatchNumber, key, null);
     }
   }
 
@@ -113,7 +113,7 @@ final class LeaderStore implements ReplicatedStore {
   public void append(byte[] key, byte[] suffix) {
     if (openBatch()) {
       batch.append(key, suffix);
-      unappliedWrites.addSuffix(lastBatchNumber, Key.of(key), suffix);
+      unappliedWrites.addSuffix(lastBatchNumber, key, suffix);
     }
   }
 
@@ -221,7 +221,8 @@ final class LeaderStore implements ReplicatedStore {
   void onBatchApplied(int byteCount) {
     unappliedBytes -= byteCount;
     Invariants.check(unappliedBytes >= 0, "a leader applies only the batches that it proposed");
-    unappliedWrites.removeBatch(++appliedBatchNumber);
+    appliedBatchNumber++;
+    reads.onBatchApplied();
     while (!waiters.isEmpty() && waiters.getFirst().batchNumber() <= appliedBatchNumber) {
       waiters.removeFirst().callback().run();
     }

@@ -6,90 +6,160 @@ import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's writes that Raft has not yet applied: the newest layer of its reads. */
+/**
+ * The leader's writes that the local store's tables do not yet hold: the newest layer of its reads.
+ *
+ * <p>Writes have ascending positions in a ring, and each links to the previous one of its hash
+ * bucket. A link below {@link #firstPosition} ends a chain, so removing a write touches no bucket.
+ */
 final class UnappliedWrites {
-  private final ArrayDeque<Write> writes = new ArrayDeque<>();
-  private final Map<Key, Write> newestWrites = new HashMap<>();
-  private final ArrayDeque<DeletedRange> deletedRanges = new ArrayDeque<>();
-  private long nextPosition;
+  private static final int MIN_CAPACITY = 256;
 
+  /** An empty ring above this capacity is replaced by a small one. */
+  private static final int MAX_IDLE_CAPACITY = 8192;
+
+  private final ArrayDeque<DeletedRange> deletedRanges = new ArrayDeque<>();
+  private Ring ring = new Ring(MIN_CAPACITY);
+  private long firstPosition = 1;
+  private long nextPosition = 1;
+  private long removedBatchNumber;
+
+  /** Hides the writes before {@code position}. */
   private record DeletedRange(long batchNumber, long position, KeyRange range) {}
 
-  private static final class Write {
-    final long batchNumber;
-    final long position;
-    final Key key;
+  /** Parallel arrays by position, and the newest position of each bucket. */
+  private static final class Ring {
+    final long[] newestPositions;
+    final long[] previousPositions;
+    final long[] batchNumbers;
+    final int[] hashes;
+    final boolean[] isAppend;
+    final byte[] @Nullable [] keys;
 
-    /** The value, the appended suffix, or null for a deletion. */
-    final byte @Nullable [] bytes;
+    /** The values or the appended suffixes, and null for a deletion. */
+    final byte[] @Nullable [] values;
 
-    final boolean isAppend;
-    @Nullable Write previous;
-    boolean applied;
+    Ring(int capacity) {
+      newestPositions = new long[capacity];
+      previousPositions = new long[capacity];
+      batchNumbers = new long[capacity];
+      hashes = new int[capacity];
+      isAppend = new boolean[capacity];
+      keys = new byte[capacity][];
+      values = new byte[capacity][];
+    }
 
-    Write(long batchNumber, long position, Key key, byte @Nullable [] bytes, boolean isAppend) {
-      this.batchNumber = batchNumber;
-      this.position = position;
-      this.key = key;
-      this.bytes = bytes;
-      this.isAppend = isAppend;
+    int getCapacity() {
+      return hashes.length;
+    }
+
+    int getIndex(long positionOrHash) {
+      return (int) positionOrHash & (getCapacity() - 1);
+    }
+
+    void set(
+        long position,
+        long batchNumber,
+        int hash,
+        byte @Nullable [] key,
+        byte @Nullable [] value,
+        boolean isSuffix) {
+      int index = getIndex(position);
+      previousPositions[index] = newestPositions[getIndex(hash)];
+      newestPositions[getIndex(hash)] = position;
+      batchNumbers[index] = batchNumber;
+      hashes[index] = hash;
+      isAppend[index] = isSuffix;
+      keys[index] = key;
+      values[index] = value;
     }
   }
 
   /** Records a new value, or null for a deletion. */
-  void addValue(long batchNumber, Key key, byte @Nullable [] value) {
-    add(new Write(batchNumber, nextPosition++, key, value, false));
+  void addValue(long batchNumber, byte[] key, byte @Nullable [] value) {
+    add(batchNumber, key, value, false);
   }
 
-  void addSuffix(long batchNumber, Key key, byte[] suffix) {
-    add(new Write(batchNumber, nextPosition++, key, suffix, true));
+  void addSuffix(long batchNumber, byte[] key, byte[] suffix) {
+    add(batchNumber, key, suffix, true);
   }
 
   void addDeletedRange(long batchNumber, KeyRange range) {
-    deletedRanges.add(new DeletedRange(batchNumber, nextPosition++, range));
+    deletedRanges.add(new DeletedRange(batchNumber, nextPosition, range));
   }
 
-  /** Forgets the writes of the oldest batch, which the local store now holds. */
-  void removeBatch(long batchNumber) {
-    while (!writes.isEmpty() && writes.getFirst().batchNumber == batchNumber) {
-      Write write = writes.removeFirst();
-      write.applied = true;
-      write.previous = null;
-      newestWrites.remove(write.key, write);
+  /** Forgets the writes of the batches up to {@code batchNumber}. */
+  void removeBatches(long batchNumber) {
+    if (batchNumber == removedBatchNumber) {
+      return;
     }
-    while (!deletedRanges.isEmpty() && deletedRanges.getFirst().batchNumber() == batchNumber) {
+    removedBatchNumber = batchNumber;
+    for (; firstPosition < nextPosition; firstPosition++) {
+      int index = ring.getIndex(firstPosition);
+      if (ring.batchNumbers[index] > batchNumber) {
+        break;
+      }
+      ring.keys[index] = null;
+      ring.values[index] = null;
+    }
+    while (!deletedRanges.isEmpty() && deletedRanges.getFirst().batchNumber() <= batchNumber) {
       deletedRanges.removeFirst();
     }
+    if (firstPosition == nextPosition && ring.getCapacity() > MAX_IDLE_CAPACITY) {
+      ring = new Ring(MIN_CAPACITY);
+    }
   }
 
+  /** Contributes this layer to a lookup, whose key must span its whole array. */
   void lookUp(Lookup lookup) {
-    long deletionPosition = findNewestRangeDeletion(lookup.getKey());
-    for (Write write = newestWrites.get(lookup.getKey());
-        write != null && !write.applied && write.position > deletionPosition;
-        write = write.previous) {
-      if (!write.isAppend) {
-        lookup.complete(write.bytes);
-        return;
+    Key key = lookup.getKey();
+    long deletionPosition = deletedRanges.isEmpty() ? 0 : findNewestRangeDeletion(key);
+    long oldestPosition = Math.max(firstPosition, deletionPosition);
+    long position = ring.newestPositions[ring.getIndex(key.hashCode())];
+    while (position >= oldestPosition) {
+      int index = ring.getIndex(position);
+      if (ring.hashes[index] == key.hashCode() && Arrays.equals(ring.keys[index], key.array())) {
+        if (!ring.isAppend[index]) {
+          lookup.complete(ring.values[index]);
+          return;
+        }
+        lookup.addEarlierSuffix(requireNonNull(ring.values[index]));
       }
-      lookup.addEarlierSuffix(requireNonNull(write.bytes));
+      position = ring.previousPositions[index];
     }
-    if (deletionPosition >= 0) {
+    if (deletionPosition > 0) {
       lookup.complete(null);
     }
   }
 
-  private void add(Write write) {
-    writes.add(write);
-    write.previous = newestWrites.put(write.key, write);
+  private void add(long batchNumber, byte[] key, byte @Nullable [] value, boolean isAppend) {
+    if (nextPosition - firstPosition == ring.getCapacity()) {
+      growRing();
+    }
+    ring.set(nextPosition++, batchNumber, Key.of(key).hashCode(), key, value, isAppend);
   }
 
-  /** Returns the deletion's position, or -1. */
+  private void growRing() {
+    Ring old = ring;
+    ring = new Ring(2 * old.getCapacity());
+    for (long position = firstPosition; position < nextPosition; position++) {
+      int i = old.getIndex(position);
+      ring.set(
+          position,
+          old.batchNumbers[i],
+          old.hashes[i],
+          old.keys[i],
+          old.values[i],
+          old.isAppend[i]);
+    }
+  }
+
+  /** Returns the deletion's position, or 0. */
   private long findNewestRangeDeletion(Key key) {
-    long position = -1;
+    long position = 0;
     for (DeletedRange deleted : deletedRanges) {
       if (key.isIn(deleted.range())) {
         position = deleted.position();

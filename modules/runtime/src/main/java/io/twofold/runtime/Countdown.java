@@ -1,5 +1,6 @@
 package io.twofold.runtime;
 
+import java.util.List;
 import java.util.function.BiConsumer;
 
 /** Joins parallel calls on one loop, whose callbacks may be synchronous. */
@@ -14,14 +15,16 @@ public final class Countdown implements Runnable {
   }
 
   /** Starts a task for each item, and runs {@code onCompleted} once each has run its callback. */
-  public static <T> void runAll(
-      Iterable<T> items, BiConsumer<T, Runnable> task, Runnable onCompleted) {
-    Countdown countdown = new Countdown(1, onCompleted);
-    for (T item : items) {
-      countdown.remainingCount++;
-      task.accept(item, countdown);
+  public static <T> void runAll(List<T> items, BiConsumer<T, Runnable> task, Runnable onCompleted) {
+    int count = items.size();
+    if (count == 0) {
+      onCompleted.run();
+      return;
     }
-    countdown.run();
+    Runnable onItemCompleted = count == 1 ? onCompleted : new Countdown(count, onCompleted);
+    for (int i = 0; i < count; i++) {
+      task.accept(items.get(i), onItemCompleted);
+    }
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twofold.storage;
 
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,7 @@ final class RocksInstance {
   private final RocksDB rocksDb;
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final Set<RocksCheckpoint> checkpoints = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasRecentReads;
   private volatile boolean retired;
   private volatile boolean closed;
 
@@ -133,6 +135,10 @@ final class RocksInstance {
 
   /** Adds SST files in one synced manifest record. */
   void ingest(List<String> files) throws IOException {
+    if (hasRecentReads) {
+      hasRecentReads = false;
+      loadIntoPageCache(files);
+    }
     callNative(
         () -> {
           try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
@@ -140,6 +146,16 @@ final class RocksInstance {
           }
           return true;
         });
+  }
+
+  /**
+   * RocksJava's file writer evicts what it writes. One sequential read is much cheaper than the
+   * random ones that a leader would otherwise need.
+   */
+  private static void loadIntoPageCache(List<String> files) throws IOException {
+    for (String file : files) {
+      Files.copy(Path.of(file), OutputStream.nullOutputStream());
+    }
   }
 
   int countLevel0Files() throws IOException {
@@ -222,6 +238,9 @@ final class RocksInstance {
      */
     @Override
     public List<byte @Nullable []> getAll(List<byte[]> keys) throws IOException {
+      if (!hasRecentReads) {
+        hasRecentReads = true;
+      }
       List<byte @Nullable []> values = new ArrayList<>(keys.size());
       callNative(
           () -> {

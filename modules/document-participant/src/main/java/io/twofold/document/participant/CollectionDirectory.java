@@ -1,6 +1,7 @@
 package io.twofold.document.participant;
 
 import io.twofold.model.Catalog;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -9,6 +10,7 @@ import java.util.function.Supplier;
 final class CollectionDirectory {
   private final Supplier<Catalog> catalogSupplier;
   private final Map<Integer, String> names = new HashMap<>();
+  private final BitSet liveIds = new BitSet();
   private Catalog catalog = Catalog.EMPTY;
 
   CollectionDirectory(Supplier<Catalog> catalogSupplier) {
@@ -17,7 +19,7 @@ final class CollectionDirectory {
 
   boolean isDropped(int collectionId) {
     refreshNames();
-    return collectionId < catalog.nextId() && !names.containsKey(collectionId);
+    return collectionId < catalog.nextId() && !liveIds.get(collectionId);
   }
 
   /** Returns the number of tables and collections that were ever dropped. */
@@ -38,6 +40,8 @@ final class CollectionDirectory {
       catalog = newest;
       names.clear();
       newest.collections().values().forEach(entry -> names.put(entry.id(), entry.name()));
+      liveIds.clear();
+      names.keySet().forEach(liveIds::set);
     }
   }
 }

@@ -68,7 +68,8 @@ final class CommandExecution {
     this.results = new ArrayList<>(commands.size());
     this.decodedCommands = new DocumentCommand[commands.size()];
     for (int index = 0; index < decodedCommands.length; index++) {
-      decodedCommands[index] = DocumentCommand.decode(commands.get(index).bytes());
+      decodedCommands[index] =
+          DocumentCommand.decode(commands.get(index).bytes(), participant.paths());
     }
     this.exclusiveKeys = findExclusiveKeys(decodedCommands);
   }

@@ -7,10 +7,8 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.transaction.Attempt;
 import io.twofold.transaction.lock.Hold;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +26,9 @@ final class DocumentAttempt extends Attempt {
     /** Whether an intent with the draft's edits is known to be durable. */
     boolean isPrepared;
 
+    /** The version of the document with that intent. */
+    long intentVersion;
+
     Access(ByteKey key, Document document) {
       this.key = key;
       this.version = document.version();
@@ -35,14 +36,11 @@ final class DocumentAttempt extends Attempt {
     }
   }
 
-  /** An intent, and the version of the document that showed it. */
-  record ObservedIntent(long version, Intent intent) {}
-
   /** The documents that the attempt has read or written, in locking order. */
   final List<Access> accesses = new ArrayList<>(1);
 
   /** The intents of this attempt that this participant has written or found. */
-  final Map<ByteKey, ObservedIntent> intents = LinkedHashMap.newLinkedHashMap(1);
+  final IntentTable intents = new IntentTable();
 
   long writtenBytes;
 

@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ParsedJson;
+import io.twofold.document.json.PathCache;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -96,7 +97,7 @@ sealed interface DocumentCommand extends Message {
     }
   }
 
-  static DocumentCommand decode(byte[] bytes) {
+  static DocumentCommand decode(byte[] bytes, PathCache paths) {
     ByteReader reader = new ByteReader(bytes);
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
@@ -109,7 +110,7 @@ sealed interface DocumentCommand extends Message {
               reader.readOptional(ByteReader::readBoolean),
               reader.readOptional(ByteReader::readBytes),
               reader.readOptional(ByteReader::readVarintAsInt));
-      case 2 -> new Write(key, reader.readEnum(Precondition.VALUES), Edit.decode(reader));
+      case 2 -> new Write(key, reader.readEnum(Precondition.VALUES), Edit.decode(reader, paths));
       default -> throw new DecodingException("unknown document command type " + type);
     };
   }

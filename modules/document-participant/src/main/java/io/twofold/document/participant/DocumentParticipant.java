@@ -1,10 +1,8 @@
 package io.twofold.document.participant;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
+import io.twofold.document.json.PathCache;
 import io.twofold.document.participant.DocumentAttempt.Access;
-import io.twofold.document.participant.DocumentAttempt.ObservedIntent;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
@@ -35,6 +33,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   private final DocumentStore store;
   private final IntentProtocol intentProtocol;
   private final CollectionDirectory collections;
+  private final PathCache paths = new PathCache();
   private final ParticipantServer<DocumentAttempt> server;
   private final Counter inheritedIntentCounter;
   private final Counter conflictCounter;
@@ -139,8 +138,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     boolean needsConfirmation = false;
     for (Access access : attempt.accesses) {
       if (access.isPrepared) {
-        long version = requireNonNull(attempt.intents.get(access.key)).version();
-        new IntentToken(access.key, version).encode(voteToken);
+        new IntentToken(access.key, access.intentVersion).encode(voteToken);
       } else if (access.draft.getEdits().isEmpty()) {
         needsConfirmation = true;
       } else {
@@ -200,9 +198,9 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
 
   private void removeIntentsAndEnd(DocumentAttempt attempt) {
     Countdown.runAll(
-        attempt.intents.entrySet(),
-        (entry, onSettled) ->
-            intentProtocol.abortIntent(entry.getKey(), entry.getValue().version(), onSettled),
+        attempt.intents.toList(),
+        (intent, onSettled) ->
+            intentProtocol.abortIntent(intent.key(), intent.version(), onSettled),
         attempt::endAndNotify);
   }
 
@@ -216,8 +214,8 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     if (owner == null || !owner.isPrepared()) {
       owner = server.adoptPrepared(intent.attempt(), null);
     }
-    if (owner.isActive()
-        && owner.intents.putIfAbsent(key, new ObservedIntent(document.version(), intent)) == null) {
+    if (owner.isActive() && owner.intents.get(key) == null) {
+      owner.intents.put(new ObservedIntent(key, document.version(), intent));
       inheritedIntentCounter.increment();
     }
     return owner;
@@ -250,6 +248,10 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
 
   LockTable lockTable() {
     return server.getLockTable();
+  }
+
+  PathCache paths() {
+    return paths;
   }
 
   CollectionDirectory collections() {

@@ -3,7 +3,6 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 
 import io.twofold.document.participant.DocumentAttempt.Access;
-import io.twofold.document.participant.DocumentAttempt.ObservedIntent;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.MessageEncoder;
 import io.twofold.runtime.ByteKey;
@@ -36,7 +35,8 @@ final class IntentProtocol {
       verifyIntent(attempt, access, intent, onSettled);
       return;
     }
-    Intent intent = new Intent(attempt.getId(), access.version, access.draft.getEdits());
+    Intent intent =
+        new Intent(attempt.getId(), access.version, List.copyOf(access.draft.getEdits()));
     store.compareAndSet(
         access.key,
         access.version,
@@ -46,7 +46,7 @@ final class IntentProtocol {
           if (version == DocumentStore.CONFLICT) {
             verifyIntent(attempt, access, intent, onSettled);
           } else {
-            recordIntent(attempt, access, new ObservedIntent(version, intent));
+            recordIntent(attempt, access, new ObservedIntent(access.key, version, intent));
             onSettled.run();
           }
         });
@@ -61,14 +61,16 @@ final class IntentProtocol {
         LINEARIZABLE,
         document -> {
           if (Arrays.equals(document.attachment(), intent.toBytes())) {
-            recordIntent(attempt, access, new ObservedIntent(document.version(), intent));
+            recordIntent(
+                attempt, access, new ObservedIntent(access.key, document.version(), intent));
           }
           onSettled.run();
         });
   }
 
   private static void recordIntent(DocumentAttempt attempt, Access access, ObservedIntent intent) {
-    attempt.intents.put(access.key, intent);
+    attempt.intents.put(intent);
+    access.intentVersion = intent.version();
     access.isPrepared = true;
   }
 

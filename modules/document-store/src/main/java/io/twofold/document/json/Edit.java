@@ -48,13 +48,17 @@ public sealed interface Edit extends Message {
   }
 
   static Edit decode(ByteReader reader) {
+    return decode(reader, new PathCache());
+  }
+
+  static Edit decode(ByteReader reader, PathCache paths) {
     int type = reader.readByte();
     return switch (type) {
       case 0 -> new Replace(reader.readBytes());
       case 1 -> new Delete();
-      case 2 -> new Assign(reader.readString(), reader.readBytes());
-      case 3 -> new Append(reader.readString(), reader.readBytes());
-      case 4 -> new Unset(reader.readString());
+      case 2 -> new Assign(paths.readPath(reader), reader.readBytes());
+      case 3 -> new Append(paths.readPath(reader), reader.readBytes());
+      case 4 -> new Unset(paths.readPath(reader));
       default -> throw new DecodingException("unknown edit type " + type);
     };
   }

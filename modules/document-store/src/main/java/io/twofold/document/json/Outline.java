@@ -24,10 +24,8 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
   /** The location of an array. */
   public record KnownArray(String path, boolean isEmpty) {}
 
-  public static Outline decode(ByteReader reader) {
-    return new Outline(
-        reader.readVarintAsInt(),
-        reader.readList(input -> new KnownArray(input.readString(), input.readBoolean())));
+  public static Outline decode(ByteReader reader, PathCache paths) {
+    return new Outline(reader.readVarintAsInt(), paths.readArrays(reader));
   }
 
   @Override
@@ -60,7 +58,8 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
           ? null
           : withAppendedArray(append.path(), parentsSize + append.value().length + 2);
     }
-    for (KnownArray array : arrays) {
+    for (int i = 0; i < arrays.size(); i++) {
+      KnownArray array = arrays.get(i);
       if (array.path.equals(append.path())) {
         return withAppendedArray(
             array.path, size + append.value().length + (array.isEmpty ? 0 : 1));

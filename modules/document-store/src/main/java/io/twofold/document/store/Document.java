@@ -1,6 +1,7 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.PathCache;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
@@ -19,7 +20,7 @@ public record Document(long version, byte[] attachment, Outline outline, byte @N
     return new Document(
         Versions.decode(reader),
         reader.readBytes(),
-        Outline.decode(reader),
+        Outline.decode(reader, new PathCache()),
         reader.readOptional(ByteReader::readBytes));
   }
 

@@ -3,6 +3,7 @@ package io.twofold.document.store;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.PathCache;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -47,7 +48,7 @@ public final class DocumentFormat {
       implements Message {
     static final Head ABSENT = new Head(0, 0, false, Outline.ABSENT);
 
-    static Head decode(byte @Nullable [] bytes) {
+    static Head decode(byte @Nullable [] bytes, PathCache paths) {
       if (bytes == null) {
         return ABSENT;
       }
@@ -56,7 +57,7 @@ public final class DocumentFormat {
           Versions.decode(reader),
           reader.readVarintAsInt(),
           reader.readBoolean(),
-          Outline.decode(reader));
+          Outline.decode(reader, paths));
     }
 
     @Override

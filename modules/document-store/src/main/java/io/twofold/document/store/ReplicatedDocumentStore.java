@@ -10,6 +10,7 @@ import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.PathCache;
 import io.twofold.document.store.DocumentFormat.Attachment;
 import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.replication.ReplicatedStore;
@@ -34,6 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReplicatedDocumentStore implements DocumentStore {
   private static final int ABSENT_VERSION_BUCKETS = 1 << 13;
+
+  /** Sparse, because each other key in a bucket costs a cache miss. */
+  private static final float ATTACHMENTS_LOAD_FACTOR = 0.25f;
+
   private static final int SCAN_PAGE_RECORDS = 4096;
   private static final int SCAN_PAGE_BYTES = 4 << 20;
 
@@ -46,15 +51,23 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   private final ReplicatedStore records;
   private final long firstVersion;
   private final long[] absentVersions = new long[ABSENT_VERSION_BUCKETS];
-  private final Map<ByteKey, Attached> attachments = new HashMap<>();
+  private final Map<ByteKey, Attached> attachments = new HashMap<>(16, ATTACHMENTS_LOAD_FACTOR);
   private final MessageEncoder encoder = new MessageEncoder();
+  private final PathCache paths = new PathCache();
+
+  /** The key of the last head that was read, unless any head was written since. */
+  private @Nullable ByteKey recentKey;
+
+  /** Saves the lookup of a CAS that follows its get at once. */
+  private Head recentHead = Head.ABSENT;
 
   /**
    * A document that has an attachment, and so will soon be written again.
    *
+   * @param version the attachment's
    * @param head saves that write a lookup, unless the attachment was loaded at the start
    */
-  private record Attached(Attachment attachment, @Nullable Head head) {}
+  private record Attached(long version, byte[] attachment, @Nullable Head head) {}
 
   private ReplicatedDocumentStore(ReplicatedStore records, long epoch) {
     this.records = records;
@@ -84,7 +97,8 @@ public final class ReplicatedDocumentStore implements DocumentStore {
           ByteKey lastKey = null;
           for (ReplicatedStore.Entry entry : page) {
             lastKey = DocumentFormat.toDocumentKey(entry.key());
-            attachments.put(lastKey, new Attached(Attachment.decode(entry.value()), null));
+            Attachment stored = Attachment.decode(entry.value());
+            attachments.put(lastKey, new Attached(stored.version(), stored.bytes(), null));
           }
           if (lastKey == null) {
             callback.run();
@@ -172,7 +186,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     LongConsumer callback = update.callback;
     if (update.attachment.length > 0) {
       Attachment attachment = new Attachment(version, update.attachment);
-      attachments.put(key, new Attached(attachment, newHead));
+      attachments.put(key, new Attached(version, update.attachment, newHead));
       records.putTransient(toRecordKey(ATTACHMENT_KEYSPACE, key), encoder.encode(attachment));
     } else if (attachments.remove(key) != null) {
       records.deleteTransient(toRecordKey(ATTACHMENT_KEYSPACE, key));
@@ -194,6 +208,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   }
 
   private Head writeDraft(ByteKey key, Head head, Draft draft, long version) {
+    recentKey = null;
     if (draft.exists()) {
       Head newHead =
           draft.getEdits().isEmpty()
@@ -290,7 +305,17 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   }
 
   private void readHead(ByteKey key, Consumer<Head> callback) {
-    records.get(toRecordKey(HEAD_KEYSPACE, key), bytes -> callback.accept(Head.decode(bytes)));
+    if (key.equals(recentKey)) {
+      callback.accept(recentHead);
+      return;
+    }
+    records.get(
+        toRecordKey(HEAD_KEYSPACE, key),
+        bytes -> {
+          recentHead = Head.decode(bytes, paths);
+          recentKey = key;
+          callback.accept(recentHead);
+        });
   }
 
   /**
@@ -324,14 +349,14 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     Attached attached = attachments.get(key);
     return new Document(
         getVersion(key, head, attached),
-        attached == null ? NO_ATTACHMENT : attached.attachment.bytes(),
+        attached == null ? NO_ATTACHMENT : attached.attachment,
         head.outline(),
         value);
   }
 
   private long getVersion(ByteKey key, Head head, @Nullable Attached attached) {
     if (attached != null) {
-      return attached.attachment.version();
+      return attached.version;
     }
     return head.outline().exists() ? head.version() : absentVersions[getBucket(key)];
   }

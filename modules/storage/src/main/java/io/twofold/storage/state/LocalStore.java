@@ -93,15 +93,26 @@ public final class LocalStore {
     return checkpoint.getHeader().metadata();
   }
 
-  /** Applies the result of {@link MutationBatch#drain}, at the latest before the next read. */
+  /**
+   * Applies the result of {@link MutationBatch#drain}. It may stay pending, to be applied in bulk.
+   */
   public void apply(byte[] batch) {
     if (applier.add(batch)) {
       flushBatches();
     }
   }
 
+  /**
+   * Returns how many of the newest batches are pending. Point reads do not see those, so their
+   * caller supplies them as a newer layer. Scans, views and checkpoints include them.
+   */
+  public int getPendingBatchCount() {
+    return applier.getPendingBatchCount();
+  }
+
   /** Caches recently read and written values until {@link #disableCache}. For a leader. */
   public ReadCache enableCache() {
+    flushBatches();
     cache = resources.acquireCache();
     return cache;
   }
@@ -133,7 +144,6 @@ public final class LocalStore {
 
   /** Completes {@code lookup} if that needs no disk read, and otherwise leaves it unchanged. */
   public void lookUpInMemory(Lookup lookup) {
-    flushBatches();
     if (cache != null) {
       cache.lookUp(lookup);
     }
@@ -155,7 +165,6 @@ public final class LocalStore {
         (values, laterWrites) ->
             callback.accept(
                 (keyIndex, lookup) -> {
-                  flushBatches();
                   Lookup applied = new Lookup(lookup.getKey());
                   laterWrites.lookUp(applied);
                   applied.complete(values.get(keyIndex));
@@ -250,7 +259,7 @@ public final class LocalStore {
   }
 
   private void flushBatches() {
-    if (applier.hasPendingBatches()) {
+    if (getPendingBatchCount() > 0) {
       applier.flush(active.getMemtable(), transients, cache);
       reportUsedBytes();
     }

@@ -43,8 +43,8 @@ final class MutationApplier {
     return pendingBytes >= MAX_PENDING_BYTES;
   }
 
-  boolean hasPendingBatches() {
-    return !pendingBatches.isEmpty();
+  int getPendingBatchCount() {
+    return pendingBatches.size();
   }
 
   void flush(Memtable memtable, TransientTable transients, @Nullable ReadCache cache) {

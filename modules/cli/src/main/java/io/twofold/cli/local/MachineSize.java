@@ -1,6 +1,12 @@
 package io.twofold.cli.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,12 +65,11 @@ public record MachineSize(int coreCount, long memoryBytes) {
   }
 
   List<String> listJavaOptions(int nodeCount, List<String> extraOptions) {
-    long heapMib = Math.clamp((memoryBytes >> 20) * 2 / 5 / nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
-    List<String> options = new ArrayList<>();
+    long heapMib = Math.clamp((memoryBytes >> 20) * 3 / 10 / nodeCount, MIN_HEAP_MIB, MAX_HEAP_MIB);
+    List<String> options = new ArrayList<>(readCommonOptions());
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
-    options.add("-XX:+UseCompactObjectHeaders");
-    options.add("-XX:+ExitOnOutOfMemoryError");
+
     options.add("-Xmx" + heapMib + "m");
     // Libraries and the JVM size their thread pools by this count.
     options.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * coreCount / nodeCount, 2, 64));
@@ -75,18 +80,24 @@ public record MachineSize(int coreCount, long memoryBytes) {
       // The whole heap from the start, even if TWOFOLD_NODE_JAVA_OPTIONS changes its size.
       options.add("-XX:InitialRAMPercentage=100");
       options.add("-XX:MaxHeapFreeRatio=100");
-      options.add("-XX:+UseTransparentHugePages");
+
       options.add("-XX:+AlwaysPreTouch");
     }
-    // Only transactions in flight survive a young collection, however rare it is. A pause target
-    // would shrink the young generation under load, and so pause as long but more often.
-    options.add("-XX:+UnlockExperimentalVMOptions");
-    options.add("-XX:G1NewSizePercent=75");
-    options.add("-XX:G1MaxNewSizePercent=75");
-    options.add("-XX:MaxTenuringThreshold=1");
-    options.add("-XX:G1HeapRegionSize=1m");
     options.add("-XX:ParallelGCThreads=" + Math.clamp(Math.ceilDiv(coreCount, nodeCount), 1, 16));
     options.addAll(extraOptions);
     return options;
+  }
+
+  /** Reads the build's copy of {@code bin/node.options}. */
+  private static List<String> readCommonOptions() {
+    try (InputStream file =
+        requireNonNull(MachineSize.class.getResourceAsStream("/node.options"))) {
+      return new String(file.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

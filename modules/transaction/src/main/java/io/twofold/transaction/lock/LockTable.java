@@ -38,7 +38,9 @@ public final class LockTable {
   private static final long MAX_REPORT_INTERVAL_MS = 50;
 
   /** Reports become rarer as they grow, so that long queues cannot take over the loop. */
-  private static final int REPORTED_CONTENDERS_PER_MS = 10;
+  private static final int REPORTED_CONTENDERS_PER_MS = 50;
+
+  private static final int REPORTED_LOCKS_PER_MS = 5;
 
   /** Sparse, because following a collision chain costs a cache miss for each lock in it. */
   private static final float LOAD_FACTOR = 0.25f;
@@ -394,8 +396,8 @@ public final class LockTable {
     if (!contendedLocks.isEmpty()) {
       scheduleReport(
           Math.clamp(
-              (contendedLocks.size() + Conflict.countContenders(conflicts))
-                  / REPORTED_CONTENDERS_PER_MS,
+              contendedLocks.size() / REPORTED_LOCKS_PER_MS
+                  + Conflict.countContenders(conflicts) / REPORTED_CONTENDERS_PER_MS,
               MIN_REPORT_INTERVAL_MS,
               MAX_REPORT_INTERVAL_MS));
     }

@@ -23,6 +23,7 @@
     <module>modules/raft</module>
     <module>modules/storage</module>
     <module>modules/replication</module>
+    <module>modules/simulated-store</module>
     <module>modules/transaction</module>
     <module>modules/topology</module>
     <module>modules/row-store</module>

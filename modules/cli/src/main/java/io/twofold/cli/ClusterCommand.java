@@ -1,11 +1,11 @@
 package io.twofold.cli;
 
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.ConfigOption;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.topology.ClusterConfig;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -27,19 +27,17 @@ final class ClusterCommand {
     private boolean enabled;
   }
 
-  @Command(name = "add", description = "Add nodes, or return drained ones to service.")
+  @Command(
+      name = "add",
+      description =
+          "Add nodes that were appended to the configuration, or return drained ones to service.")
   void addNodes(
       @Mixin ClusterOption cluster,
       @Mixin WaitOption wait,
-      @Option(
-              names = "--config",
-              required = true,
-              paramLabel = "FILE",
-              description = "The configuration file, with the nodes appended.")
-          Path configFile,
+      @Mixin ConfigOption configOption,
       @Parameters(arity = "1..*", paramLabel = "NODE", description = NODES_HELP)
           List<String> names) {
-    ClusterConfig config = ConfigFile.read(configFile);
+    ClusterConfig config = configOption.readConfig();
     List<ClusterChange.NewNode> nodes =
         names.stream().map(name -> ConfigFile.getNode(config, name).toNewNode()).toList();
     apply(cluster, new ClusterChange.AddNodes(nodes), wait.enabled);

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.SecretFiles;
+import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +57,7 @@ public final class ClusterOption {
   }
 
   private TwofoldClient connectToAddresses() {
-    TwofoldClient.Builder builder = TwofoldClient.builder(addresses);
+    ClientBuilder builder = TwofoldClient.builder(addresses);
     if (caFile != null) {
       builder.caFile(caFile);
     }

@@ -1,6 +1,7 @@
 package io.twofold.cli;
 
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.BlockedPeersFile;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.NodeSecurity;
@@ -11,31 +12,14 @@ import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code twofold node}. */
 @Command(name = "node", description = "Run one node in the foreground, until it is signalled.")
 @SuppressWarnings("NullAway.Init")
 final class NodeCommand implements Callable<Integer> {
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "The cluster's configuration file.")
-  private Path configFile;
-
-  @Option(
-      names = "--name",
-      required = true,
-      paramLabel = "N",
-      description = "The node's name in that file.")
-  private String name;
-
-  @Option(
-      names = "--data-directory",
-      paramLabel = "D",
-      description = "Default: data/N beside the configuration file.")
-  private @Nullable Path dataDirectory;
+  @Mixin private NodeOptions node;
 
   @Option(
       names = "--loops",
@@ -69,13 +53,12 @@ final class NodeCommand implements Callable<Integer> {
           .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"))
           .thenRun(() -> Runtime.getRuntime().halt(1));
     }
-    ClusterConfig config = ConfigFile.read(configFile);
-    Path directory =
-        dataDirectory != null ? dataDirectory : ConfigFile.getDataDirectory(configFile, name);
-    NodeConfig self = ConfigFile.getNode(config, name);
+    ClusterConfig config = node.readConfig();
+    NodeConfig self = ConfigFile.getNode(config, node.getName());
     String host = bindHost != null ? bindHost : self.host();
-    NodeSecurity security = NodeSecurity.load(configFile, config, name, host);
-    NodeProcess process = NodeProcess.start(config, self, host, security, directory, loopCount);
+    NodeSecurity security = NodeSecurity.load(node.getFile(), config, node.getName(), host);
+    NodeProcess process =
+        NodeProcess.start(config, self, host, security, node.getDataDirectory(), loopCount);
     if (hasIdleBackground) {
       BackgroundThreads.keepAtIdlePriority();
     }

@@ -8,6 +8,7 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import io.twofold.replication.ReplicatedStore;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,16 @@ class ModuleBoundariesTest {
         .orShould()
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.channels..", "io.twofold.runtime.system..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void documentStoreDoesNotDependOnTerms() {
+    noClasses()
+        .that()
+        .resideInAnyPackage(toPatterns("document.store"))
+        .should()
+        .callMethod(ReplicatedStore.class, "term")
         .check(CLASSES);
   }
 

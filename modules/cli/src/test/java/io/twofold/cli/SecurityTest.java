@@ -10,6 +10,7 @@ import io.twofold.cli.local.Ports;
 import io.twofold.cli.security.CredentialDirectory;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.security.SecretFiles;
+import io.twofold.client.ClientBuilder;
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
@@ -271,12 +272,12 @@ class SecurityTest {
     return new CommandResult(exitStatus, errorText.toString());
   }
 
-  private static TwofoldClient.Builder buildAnonymousClient() {
+  private static ClientBuilder buildAnonymousClient() {
     return TwofoldClient.builder(List.of(HOST + ":" + (basePort + 1)));
   }
 
-  private static TwofoldClient.Builder buildClient(
-      CredentialDirectory credentials, String tokenName) throws IOException {
+  private static ClientBuilder buildClient(CredentialDirectory credentials, String tokenName)
+      throws IOException {
     return buildAnonymousClient()
         .caFile(credentials.getCaFile())
         .token(SecretFiles.read(credentials.getTokenFile(tokenName)));

@@ -6,8 +6,7 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * What {@link TwofoldClient.Builder} collects. It is never printed, because {@code headers} has the
- * token.
+ * What {@link ClientBuilder} collects. It is never printed, because {@code headers} has the token.
  */
 record ClientOptions(
     List<String> addresses,

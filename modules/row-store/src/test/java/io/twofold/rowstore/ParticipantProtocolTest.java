@@ -57,7 +57,7 @@ class ParticipantProtocolTest {
 
     assertThat(transaction.listResponses(Executed.class)).hasSize(2);
     assertThat(transaction.getReply().toBytes()).isEqualTo(vote);
-    assertThat(shard.store.writeCount).isZero();
+    assertThat(shard.store.getWrittenBytes()).isZero();
   }
 
   @Test
@@ -103,7 +103,7 @@ class ParticipantProtocolTest {
   @Test
   void staleLeaderNeitherVotesConfirmsNorAcknowledges() {
     Transaction reader = shard.begin().execute(getDepot(1));
-    shard.store.isPartitioned = true;
+    shard.store.loseQuorum();
     Transaction unseen = shard.begin();
 
     reader.confirm();
@@ -117,7 +117,7 @@ class ParticipantProtocolTest {
   @Test
   void commitThatWasNotDurableIsAppliedByTheNextLeader() {
     Transaction transaction = shard.begin().prepare(addStock(1, -1));
-    shard.store.isPartitioned = true;
+    shard.store.loseQuorum();
     ParticipantRequest commit =
         new ParticipantRequest.Commit(transaction.id, transaction.getReply().voteToken());
     shard.send(commit);
@@ -164,7 +164,7 @@ class ParticipantProtocolTest {
     shard.begin().execute(getDepot(1));
     assertThat(shard.begin().execute(getDepot(1)).getRefusalCode()).isEqualTo(ErrorCode.OVERLOADED);
 
-    shard.store.isCongested = true;
+    shard.store.setCongested(true);
     prepared.commit();
 
     assertThat(reader.confirm().listResponses(Confirmed.class)).hasSize(1);

@@ -15,11 +15,13 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ParticipantRequest;
@@ -27,7 +29,6 @@ import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -35,16 +36,17 @@ import java.util.stream.IntStream;
 
 /** One row shard on a simulated node, driven by a scripted coordinator on another. */
 final class RowShardFixture implements ShardRouter {
+  private static final ShardId SHARD = ShardId.of(Role.ROW, 0);
   private static final int SHARD_NODE = 1;
   private static final int COORDINATOR_NODE = 2;
   private static final ShardCounts SHARD_COUNTS = new ShardCounts(1, 1, 1);
 
   final SimulatedWorld world = new SimulatedWorld(1);
-  final NavigableMap<byte[], byte[]> durableData = new TreeMap<>(Arrays::compareUnsigned);
+  final NavigableMap<ByteKey, byte[]> durableData = new TreeMap<>();
   final List<ParticipantResponse> responses = new ArrayList<>();
   Catalog catalog = Catalog.EMPTY;
   long coordinatorTerm = 1;
-  FakeStore store;
+  SimulatedStore store;
   private final RowBinder binder = new RowBinder(SHARD_COUNTS);
   private final SimulatedNode shardNode;
   private final EventLoop coordinatorLoop;
@@ -63,7 +65,8 @@ final class RowShardFixture implements ShardRouter {
         world.addNode(
             SHARD_NODE,
             runtime -> {
-              store = new FakeStore(runtime.loops().getFirst(), ++shardTerm, durableData);
+              store =
+                  new SimulatedStore(SHARD, ++shardTerm, runtime.loops().getFirst(), durableData);
               new RowStore(
                       new ClusterContext(
                           SHARD_COUNTS, this, () -> catalog, settings, runtime.meters()))
@@ -102,7 +105,7 @@ final class RowShardFixture implements ShardRouter {
 
   /** Sends a request and leaves time for any reply that needs no other transaction. */
   void send(ParticipantRequest request) {
-    coordinatorLoop.send(SHARD_NODE, Endpoint.PARTICIPANT.getAddress(FakeStore.SHARD), request);
+    coordinatorLoop.send(SHARD_NODE, Endpoint.PARTICIPANT.getAddress(SHARD), request);
     world.runFor(10);
   }
 

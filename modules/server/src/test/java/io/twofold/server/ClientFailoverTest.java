@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.api.Requests;
+import io.twofold.client.ClientBuilder;
 import io.twofold.client.ClientStatistics;
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
@@ -236,7 +237,7 @@ class ClientFailoverTest {
 
   @Test
   void connectNamesTheAddressThatFailed() {
-    TwofoldClient.Builder builder = cluster.createClientBuilder().timeout(Duration.ofMillis(300));
+    ClientBuilder builder = cluster.createClientBuilder().timeout(Duration.ofMillis(300));
     cluster.close();
     assertThatThrownBy(builder::connect)
         .isInstanceOf(TwofoldException.class)

@@ -1,6 +1,7 @@
 package io.twofold.server;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
@@ -84,7 +85,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
     script = call -> replyWith(statuses[Math.min(index.getAndIncrement(), statuses.length - 1)]);
   }
 
-  TwofoldClient.Builder createClientBuilder() {
+  ClientBuilder createClientBuilder() {
     return TwofoldClient.builder(List.of("127.0.0.1:" + servers.getLast().getGrpcPort()))
         .ioThreads(1);
   }

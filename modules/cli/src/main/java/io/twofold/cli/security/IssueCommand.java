@@ -1,6 +1,7 @@
 package io.twofold.cli.security;
 
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.ConfigOption;
 import io.twofold.server.access.Right;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -17,18 +19,12 @@ import picocli.CommandLine.Spec;
 @Command(name = "issue", description = "Issue a node's certificate or a client's token.")
 @SuppressWarnings("NullAway.Init")
 public final class IssueCommand {
-  private static final String CONFIG_DESCRIPTION = "The configuration file that init wrote.";
 
   @Spec private CommandSpec spec;
 
   @Command(name = "certificate", description = "Create or renew the certificate of a node.")
   void issueCertificate(
-      @Option(
-              names = "--config",
-              required = true,
-              paramLabel = "FILE",
-              description = CONFIG_DESCRIPTION)
-          Path configFile,
+      @Mixin ConfigOption config,
       @Option(
               names = "--name",
               required = true,
@@ -42,19 +38,15 @@ public final class IssueCommand {
           @Nullable List<String> aliases)
       throws IOException, GeneralSecurityException {
     List<String> hosts = new ArrayList<>(aliases == null ? List.of() : aliases);
-    hosts.addFirst(ConfigFile.getNode(ConfigFile.read(configFile), name).host());
-    Path file = CredentialDirectory.locateBeside(configFile).issueNodeCertificate(name, hosts);
+    hosts.addFirst(ConfigFile.getNode(config.readConfig(), name).host());
+    Path file =
+        CredentialDirectory.locateBeside(config.getFile()).issueNodeCertificate(name, hosts);
     report("Wrote " + file + ". Copy it to the node, and start or restart the node.");
   }
 
   @Command(name = "token", description = "Create a token.")
   void issueToken(
-      @Option(
-              names = "--config",
-              required = true,
-              paramLabel = "FILE",
-              description = CONFIG_DESCRIPTION)
-          Path configFile,
+      @Mixin ConfigOption config,
       @Option(
               names = "--name",
               required = true,
@@ -68,7 +60,7 @@ public final class IssueCommand {
               description = "read, write or admin.")
           Right right)
       throws IOException {
-    Path file = CredentialDirectory.locateBeside(configFile).issueToken(name, right);
+    Path file = CredentialDirectory.locateBeside(config.getFile()).issueToken(name, right);
     report("Wrote " + file + ". Copy token-hashes to every node, and restart them one at a time.");
   }
 

@@ -7,6 +7,7 @@ import io.twofold.cli.CommandException;
 import io.twofold.cli.LayoutOptions;
 import io.twofold.cli.OutputOption;
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.local.Ports;
 import io.twofold.storage.Directories;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,17 +50,8 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Mixin private LayoutOptions layout;
 
-  @Option(names = "--config", paramLabel = "FILE", description = "A new cluster's configuration.")
-  private @Nullable Path configFile;
-
-  @Option(names = "--name", paramLabel = "N", description = "This machine's node in that file.")
-  private @Nullable String nodeName;
-
-  @Option(
-      names = "--data-directory",
-      paramLabel = "D",
-      description = "That node's data directory. Default: data/N beside the configuration file.")
-  private @Nullable Path dataDirectory;
+  @ArgGroup(exclusive = false)
+  private @Nullable NodeOptions node;
 
   @Mixin private OutputOption output;
 
@@ -74,19 +67,17 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Backup backup;
-    if (directory != null && configFile == null && nodeName == null && dataDirectory == null) {
+    if (directory != null && node == null) {
       ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
       ConfigFile.validate(config);
       backup = Backup.open(backupDirectory);
       restoreLocalCluster(backup, config, directory);
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
-    } else if (directory == null && configFile != null && nodeName != null) {
-      ClusterConfig config = ConfigFile.read(configFile);
-      NodeConfig node = ConfigFile.getNode(config, nodeName);
+    } else if (directory == null && node != null) {
+      ClusterConfig config = node.readConfig();
+      NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
-      Path target =
-          dataDirectory != null ? dataDirectory : ConfigFile.getDataDirectory(configFile, nodeName);
-      restoreNode(backup, config, node, target);
+      restoreNode(backup, config, self, node.getDataDirectory());
     } else {
       throw new CommandException("give either --dir, or --config and --name");
     }
@@ -101,12 +92,12 @@ public final class RestoreCommand implements Callable<Integer> {
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     config.nodes().parallelStream()
         .forEach(
-            node -> {
+            member -> {
               try {
                 restoreNode(
-                    backup, config, node, ConfigFile.getDataDirectory(configFile, node.name()));
+                    backup, config, member, ConfigFile.getDataDirectory(configFile, member.name()));
               } catch (IOException e) {
-                throw new UncheckedIOException("cannot restore " + node.name(), e);
+                throw new UncheckedIOException("cannot restore " + member.name(), e);
               }
             });
     ConfigFile.write(configFile, config);

@@ -9,9 +9,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -23,13 +26,15 @@ import org.junit.jupiter.api.Test;
 
 /** What every {@link DocumentStore} guarantees. */
 abstract class DocumentStoreContract {
+  static final ShardId SHARD = ShardId.of(Role.DOCUMENT, 0);
   static final ByteKey KEY = DocumentKeys.encode(1, "1234567/12");
   private static final byte[] ATTACHMENT = {7};
 
   final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop storeLoop = world.addNode(1, _ -> {}).loop();
   final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
-  MemoryRecords records;
+  SimulatedStore records;
+  private long term;
   DocumentStore store;
 
   /** Returns the implementation under test, which is backed by {@code leader}. */
@@ -40,7 +45,7 @@ abstract class DocumentStoreContract {
     if (records != null) {
       records.loseQuorum();
     }
-    records = new MemoryRecords(storeLoop, durableRecords);
+    records = new SimulatedStore(SHARD, ++term, storeLoop, durableRecords);
     store = connect(await(callback -> ReplicatedDocumentStore.open(records, callback)));
   }
 

@@ -28,11 +28,11 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
       };
 
   private final DocumentStore remote =
-      new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, MemoryRecords.SHARD);
+      new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, SHARD);
 
   @Override
   DocumentStore connect(DocumentStore leader) {
-    DocumentStoreServer.register(storeLoop, MemoryRecords.SHARD, leader);
+    DocumentStoreServer.register(storeLoop, SHARD, leader);
     return remote;
   }
 

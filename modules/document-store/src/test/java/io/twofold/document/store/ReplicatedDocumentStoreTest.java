@@ -29,10 +29,10 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   void appendReadsNoBodyAndWritesAConstantSize(int paddingBytes) {
     write(KEY, replace("{\"p\":\"" + "x".repeat(paddingBytes) + "\",\"route\":{\"readings\":[]}}"));
     write(KEY, append("/route/readings", READING));
-    long bytesBefore = records.writtenBytes;
+    long bytesBefore = records.getWrittenBytes();
     write(KEY, append("/route/readings", READING));
-    assertThat(records.writtenBytes - bytesBefore).isLessThan(160);
-    assertThat(records.bodyReadCount).isZero();
+    assertThat(records.getWrittenBytes() - bytesBefore).isLessThan(160);
+    assertThat(takeBodyReadCount()).isZero();
     assertThat(read("/route/readings")).isEqualTo("[" + READING + "," + READING + "]");
   }
 
@@ -42,7 +42,7 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
     for (int i = 0; i < 3; i++) {
       write(KEY, append("/legs/0/stops", "" + i));
     }
-    assertThat(records.bodyReadCount).isOne();
+    assertThat(takeBodyReadCount()).isOne();
     assertThat(read("/legs")).isEqualTo("[{\"stops\":[0,1,2]}]");
   }
 
@@ -50,9 +50,9 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   void assignmentKeepsOtherArraysKnownAndAddsItsOwn() {
     write(KEY, replace("{\"a\":[]}"));
     write(KEY, new Edit.Assign("/b", toBytes("{\"c\":[1]}")));
-    records.bodyReadCount = 0;
+    takeBodyReadCount();
     write(KEY, append("/a", "2"), append("/b/c", "3"));
-    assertThat(records.bodyReadCount).isZero();
+    assertThat(takeBodyReadCount()).isZero();
     assertThat(read("")).isEqualTo("{\"a\":[2],\"b\":{\"c\":[1,3]}}");
   }
 
@@ -61,19 +61,19 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
     write(KEY, replace("[\"" + "x".repeat(Limits.MAX_DOCUMENT_BYTES - 7) + "\"]"));
     assertThat(write(KEY, append("", "123"))).isEqualTo(DocumentStore.INVALID_PATCH);
     assertThat(write(KEY, append("", "12"))).isPositive();
-    assertThat(records.bodyReadCount).isZero();
+    assertThat(takeBodyReadCount()).isZero();
   }
 
   @Test
   void repeatedAssignmentsDoNotGrowTheBodyRecord() {
     write(KEY, replace("{\"p\":\"" + "x".repeat(10_000) + "\"}"));
-    long bytesBefore = records.writtenBytes;
+    long bytesBefore = records.getWrittenBytes();
     for (int i = 0; i < 500; i++) {
       write(KEY, new Edit.Assign("/reading", toBytes(READING)));
     }
     ByteKey bodyKey = new ByteKey(DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, KEY));
     assertThat(durableRecords.get(bodyKey)).hasSizeLessThan(15_000);
-    assertThat((records.writtenBytes - bytesBefore) / 500).isLessThan(1_000);
+    assertThat((records.getWrittenBytes() - bytesBefore) / 500).isLessThan(1_000);
   }
 
   @Test
@@ -148,5 +148,9 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
       assertThat(read(path)).as("step %d, path %s", step, path).isEqualTo(model.read(path));
     }
     assertThat(failureCount).isBetween(150, 1_200);
+  }
+
+  private long takeBodyReadCount() {
+    return records.takeReadCount(DocumentFormat.BODY_KEYSPACE);
   }
 }

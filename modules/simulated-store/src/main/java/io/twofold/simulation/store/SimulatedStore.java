@@ -1,0 +1,195 @@
+package io.twofold.simulation.store;
+
+import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.storage.state.StoreView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One leader's {@link ReplicatedStore} in memory. Writes become durable after 2 ms, reads finish at
+ * once or after a random delay, and a successor starts from the durable writes alone.
+ */
+public final class SimulatedStore implements ReplicatedStore {
+  private static final int REPLICATION_DELAY_MS = 2;
+
+  private final ShardId shard;
+  private final long term;
+  private final EventLoop loop;
+  private final NavigableMap<ByteKey, byte[]> durable;
+  private final NavigableMap<ByteKey, byte[]> visible;
+  private final ArrayDeque<Runnable> log = new ArrayDeque<>();
+  private final long[] readCountsByKeyspace = new long[256];
+  private boolean hasQuorum = true;
+  private boolean isCongested;
+  private boolean isFlushScheduled;
+  private long writtenBytes;
+
+  /** {@code durable} holds the shard's committed data, and is shared with the other terms. */
+  public SimulatedStore(
+      ShardId shard, long term, EventLoop loop, NavigableMap<ByteKey, byte[]> durable) {
+    this.shard = shard;
+    this.term = term;
+    this.loop = loop;
+    this.durable = durable;
+    this.visible = new TreeMap<>(durable);
+  }
+
+  /** From now on nothing becomes durable and no leadership check succeeds. */
+  public void loseQuorum() {
+    hasQuorum = false;
+  }
+
+  public void setCongested(boolean isCongested) {
+    this.isCongested = isCongested;
+  }
+
+  /** Returns the total size of the keys and values that were written. */
+  public long getWrittenBytes() {
+    return writtenBytes;
+  }
+
+  /** Returns how often {@link #get} was called in a keyspace since the last call of this method. */
+  public long takeReadCount(byte keyspace) {
+    long readCount = readCountsByKeyspace[Byte.toUnsignedInt(keyspace)];
+    readCountsByKeyspace[Byte.toUnsignedInt(keyspace)] = 0;
+    return readCount;
+  }
+
+  @Override
+  public ShardId shard() {
+    return shard;
+  }
+
+  @Override
+  public long term() {
+    return term;
+  }
+
+  @Override
+  public EventLoop loop() {
+    return loop;
+  }
+
+  @Override
+  public void onClose(Runnable callback) {}
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    write(key.length + value.length, data -> data.put(new ByteKey(key), value));
+  }
+
+  @Override
+  public void putTransient(byte[] key, byte[] value) {
+    put(key, value);
+  }
+
+  @Override
+  public void deleteTransient(byte[] key) {
+    delete(key);
+  }
+
+  @Override
+  public void append(byte[] key, byte[] suffix) {
+    write(
+        key.length + suffix.length,
+        data ->
+            data.merge(
+                new ByteKey(key),
+                suffix,
+                (old, _) -> new ByteWriter().writeRaw(old).writeRaw(suffix).toByteArray()));
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    write(key.length, data -> data.remove(new ByteKey(key)));
+  }
+
+  @Override
+  public void deleteRange(byte[] fromKey, byte[] toKey) {
+    write(
+        fromKey.length + toKey.length,
+        data -> data.subMap(new ByteKey(fromKey), new ByteKey(toKey)).clear());
+  }
+
+  @Override
+  public void get(byte[] key, Consumer<byte @Nullable []> callback) {
+    readCountsByKeyspace[Byte.toUnsignedInt(key[0])]++;
+    Runnable read = () -> callback.accept(visible.get(new ByteKey(key)));
+    if (loop.random().nextBoolean()) {
+      read.run();
+    } else {
+      loop.schedule(loop.random().nextInt(3), read);
+    }
+  }
+
+  @Override
+  public void scan(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    List<Entry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (Map.Entry<ByteKey, byte[]> entry :
+        visible.subMap(new ByteKey(fromKey), new ByteKey(toKey)).entrySet()) {
+      if (entries.size() == maxCount || byteCount > maxBytes) {
+        break;
+      }
+      entries.add(new Entry(entry.getKey().bytes(), entry.getValue()));
+      byteCount += entry.getKey().bytes().length + entry.getValue().length;
+    }
+    loop.execute(() -> callback.accept(entries));
+  }
+
+  @Override
+  public void whenDurable(Runnable callback) {
+    if (log.isEmpty()) {
+      callback.run();
+    } else {
+      appendToLog(callback);
+    }
+  }
+
+  @Override
+  public void confirmLeadership(Runnable callback) {
+    appendToLog(callback);
+  }
+
+  @Override
+  public StoreView openView() {
+    throw new UnsupportedOperationException("only a backup opens a view");
+  }
+
+  @Override
+  public boolean isCongested() {
+    return isCongested;
+  }
+
+  private void write(int byteCount, Consumer<NavigableMap<ByteKey, byte[]>> change) {
+    writtenBytes += byteCount;
+    change.accept(visible);
+    appendToLog(() -> change.accept(durable));
+  }
+
+  private void appendToLog(Runnable entry) {
+    log.add(entry);
+    if (!isFlushScheduled) {
+      isFlushScheduled = true;
+      loop.schedule(REPLICATION_DELAY_MS, this::flushLog);
+    }
+  }
+
+  private void flushLog() {
+    isFlushScheduled = false;
+    while (hasQuorum && !log.isEmpty()) {
+      log.remove().run();
+    }
+  }
+}

@@ -55,6 +55,11 @@ public record CoordinatorRequest(
     this(kind, id, attempt, step, timeoutMs, fingerprint, work, false);
   }
 
+  public CoordinatorRequest withTimeoutMs(int newTimeoutMs) {
+    return new CoordinatorRequest(
+        kind, id, attempt, step, newTimeoutMs, fingerprint, work, isBatched);
+  }
+
   /** Returns whether running the request, or the step that it stands for, can decide its id. */
   public boolean canDecide() {
     return switch (kind) {

@@ -1,5 +1,7 @@
 package io.twofold.model;
 
+import java.time.DateTimeException;
+import java.time.OffsetDateTime;
 import java.util.Base64;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,7 @@ public enum ColumnType {
     Value converted;
     try {
       converted = value instanceof Value.Null ? value : convertOrNull(value, columnName);
-    } catch (IllegalArgumentException | java.time.DateTimeException e) {
+    } catch (IllegalArgumentException | DateTimeException e) {
       converted = null;
     }
     if (converted == null) {
@@ -47,7 +49,7 @@ public enum ColumnType {
       return switch (this) {
         case STRING -> Value.of(Limits.requireWellFormed(text.value(), columnName));
         case BYTES -> Value.of(Base64.getDecoder().decode(text.value()));
-        case TIMESTAMP -> Value.of(java.time.OffsetDateTime.parse(text.value()).toInstant());
+        case TIMESTAMP -> Value.of(OffsetDateTime.parse(text.value()).toInstant());
         case INT64, FLOAT64, BOOL -> null;
       };
     }

@@ -106,15 +106,24 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
       case Operation.RowUpdate update ->
           bindWrite(layout, key, RowCommand.WriteKind.UPDATE, update.values());
       case Operation.RowDelete _ -> new RowCommand.Delete(key);
-      case Operation.RowCheck check ->
-          new RowCommand.Check(
-              key,
-              check.exists(),
-              ColumnBinder.bindValues(layout, "values", check.values(), key),
-              ColumnBinder.bindValues(layout, "min", check.min(), null),
-              ColumnBinder.bindValues(layout, "max", check.max(), null));
+      case Operation.RowCheck check -> bindCheck(layout, key, check);
       case Operation.RowScan _ -> throw new IllegalArgumentException("a scan has no row key");
     };
+  }
+
+  private static RowCommand bindCheck(TableLayout layout, byte[] key, Operation.RowCheck check) {
+    List<ColumnValue> values = ColumnBinder.bindValues(layout, "values", check.values(), key);
+    Boolean exists = check.exists();
+    if (exists == null && values.isEmpty() && !check.values().isEmpty()) {
+      // Only key columns are compared, and those are equal exactly if the row exists.
+      exists = true;
+    }
+    return new RowCommand.Check(
+        key,
+        exists,
+        values,
+        ColumnBinder.bindValues(layout, "min", check.min(), null),
+        ColumnBinder.bindValues(layout, "max", check.max(), null));
   }
 
   private static RowCommand bindWrite(

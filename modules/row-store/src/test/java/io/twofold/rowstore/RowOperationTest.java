@@ -94,6 +94,7 @@ class RowOperationTest {
             List.of(
                 new Operation.RowCheck("depots", DEPOT_KEY, false, none, none, none),
                 new Operation.RowCheck("depots", absentKey, null, five, none, none),
+                new Operation.RowCheck("depots", absentKey, null, absentKey, none, none),
                 new Operation.RowCheck(
                     "depots", DEPOT_KEY, null, toColumns("stock", 4), none, none),
                 new Operation.RowCheck(

@@ -19,9 +19,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** HTTP framing and guards, over a raw socket. */
-@org.junit.jupiter.api.Timeout(60)
+@Timeout(60)
 class HttpProtocolTest {
   private static final String LAST_REQUEST =
       "GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";

@@ -1,5 +1,6 @@
 package io.twofold.server;
 
+import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
@@ -60,8 +61,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
               new ServerOptions("node-" + i, "127.0.0.1", 0, 0),
               transactions,
               this,
-              new PrometheusMeterRegistry(
-                  io.micrometer.prometheusmetrics.PrometheusConfig.DEFAULT)));
+              new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
     }
   }
 

@@ -10,7 +10,9 @@ import io.twofold.model.Limits;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.JsonOutput;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,7 +38,7 @@ final class AdminOptions {
   /** Parses a file, or standard input for {@code -}. */
   static JsonInput readJson(String fileName) throws IOException {
     boolean isStandardInput = fileName.equals("-");
-    try (java.io.InputStream input =
+    try (InputStream input =
         isStandardInput ? System.in : Files.newInputStream(Path.of(fileName))) {
       byte[] bytes = input.readNBytes(Limits.MAX_REQUEST_BYTES + 1);
       if (bytes.length > Limits.MAX_REQUEST_BYTES) {
@@ -44,7 +46,7 @@ final class AdminOptions {
             "the input is over the limit of " + Limits.MAX_REQUEST_BYTES + " bytes");
       }
       return JsonInput.parse(isStandardInput ? "standard input" : fileName, bytes);
-    } catch (java.nio.file.NoSuchFileException e) {
+    } catch (NoSuchFileException e) {
       throw new CommandException("file " + fileName + " does not exist", e);
     }
   }

@@ -61,6 +61,7 @@ final class Forwarder {
     private final Consumer<CoordinatorReply> responder;
     private final long deadlineMs;
     private int sendCount;
+    private int refusalCount;
     private long sentInTerm = NOT_SENT;
     private long resendAtMs;
     private long resendDelayMs = FIRST_RESEND_DELAY_MS;
@@ -105,37 +106,55 @@ final class Forwarder {
       resendDelayMs = term == sentInTerm ? 2 * resendDelayMs : FIRST_RESEND_DELAY_MS;
       resendAtMs = loop.nowMs() + resendDelayMs;
       sentInTerm = term;
+      // A copy waits for the first one at the leader, and must not outlast it.
+      CoordinatorRequest copy =
+          sendNumber == 1 || request.kind() == CoordinatorRequest.Kind.BEGIN
+              ? request
+              : request.withTimeoutMs((int) Math.max(1, deadlineMs - GRACE_MS - loop.nowMs()));
       rpcClient.call(
           router.getLeaderNodeId(Endpoint.COORDINATOR, shard),
           serverAddress,
-          writer -> request.encode(writer.writeVarint(shard.index())),
+          writer -> copy.encode(writer.writeVarint(shard.index())),
           deadlineMs - loop.nowMs(),
           response -> {
-            // The reply to a superseded send says nothing about the later one.
-            if (response == null || isAnswered || sendNumber != sendCount) {
-              return;
-            }
-            CoordinatorReply reply = CoordinatorReply.decode(response);
-            if (reply.equals(Coordinator.NOT_LEADER)) {
-              sentInTerm = NOT_SENT;
-            } else if (sendCount > 1 && request.canDecide() && isRefusal(reply)) {
-              // Nor does a refusal of the later send say anything about the earlier one.
-              answer(
-                  CoordinatorReply.ofError(
-                      Status.UNKNOWN,
-                      ErrorCode.UNAVAILABLE,
-                      "an earlier send to shard "
-                          + shard
-                          + " got no reply, and the latest was refused: "
-                          + requireNonNull(reply.error()).message()));
-            } else {
-              answer(reply);
+            if (response != null && !isAnswered) {
+              onReply(sendNumber == sendCount, CoordinatorReply.decode(response));
             }
           });
     }
 
-    /** Returns whether a reply refuses work that another copy of the request may still commit. */
-    private boolean isRefusal(CoordinatorReply reply) {
+    private void onReply(boolean isToLatestSend, CoordinatorReply reply) {
+      boolean isRefusal = isRefusalOfOneCopy(reply);
+      refusalCount += isRefusal ? 1 : 0;
+      if (!isToLatestSend) {
+        // Only an outcome holds for the later sends too.
+        if (reply.status() == Status.COMMITTED || reply.status() == Status.ABORTED) {
+          answer(reply);
+        }
+      } else if (reply.equals(Coordinator.NOT_LEADER)) {
+        sentInTerm = NOT_SENT;
+      } else if (isRefusal && refusalCount < sendCount) {
+        answer(
+            CoordinatorReply.ofError(
+                Status.UNKNOWN,
+                ErrorCode.UNAVAILABLE,
+                "an earlier send to shard "
+                    + shard
+                    + " got no reply, and the latest was refused: "
+                    + requireNonNull(reply.error()).message()));
+      } else {
+        answer(reply);
+      }
+    }
+
+    /**
+     * Returns whether a reply refuses work that another copy of the request may still commit. The
+     * refusal of a request with a handle means that its attempt has ended for every copy (R14).
+     */
+    private boolean isRefusalOfOneCopy(CoordinatorReply reply) {
+      if (!request.canDecide() || request.attempt() != null) {
+        return false;
+      }
       return reply.status() == Status.RETRY
           ? !reply.equals(Coordinator.STALE_CATALOG)
           : reply.status() == Status.INVALID && request.isBatched();

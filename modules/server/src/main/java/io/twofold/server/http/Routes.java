@@ -1,5 +1,6 @@
 package io.twofold.server.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -144,8 +145,7 @@ final class Routes {
 
   private static QueryStringDecoder decodeUri(String text) {
     // The codec reads the request line as Latin-1, but curl sends unescaped UTF-8.
-    String utf8Text =
-        new String(text.getBytes(java.nio.charset.StandardCharsets.ISO_8859_1), UTF_8);
+    String utf8Text = new String(text.getBytes(ISO_8859_1), UTF_8);
     QueryStringDecoder uri =
         QueryStringDecoder.builder().semicolonIsNormalChar(true).build(utf8Text);
     try {

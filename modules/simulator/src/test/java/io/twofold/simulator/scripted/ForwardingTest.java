@@ -2,9 +2,12 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.simulator.Host;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -26,6 +29,54 @@ final class ForwardingTest extends ScriptedCluster {
     Host gateway = findFollowerGateway();
 
     assertCommitsOnceDespiteLoss(gateway, getLeader(COORDINATOR), gateway);
+  }
+
+  @Test
+  void commitThatWaitsPastAResendIsNoDuplicate() {
+    startCluster(StoreKind.ROWS);
+    String holder = beginWith(createId(), first.readForUpdate());
+    CompletableFuture<Reply> reply = forward(createOneShot(ID, LONG_TIMEOUT_MS, first.increment()));
+    world.runFor(2_000);
+
+    call(new Request.Rollback(holder));
+
+    assertThat(waitFor(reply).isCommitted()).isTrue();
+    assertThat(reply.join().duplicate()).isFalse();
+  }
+
+  @Test
+  void lockTimeoutPastAResendIsReportedAsSuch() {
+    startCluster(StoreKind.ROWS);
+    beginWith(createId(), first.readForUpdate());
+    String handle = beginWith(createId());
+
+    List<CompletableFuture<Reply>> replies =
+        List.of(
+            forward(createOneShot(ID, 2_000, first.increment())),
+            forward(new Request.Execute(handle, 2, List.of(first.read()), 2_000)));
+
+    assertThat(replies)
+        .allSatisfy(
+            reply -> {
+              assertThat(waitFor(reply).status()).isEqualTo(Status.RETRY);
+              assertThat(reply.join().error().code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
+            });
+  }
+
+  @Test
+  void refusalAfterAnUnansweredSendIsUnknown() {
+    startCluster(StoreKind.ROWS);
+    beginWith(createId(), first.readForUpdate());
+    network.blockOneWay(findFollowerGateway().id(), getLeader(COORDINATOR).id());
+    CompletableFuture<Reply> reply = forward(createOneShot(ID, 1_000, first.increment()));
+    world.runFor(50);
+    network.heal();
+
+    assertThat(waitFor(reply).status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  private CompletableFuture<Reply> forward(Request request) {
+    return findFollowerGateway().node().transactions().submit(request);
   }
 
   /** Loses messages for too short a time to cause an election. */

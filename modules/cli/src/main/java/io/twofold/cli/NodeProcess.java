@@ -14,6 +14,7 @@ import io.twofold.storage.RocksStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +57,12 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
     RocksStorageEngine engine =
         RocksStorageEngine.open(
             RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
-    Node node = Node.start(runtime, engine, config);
+    Node node =
+        Node.start(
+            runtime,
+            engine,
+            config,
+            ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(

@@ -64,13 +64,9 @@ final class LocalReplicas implements Topology.Listener {
                 shard -> metadata.getPlacement(shard).desired().indexOf(runtime.nodeId())));
     for (ShardId shard : shards) {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
-      // A restart with an older copy would create the metadata replica anew, as a rival.
-      boolean deletable = shard.role() != Role.METADATA || topology.isMetadataStored();
-      boolean creatable =
-          shard.role() == Role.METADATA ? topology.mayCreateMetadataReplica() : current;
-      if (current && !placed && deletable) {
+      if (current && !placed && mayDelete(shard)) {
         deleteReplica(shard);
-      } else if (shardsOnDisk.contains(shard) || (placed && creatable)) {
+      } else if (shardsOnDisk.contains(shard) || (placed && mayCreate(shard, current))) {
         startReplica(shard);
       }
     }
@@ -92,6 +88,17 @@ final class LocalReplicas implements Topology.Listener {
         agents.values().stream()
             .map(ReplicaAgent::handOverLeadership)
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A restart with an older copy of the metadata would take that copy's voters for a new group. */
+  private boolean mayCreate(ShardId shard, boolean current) {
+    return topology.isMetadataStored()
+        && (shard.role() == Role.METADATA ? topology.mayCreateMetadataReplica() : current);
+  }
+
+  /** A restart with an older copy of the metadata would report that copy to a peer's survey. */
+  private boolean mayDelete(ShardId shard) {
+    return shard.role() != Role.METADATA || topology.isMetadataStored();
   }
 
   private void startReplica(ShardId shard) {

@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -62,6 +63,11 @@ public final class Node implements AutoCloseable {
 
   private static final int DISK_POLL_INTERVAL_MS = 100;
 
+  private static final int COMPILER_POLL_INTERVAL_MS = 500;
+
+  /** A node is warming up while it compiles for longer than this between two polls. */
+  private static final int WARM_UP_COMPILATION_MS = 100;
+
   private final Topology topology;
   private final ClusterContext context;
   private final Gateway gateway;
@@ -70,6 +76,7 @@ public final class Node implements AutoCloseable {
   private final ReplicaHost replicaHost;
   private final LocalReplicas replicas;
   private final EventLoop firstLoop;
+  private long lastCompilationTimeMs;
 
   private Node(NodeRuntime runtime, StorageEngine engine, ClusterConfig config) throws IOException {
     ShardCounts shardCounts = config.shardCounts();
@@ -108,13 +115,22 @@ public final class Node implements AutoCloseable {
     firstLoop = runtime.loops().getFirst();
   }
 
-  /** Recovers the node's log, which blocks, and starts its replicas in the background. */
-  public static Node start(NodeRuntime runtime, StorageEngine engine, ClusterConfig config)
+  /**
+   * Recovers the node's log, which blocks, and starts its replicas in the background.
+   *
+   * @param compilationTimeMs the total time that the JIT compiler has worked
+   */
+  public static Node start(
+      NodeRuntime runtime,
+      StorageEngine engine,
+      ClusterConfig config,
+      LongSupplier compilationTimeMs)
       throws IOException {
     Node node = new Node(runtime, engine, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas);
     node.firstLoop.execute(node::watchDiskSpace);
+    node.firstLoop.execute(() -> node.watchCompiler(compilationTimeMs));
     return node;
   }
 
@@ -145,6 +161,16 @@ public final class Node implements AutoCloseable {
   private void watchDiskSpace() {
     firstLoop.scheduleRepeating(
         DISK_POLL_INTERVAL_MS, () -> topology.setShortOfSpace(replicaHost.isShortOfSpace()));
+  }
+
+  private void watchCompiler(LongSupplier compilationTimeMs) {
+    firstLoop.scheduleRepeating(
+        COMPILER_POLL_INTERVAL_MS,
+        () -> {
+          long totalMs = compilationTimeMs.getAsLong();
+          topology.setWarmingUp(totalMs - lastCompilationTimeMs > WARM_UP_COMPILATION_MS);
+          lastCompilationTimeMs = totalMs;
+        });
   }
 
   /** Returns everything that runs on a shard's leader. */

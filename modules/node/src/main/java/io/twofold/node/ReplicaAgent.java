@@ -30,6 +30,9 @@ final class ReplicaAgent {
   /** A node's leaderships return one by one, because a new JVM runs leader code interpreted. */
   private static final int RETURN_SPACING_POLLS = 5;
 
+  /** How much slower the spacing elapses while the node's JIT compiler is busy. */
+  private static final int WARM_UP_SLOWDOWN = 8;
+
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
 
   private final ShardId shard;
@@ -37,7 +40,11 @@ final class ReplicaAgent {
   private final Topology topology;
   private @Nullable RaftGroup raft;
   private Cancellable timer = () -> {};
-  private int preferredReadyPolls;
+  private int preferredNodeId;
+  private double preferredReadyPolls;
+  private long metadataVersion = -1;
+  private List<Integer> leaderOrder = List.of();
+  private int returnRank;
   private boolean reportingMove;
 
   ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
@@ -107,9 +114,13 @@ final class ReplicaAgent {
   private void poll() {
     ClusterMetadata metadata = topology.getMetadata();
     ShardPlacement placement = metadata.getPlacement(shard);
+    if (metadata.version() != metadataVersion) {
+      metadataVersion = metadata.version();
+      leaderOrder = metadata.listLeadersByPreference(shard);
+      returnRank = metadata.countEarlierShardsOfPreferredLeader(shard);
+    }
     getRaft()
-        .updatePlacement(
-            new KnownPlacement(metadata.version(), placement.replicas(), placement.getHolders()));
+        .updatePlacement(new KnownPlacement(metadataVersion, leaderOrder, placement.getHolders()));
     RaftStatus status = getRaft().getStatus();
     if (status.leaderNodeId() != loop.nodeId()) {
       preferredReadyPolls = 0;
@@ -126,7 +137,7 @@ final class ReplicaAgent {
     if (placement.move() != null) {
       advanceMove(placement.move(), status);
     } else {
-      returnLeadership(placement.replicas().getFirst(), status);
+      returnLeadership(status);
     }
   }
 
@@ -144,22 +155,24 @@ final class ReplicaAgent {
     }
   }
 
-  private void returnLeadership(int preferredNodeId, RaftStatus status) {
-    if (preferredNodeId == loop.nodeId() || !isReadyToLead(preferredNodeId, status)) {
+  /** Hands over to the most preferred node that is ready, once it has been for long enough. */
+  private void returnLeadership(RaftStatus status) {
+    int nodeId =
+        leaderOrder.stream()
+            .filter(candidate -> candidate == loop.nodeId() || isReadyToLead(candidate, status))
+            .findFirst()
+            .orElse(loop.nodeId());
+    if (nodeId != preferredNodeId || nodeId == loop.nodeId()) {
+      preferredNodeId = nodeId;
       preferredReadyPolls = 0;
-    } else if (++preferredReadyPolls
-        >= RETURN_DELAY_POLLS
-            + RETURN_SPACING_POLLS * countEarlierShardsPreferring(preferredNodeId)) {
-      preferredReadyPolls = 0;
-      getRaft().transferLeadership(preferredNodeId);
+      return;
     }
-  }
-
-  private long countEarlierShardsPreferring(int nodeId) {
-    return topology.getMetadata().placement().headMap(shard).entrySet().stream()
-        .filter(entry -> entry.getKey().role() == shard.role())
-        .filter(entry -> entry.getValue().replicas().getFirst() == nodeId)
-        .count();
+    boolean isSlowed = preferredReadyPolls >= RETURN_DELAY_POLLS && topology.isWarmingUp(nodeId);
+    preferredReadyPolls += isSlowed ? 1.0 / WARM_UP_SLOWDOWN : 1;
+    if (preferredReadyPolls >= RETURN_DELAY_POLLS + RETURN_SPACING_POLLS * returnRank) {
+      preferredReadyPolls = 0;
+      getRaft().transferLeadership(nodeId);
+    }
   }
 
   private boolean isReadyToLead(int nodeId, RaftStatus status) {

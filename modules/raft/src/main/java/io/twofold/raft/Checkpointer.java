@@ -2,8 +2,13 @@ package io.twofold.raft;
 
 /** Decides when to checkpoint, and releases the log that a checkpoint covers. */
 final class Checkpointer {
-  /** The log asks all groups at once, so each waits a random part of this. */
-  private static final long STAGGER_MS = 2_000;
+  /**
+   * The log asks all groups at once, so each waits a random part of a third of the time since its
+   * last checkpoint, within these bounds.
+   */
+  private static final long MIN_STAGGER_MS = 2_000;
+
+  private static final long MAX_STAGGER_MS = 10_000;
 
   private static final int NOT_SCHEDULED = -1;
 
@@ -13,6 +18,7 @@ final class Checkpointer {
   private long checkpointIndex;
   private long releasedIndex;
   private int ticksUntilCheckpoint = NOT_SCHEDULED;
+  private long ticksSinceCheckpoint;
   private boolean inProgress;
 
   Checkpointer(ReplicaState state, StateMachine stateMachine, Applier applier) {
@@ -28,6 +34,7 @@ final class Checkpointer {
 
   /** Starts a checkpoint if one is due. */
   void onTick() {
+    ticksSinceCheckpoint++;
     long appliedIndex = applier.getAppliedIndex();
     if (inProgress || appliedIndex == checkpointIndex) {
       return;
@@ -57,13 +64,19 @@ final class Checkpointer {
       return false;
     }
     if (ticksUntilCheckpoint == NOT_SCHEDULED) {
-      ticksUntilCheckpoint = state.loop.random().nextInt(state.timing.toTicks(STAGGER_MS));
+      int staggerTicks =
+          Math.clamp(
+              ticksSinceCheckpoint / 3,
+              state.timing.toTicks(MIN_STAGGER_MS),
+              state.timing.toTicks(MAX_STAGGER_MS));
+      ticksUntilCheckpoint = state.loop.random().nextInt(staggerTicks);
     }
     return ticksUntilCheckpoint-- == 0 || state.log.isCongested();
   }
 
   private void startCheckpoint(long index) {
     inProgress = true;
+    ticksSinceCheckpoint = 0;
     ticksUntilCheckpoint = NOT_SCHEDULED;
     state.counters.checkpoints().increment();
     CheckpointMetadata metadata =

@@ -1,13 +1,18 @@
 package io.twofold.raft;
 
 import io.twofold.runtime.Cancellable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A randomized election timeout. */
+/**
+ * An election timeout. The followers of a silent leader time out in their order of preference, so
+ * that they do not split the vote. Without a leader, the timeout is random.
+ */
 final class ElectionTimer {
   private final ReplicaState state;
   private final Runnable onTimeout;
   private final int timeoutTicks;
+  private int leaderNodeId = ReplicaState.NO_NODE;
   private int elapsedTicks;
   private @Nullable Cancellable expiry;
 
@@ -28,10 +33,12 @@ final class ElectionTimer {
       elapsedTicks++;
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
-      // Ticks are aligned between replicas, so the random part is in milliseconds.
-      long rangeMs = timeoutTicks * state.timing.tickMs() * 2 / 3;
-      expiry = state.loop.schedule(state.loop.random().nextLong(rangeMs), this::expire);
+      expiry = state.loop.schedule(drawDelayMs(), this::expire);
     }
+  }
+
+  void setLeader(int nodeId) {
+    leaderNodeId = nodeId;
   }
 
   void reset() {
@@ -40,6 +47,20 @@ final class ElectionTimer {
       expiry.cancel();
       expiry = null;
     }
+  }
+
+  /** Ticks are aligned between replicas, so the rest of the timeout is in milliseconds. */
+  private long drawDelayMs() {
+    long rangeMs = timeoutTicks * state.timing.tickMs() * 2 / 3;
+    List<Integer> successors = state.listSuccessors(leaderNodeId);
+    int rank = successors.indexOf(state.nodeId);
+    if (leaderNodeId == ReplicaState.NO_NODE || rank < 0) {
+      return state.loop.random().nextLong(rangeMs);
+    }
+    // Replicas with different placements may take the same rank, so some jitter remains.
+    long jitterMs = Math.ceilDiv(rangeMs, 8);
+    return rank * (rangeMs - jitterMs) / Math.max(1, successors.size() - 1)
+        + state.loop.random().nextLong(jitterMs);
   }
 
   private void expire() {

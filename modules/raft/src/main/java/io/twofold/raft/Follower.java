@@ -65,6 +65,11 @@ final class Follower implements RaftRole {
     electionTimer.reset();
   }
 
+  /** Returns whether this term has had a leader, which is now silent. */
+  boolean hasLostLeader() {
+    return leaderNodeId != ReplicaState.NO_NODE && !hasLiveLeader();
+  }
+
   String describeSilence() {
     return leaderNodeId == ReplicaState.NO_NODE
         ? "no leader is known"
@@ -79,6 +84,7 @@ final class Follower implements RaftRole {
     Invariants.check(
         leaderNodeId == nodeId || leaderNodeId == ReplicaState.NO_NODE, "a term has one leader");
     leaderNodeId = nodeId;
+    electionTimer.setLeader(nodeId);
     electionTimer.reset();
   }
 
@@ -132,7 +138,10 @@ final class Follower implements RaftRole {
   }
 
   private void sendReply(@Nullable Rejection rejection) {
+
     state.send(
-        leaderNodeId, new AppendReply(state.getTerm(), session, round, matchIndex, rejection));
+        leaderNodeId,
+        new AppendReply(
+            state.getTerm(), session, round, matchIndex, applier.getAppliedIndex(), rejection));
   }
 }

@@ -9,7 +9,8 @@ import java.util.Set;
  *
  * @param version at least that of every membership change that the metadata has seen, and below
  *     that of every later one
- * @param voters those of the last change that is known to be committed
+ * @param voters those of the last change that is known to be committed, in the order in which they
+ *     should lead
  * @param holders every node that can still be a voter through the changes up to {@code version}
  */
 public record KnownPlacement(long version, List<Integer> voters, List<Integer> holders) {

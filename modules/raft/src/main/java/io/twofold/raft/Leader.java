@@ -151,11 +151,12 @@ final class Leader implements RaftRole {
     Replicator replicator = peers.find(senderNodeId);
     if (replicator != null) {
       replicator.onReply(reply);
-      advanceCommitIndex();
-      completeReads();
+      // First, so that a leader which hands over from its start never begins to serve.
       if (senderNodeId == successorNodeId) {
         promptSuccessor();
       }
+      advanceCommitIndex();
+      completeReads();
     }
   }
 

@@ -13,21 +13,24 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's replicators, one for each other voter and each learner. */
 final class PeerSet implements Iterable<Replicator> {
+  /** The end of the leader's log and of its committed part at one time. */
+  private record Progress(long lastIndex, long commitIndex) {}
+
   /** A peer is caught up if it has what the leader had one to two of these intervals ago. */
   private static final int LAG_INTERVAL_TICKS = 4;
 
   private final ReplicaState state;
   private final IntFunction<Replicator> factory;
   private final List<Replicator> replicators = new ArrayList<>();
-  private long caughtUpIndex;
-  private long nextCaughtUpIndex;
+  private Progress required;
+  private Progress nextRequired;
   private long tickCount;
 
   PeerSet(ReplicaState state, IntFunction<Replicator> factory) {
     this.state = state;
     this.factory = factory;
-    this.caughtUpIndex = state.log.getLastIndex() + 1;
-    this.nextCaughtUpIndex = caughtUpIndex;
+    this.required = new Progress(state.log.getLastIndex() + 1, state.getCommitIndex());
+    this.nextRequired = required;
   }
 
   @Override
@@ -70,8 +73,8 @@ final class PeerSet implements Iterable<Replicator> {
 
   void onTick() {
     if (++tickCount % LAG_INTERVAL_TICKS == 0) {
-      caughtUpIndex = nextCaughtUpIndex;
-      nextCaughtUpIndex = state.log.getLastIndex();
+      required = nextRequired;
+      nextRequired = new Progress(state.log.getLastIndex(), state.getCommitIndex());
     }
     replicators.forEach(Replicator::onTick);
   }
@@ -83,13 +86,19 @@ final class PeerSet implements Iterable<Replicator> {
 
   boolean isCaughtUp(int nodeId) {
     Replicator replicator = find(nodeId);
-    return replicator == null ? nodeId == state.nodeId : replicator.hasReached(caughtUpIndex);
+    return replicator == null ? nodeId == state.nodeId : isCaughtUp(replicator);
+  }
+
+  /** A peer that has the entries but has not applied them could not serve as a leader. */
+  private boolean isCaughtUp(Replicator replicator) {
+    return replicator.hasReached(required.lastIndex)
+        && replicator.getAppliedIndex() >= required.commitIndex;
   }
 
   List<Integer> getCaughtUpNodeIds() {
     TreeSet<Integer> nodeIds = new TreeSet<>(List.of(state.nodeId));
     for (Replicator replicator : replicators) {
-      if (replicator.hasReached(caughtUpIndex)) {
+      if (isCaughtUp(replicator)) {
         nodeIds.add(replicator.getNodeId());
       }
     }
@@ -100,7 +109,7 @@ final class PeerSet implements Iterable<Replicator> {
   @Nullable Replicator findSuccessor(List<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
       Replicator replicator = find(nodeId);
-      if (replicator != null && replicator.hasReached(caughtUpIndex)) {
+      if (replicator != null && isCaughtUp(replicator)) {
         return replicator;
       }
     }

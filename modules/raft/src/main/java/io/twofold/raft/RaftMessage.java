@@ -94,14 +94,21 @@ sealed interface RaftMessage extends Message {
    *
    * @param round the newest ReadIndex round received
    * @param matchIndex the last index that is synced and known to equal the leader's
+   * @param appliedIndex far below {@code matchIndex} while a restarted follower replays its log
    */
   record AppendReply(
-      long term, long session, long round, long matchIndex, @Nullable Rejection rejection)
+      long term,
+      long session,
+      long round,
+      long matchIndex,
+      long appliedIndex,
+      @Nullable Rejection rejection)
       implements TermMessage {
     static AppendReply decode(ByteReader reader) {
       return new AppendReply(
           reader.readVarint(),
           reader.readLong(),
+          reader.readVarint(),
           reader.readVarint(),
           reader.readVarint(),
           reader.readOptional(Rejection::decode));
@@ -110,7 +117,10 @@ sealed interface RaftMessage extends Message {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeEnum(Kind.APPEND_REPLY).writeVarint(term).writeLong(session).writeVarint(round);
-      writer.writeVarint(matchIndex).writeOptional(rejection, Rejection::encode);
+      writer
+          .writeVarint(matchIndex)
+          .writeVarint(appliedIndex)
+          .writeOptional(rejection, Rejection::encode);
     }
   }
 

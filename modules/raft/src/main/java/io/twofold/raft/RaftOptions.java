@@ -11,9 +11,14 @@ import java.util.List;
  * @param initialVoters the bootstrap configuration, used only if neither the log nor the checkpoint
  *     has one. The first voter is the preferred leader. The list does not contain the local node if
  *     this replica is being added to an existing group.
+ * @param catchUpBandwidth shared by all groups of the node
  */
 public record RaftOptions(
-    String groupName, int address, List<Integer> initialVoters, Settings settings) {
+    String groupName,
+    int address,
+    List<Integer> initialVoters,
+    Settings settings,
+    CatchUpBandwidth catchUpBandwidth) {
   public RaftOptions {
     initialVoters = List.copyOf(initialVoters);
   }

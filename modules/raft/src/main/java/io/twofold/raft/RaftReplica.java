@@ -55,6 +55,9 @@ public final class RaftReplica implements RaftGroup {
   /** The elections started since a leader was last known. Each lengthens the next timeout. */
   private int electionCount;
 
+  /** The node to hand over to as soon as the current campaign is won. */
+  private int successorNodeId = ReplicaState.NO_NODE;
+
   private RaftReplica(ReplicaState state, StateMachine stateMachine, long checkpointIndex) {
     this.state = state;
     this.stateMachine = stateMachine;
@@ -274,6 +277,7 @@ public final class RaftReplica implements RaftGroup {
 
   private void onVoteRequest(int candidateNodeId, VoteRequest request) {
     if (!request.last().reaches(state.getLastPosition())) {
+      campaignOnBehalfOf(candidateNodeId);
       return;
     }
     if (!recovery.permitsVoteFor(request.last())) {
@@ -293,6 +297,20 @@ public final class RaftReplica implements RaftGroup {
     }
   }
 
+  /**
+   * Answers a candidate that timed out first, and so is the preferred successor, but whose log is
+   * too short. A failed node's last frame reaches one peer for all groups alike, so that peer would
+   * otherwise get all of the node's leaderships.
+   */
+  private void campaignOnBehalfOf(int candidateNodeId) {
+    if (role instanceof Follower follower
+        && follower.hasLostLeader()
+        && state.getTicksSinceSync() <= 1) {
+      onElectionTimeout();
+      successorNodeId = candidateNodeId;
+    }
+  }
+
   /** Spares the only voter of a group, and the preferred voter of a new one, the timeout. */
   private void campaignIfUncontested() {
     Configuration configuration = state.getConfiguration();
@@ -304,6 +322,7 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void onElectionTimeout() {
+    successorNodeId = ReplicaState.NO_NODE;
     if (canCampaign()) {
       if (role instanceof Follower follower) {
         state.logInfo("campaigning because " + follower.describeSilence());
@@ -329,6 +348,7 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private Follower becomeFollower() {
+    successorNodeId = ReplicaState.NO_NODE;
     Follower follower = new Follower(state, applier, 1, this::onElectionTimeout);
     changeRole(follower);
     return follower;
@@ -353,6 +373,7 @@ public final class RaftReplica implements RaftGroup {
     state.counters.electionsWon().increment();
     state.logInfo("elected leader of " + state.getConfiguration());
     changeRole(new Leader(state, stateMachine, applier, this::becomeFollower));
+    transferLeadership(successorNodeId);
   }
 
   private void changeRole(RaftRole next) {

@@ -18,7 +18,8 @@ public final class RaftSettings {
       Setting.ofSize(
           "catch_up_rate",
           "64MiB",
-          "Bytes per second that a shard's leader reads from disk for one lagging replica, on top of twice the rate at which the shard's log grows.");
+          "Bytes per second that a node sends to all lagging replicas together, on top of twice"
+              + " the rate at which their logs grow.");
 
   public static final List<Setting<?>> ALL =
       List.of(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, CATCH_UP_RATE);

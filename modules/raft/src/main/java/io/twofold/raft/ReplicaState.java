@@ -27,6 +27,7 @@ final class ReplicaState {
   final EventLoop loop;
   final GroupLog log;
   final Timing timing;
+  final CatchUpBandwidth catchUpBandwidth;
   final RaftCounters counters;
   final ConfigurationHistory configurations;
 
@@ -48,6 +49,7 @@ final class ReplicaState {
     this.options = options;
     this.placement = new KnownPlacement(NO_PLACEMENT_VERSION, options.initialVoters(), List.of());
     this.timing = Timing.of(options.settings());
+    this.catchUpBandwidth = options.catchUpBandwidth();
     this.counters = RaftCounters.register(meters);
     this.configurations = new ConfigurationHistory(Configuration.of(options.initialVoters()));
     this.hardState = HardState.fromBytes(log.getHardState());
@@ -109,6 +111,11 @@ final class ReplicaState {
       nodeIds.addAll(placement.findVotersToProbe(configuration));
     }
     return List.copyOf(nodeIds);
+  }
+
+  /** Returns the voters that could succeed a leader, the most preferred first. */
+  List<Integer> listSuccessors(int leaderNodeId) {
+    return placement.voters().stream().filter(voter -> voter != leaderNodeId).toList();
   }
 
   void setPlacement(KnownPlacement newPlacement) {

@@ -39,10 +39,12 @@ final class Replicator {
   private @Nullable CatchUp catchUp;
   private long nextIndex;
   private long matchIndex;
+  private long appliedIndex;
   private long inFlightBytes;
   private long sentRound;
   private long confirmedRound;
   private int silentTicks;
+
   private boolean readingLog;
 
   private boolean stopped;
@@ -63,6 +65,10 @@ final class Replicator {
 
   long getMatchIndex() {
     return matchIndex;
+  }
+
+  long getAppliedIndex() {
+    return appliedIndex;
   }
 
   long getConfirmedRound() {
@@ -120,6 +126,7 @@ final class Replicator {
       return;
     }
     silentTicks = 0;
+    appliedIndex = Math.max(appliedIndex, reply.appliedIndex());
     confirmedRound = Math.max(confirmedRound, reply.round());
     acknowledge(reply.matchIndex());
     if (reply.rejection() != null) {
@@ -137,6 +144,7 @@ final class Replicator {
 
   void stop() {
     stopped = true;
+    throttle.close();
     enterMode(Mode.SEARCHING);
   }
 
@@ -201,20 +209,30 @@ final class Replicator {
         search(nextIndex);
         return;
       }
-      List<LogEntry> entries = collectCachedEntries();
+      long maxBytes = isLagging() ? throttle.requestBytes(inFlightBytes) : MAX_MESSAGE_BYTES;
+      if (maxBytes <= 0) {
+        return;
+      }
+      int messageBytes = (int) Math.min(maxBytes, MAX_MESSAGE_BYTES);
+      List<LogEntry> entries = collectCachedEntries(messageBytes);
       if (entries.isEmpty()) {
-        readLog();
+        readLog(messageBytes);
         return;
       }
       sendBatch(entries);
     }
   }
 
-  private List<LogEntry> collectCachedEntries() {
+  /** Returns whether the next entry was committed without this peer, so that no client waits. */
+  private boolean isLagging() {
+    return nextIndex <= state.getCommitIndex();
+  }
+
+  private List<LogEntry> collectCachedEntries(int maxBytes) {
     List<LogEntry> entries = new ArrayList<>(2);
     long lastIndex = state.log.getLastIndex();
     int byteCount = 0;
-    for (long index = nextIndex; index <= lastIndex && byteCount < MAX_MESSAGE_BYTES; index++) {
+    for (long index = nextIndex; index <= lastIndex && byteCount < maxBytes; index++) {
       LogEntry entry = state.log.getCachedEntry(index);
       if (entry == null) {
         break;
@@ -225,32 +243,32 @@ final class Replicator {
     return entries;
   }
 
-  private void readLog() {
-    if (throttle.isExhausted()) {
-      return;
-    }
+  private void readLog(int maxBytes) {
     readingLog = true;
     state.log.read(
         nextIndex,
-        MAX_MESSAGE_BYTES,
+        maxBytes,
         entries -> {
           readingLog = false;
           if (stopped || mode != Mode.PIPELINING || entries.isEmpty()) {
             return;
           }
           if (entries.getFirst().index() == nextIndex && nextIndex > state.log.getBaseIndex()) {
-            throttle.consume(sendBatch(entries));
+            sendBatch(entries);
           }
           sendEntries();
         });
   }
 
-  /** Sends the entries that begin at the next index, and returns their size. */
-  private int sendBatch(List<LogEntry> entries) {
+  /** Sends the entries that begin at the next index. */
+  private void sendBatch(List<LogEntry> entries) {
     sendAppend(entries);
     int byteCount = 0;
     for (LogEntry entry : entries) {
       byteCount += ReplicaState.getSize(entry);
+    }
+    if (isLagging()) {
+      throttle.consume(byteCount);
     }
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, byteCount));
@@ -258,7 +276,6 @@ final class Replicator {
     if (nextIndex > state.log.getLastIndex()) {
       catchUp = null;
     }
-    return byteCount;
   }
 
   private void sendHeartbeat() {

@@ -76,7 +76,7 @@ final class SnapshotSender {
   }
 
   private void readChunk() {
-    if (!reading && !throttle.isExhausted()) {
+    if (!reading && throttle.requestBytes(0) > 0) {
       reading = true;
       source.readChunk(this::onChunkRead);
     }

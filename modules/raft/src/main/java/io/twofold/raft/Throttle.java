@@ -1,35 +1,66 @@
 package io.twofold.raft;
 
 /**
- * The bytes that a leader may read from disk for one lagging peer. Each tick grants a fixed amount
- * plus a multiple of the log's growth, so the peer gains on the log at any write rate. An overdraft
- * is repaid from later ticks.
+ * Paces the committed entries and snapshot chunks that a leader sends to one lagging peer.
+ *
+ * <p>Each tick grants a share of the node's {@link CatchUpBandwidth} plus a multiple of the log's
+ * growth, so the peer gains on the log at any write rate. An overdraft is repaid from later ticks.
  */
 final class Throttle {
   private static final int GROWTH_MULTIPLIER = 2;
 
+  /** What a peer may get before the first tick of its lag, when the shares are not yet known. */
+  private static final int INITIAL_BUDGET_BYTES = 64 << 10;
+
+  /** How many ticks' grants may be unacknowledged, so that a slow peer slows the sender. */
+  private static final int WINDOW_TICKS = 4;
+
   private final ReplicaState state;
   private long appendedByteCount;
+  private long grantBytes;
   private long budgetBytes;
+  private boolean requestedInTick;
+  private boolean consuming;
 
   Throttle(ReplicaState state) {
     this.state = state;
     this.appendedByteCount = state.getAppendedByteCount();
-    this.budgetBytes = state.timing.catchUpBytesPerTick();
+    refill();
   }
 
   void refill() {
     long growthBytes = state.getAppendedByteCount() - appendedByteCount;
     appendedByteCount += growthBytes;
-    long grantBytes = state.timing.catchUpBytesPerTick() + GROWTH_MULTIPLIER * growthBytes;
+    setConsuming(requestedInTick || budgetBytes < 0);
+    requestedInTick = false;
+    long totalBytes = state.timing.catchUpBytesPerTick();
+    grantBytes =
+        consuming
+            ? state.catchUpBandwidth.getShare(totalBytes) + GROWTH_MULTIPLIER * growthBytes
+            : Math.min(totalBytes, INITIAL_BUDGET_BYTES);
     budgetBytes = Math.min(budgetBytes, 0) + grantBytes;
+  }
+
+  /** Returns about how many bytes may be sent now, or 0 or less if the sender must wait. */
+  long requestBytes(long inFlightBytes) {
+    requestedInTick = true;
+    setConsuming(true);
+    return Math.min(budgetBytes, WINDOW_TICKS * grantBytes - inFlightBytes);
   }
 
   void consume(long byteCount) {
     budgetBytes -= byteCount;
   }
 
-  boolean isExhausted() {
-    return budgetBytes <= 0;
+  /** Returns this peer's share to the others. */
+  void close() {
+    setConsuming(false);
+  }
+
+  private void setConsuming(boolean value) {
+    if (value != consuming) {
+      consuming = value;
+      state.catchUpBandwidth.addConsumers(value ? 1 : -1);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.raft;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.raft.RaftMessage.SnapshotChunk;
+import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Settings;
 import org.junit.jupiter.api.Test;
 
@@ -45,6 +46,30 @@ class CatchUpTest {
     writeFor(12_000);
     assertThat(countRetainedEntries()).isLessThan(1_000);
     assertThat(wasCongested).isFalse();
+  }
+
+  @Test
+  void backlogIsSentAtAShareOfTheNodesCatchUpRate() {
+    cluster =
+        new RaftCluster(
+            1,
+            3,
+            RaftCluster.SETTINGS
+                .with(LogSettings.RETENTION_SIZE.key(), "4MiB")
+                .with(LogSettings.CACHE_SIZE.key(), "4MiB")
+                .with(RaftSettings.CATCH_UP_RATE.key(), "1MiB"));
+    cluster.commit(5);
+    cluster.network.isolate(3);
+    writeFor(4_000);
+    cluster.catchUpBandwidth.addConsumers(3);
+    cluster.network.heal();
+    // The backlog is 512 KB, and the share is 256 KiB a second.
+    cluster.world.runFor(1_000);
+    assertThat(cluster.getStatus(3).commitIndex()).isBetween(1_500L, 3_000L);
+    cluster.awaitConvergence();
+    cluster.world.runFor(200);
+
+    assertThat(cluster.catchUpBandwidth.getShare(12)).isEqualTo(4);
   }
 
   private void startWithLaggingFollower(Settings settings) {

@@ -30,7 +30,7 @@ class ElectionTest {
   }
 
   @Test
-  void failoverTakesAboutHalfASecondOfSimulatedTime() {
+  void failoverSplitsNoVoteAndTakesOneElectionTimeout() {
     List<Long> durationsMs = new ArrayList<>();
     for (int seed = 0; seed < 100; seed++) {
       RaftCluster cluster = RaftCluster.startWithLeader(seed);
@@ -41,8 +41,34 @@ class ElectionTest {
       durationsMs.add(cluster.world.nowMs() - crashMs);
     }
     Collections.sort(durationsMs);
-    assertThat(durationsMs.get(95)).isLessThan(520);
-    assertThat(durationsMs.getLast()).isLessThan(1_100);
+    assertThat(durationsMs.getLast()).isLessThan(360);
+  }
+
+  @Test
+  void preferredSuccessorWithAShorterLogIsTheFirstToServe() {
+    RaftCluster cluster = RaftCluster.startWithLeader(1);
+    cluster.network.drop(
+        envelope -> envelope.senderNodeId() == 1 && envelope.receiverNodeId() == 2);
+    cluster.commit(1);
+    long crashMs = cluster.world.nowMs();
+    cluster.getNode(1).crash(POWER_LOSS);
+    assertThat(cluster.awaitLeader()).isEqualTo(2);
+    assertThat(cluster.world.nowMs() - crashMs).isLessThan(380);
+    assertThat(cluster.getStateMachine(2).getCommands()).hasSize(6);
+  }
+
+  @Test
+  void followerThatHasNotAppliedItsLogGetsNoLeadership() {
+    RaftCluster cluster = RaftCluster.startWithLeader(1);
+    cluster.getStateMachine(2).setApplyAllowed(false);
+    cluster.commit(1);
+    cluster.world.runFor(400);
+    cluster.getGroup(1).transferLeadership(2);
+    cluster.world.runFor(200);
+    assertThat(cluster.findLeaders()).containsExactly(1);
+
+    cluster.getStateMachine(2).setApplyAllowed(true);
+    assertThat(cluster.awaitLeaderOtherThan(1)).isEqualTo(2);
   }
 
   @Test

@@ -45,6 +45,7 @@ final class RaftCluster {
 
   final SimulatedWorld world;
   final SimulatedNetwork network;
+  final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
 
   private final Settings settings;
   private final CommittedHistory history = new CommittedHistory();
@@ -93,7 +94,8 @@ final class RaftCluster {
   private void startReplica(NodeRuntime runtime) {
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);
-    RaftOptions options = new RaftOptions("test", ADDRESS, bootstrapVoters, settings);
+    RaftOptions options =
+        new RaftOptions("test", ADDRESS, bootstrapVoters, settings, catchUpBandwidth);
     try {
       GroupLog log = SharedLog.open(runtime, settings).openGroup(1, loop);
       RaftGroup group = RaftReplica.start(options, loop, log, stateMachine, runtime.meters());

@@ -1,6 +1,7 @@
 package io.twofold.replication;
 
 import io.twofold.model.ShardId;
+import io.twofold.raft.CatchUpBandwidth;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftOptions;
 import io.twofold.raft.RaftReplica;
@@ -27,6 +28,7 @@ public final class ReplicaHost implements AutoCloseable {
   private final Settings settings;
   private final SharedLog log;
   private final StorageResources resources;
+  private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
 
   private ReplicaHost(NodeRuntime runtime, StorageEngine engine, Settings settings, SharedLog log) {
@@ -112,7 +114,8 @@ public final class ReplicaHost implements AutoCloseable {
     ShardStateMachine stateMachine =
         new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
     RaftOptions options =
-        new RaftOptions(shard.toString(), Endpoint.RAFT.getAddress(shard), voters, settings);
+        new RaftOptions(
+            shard.toString(), Endpoint.RAFT.getAddress(shard), voters, settings, catchUpBandwidth);
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
     stateMachine.attach(raft);
     return raft;

@@ -23,14 +23,17 @@ public final class Host {
     }
   }
 
+  private final SimulatedWorld world;
   private final NodeConfig config;
   private final SimulatedNode machine;
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
   private @Nullable Node node;
   private boolean corrupted;
+  private boolean isCompiling;
 
   Host(SimulatedWorld world, ClusterConfig clusterConfig, NodeConfig config, int loopCount) {
+    this.world = world;
     this.config = config;
     this.clusterConfig = clusterConfig;
     this.machine = world.addNode(config.id(), loopCount, this::startNode);
@@ -60,6 +63,11 @@ public final class Host {
   /** Replaces the configuration file, which the node reads at its next start. */
   public void setClusterConfig(ClusterConfig newConfig) {
     clusterConfig = newConfig;
+  }
+
+  /** Makes the node believe that its JIT compiler is busy. */
+  public void setCompiling(boolean isCompiling) {
+    this.isCompiling = isCompiling;
   }
 
   public Image takeImage() {
@@ -96,7 +104,7 @@ public final class Host {
 
   private void startNode(NodeRuntime runtime) {
     try {
-      node = Node.start(runtime, engine, clusterConfig);
+      node = Node.start(runtime, engine, clusterConfig, () -> isCompiling ? world.nowMs() : 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -103,13 +103,15 @@ class SelfHealingTest {
   }
 
   @Test
-  void runningNodeReplacesDamagedCheckpointsFromItsPeers() {
+  void nodeReplacesDamagedCheckpointsFromItsPeers() {
     start(3);
     forceCheckpoints();
     Host damaged = cluster.hosts().getFirst();
     damaged.engine().damageDatabases();
     forceCheckpoints();
     assertThat(world.getCounter("twofold.replicas.quarantined")).isPositive();
+    // A restart finds the damage in the databases that nothing has read.
+    damaged.machine().restart(CrashMode.PROCESS_KILL);
     world.runFor(2_000);
     cluster.waitUntilSettled();
     assertThat(damaged.engine().listQuarantinedDatabases()).isEmpty();
@@ -171,6 +173,31 @@ class SelfHealingTest {
     }
     assertThat(world.getCounter("twofold.raft.elections"))
         .isEqualTo(getStatus(0).shards().size() + world.getCounter("twofold.raft.transfers"));
+  }
+
+  @Test
+  void leadershipsReturnSlowlyToANodeWhoseCompilerIsBusy() {
+    start(3, new ShardCounts(1, 1, 9));
+    Host host = cluster.hosts().getFirst();
+    host.machine().crash(POWER_LOSS);
+    world.runFor(1_000);
+    host.setCompiling(true);
+    host.machine().start();
+    world.runFor(4_500);
+    assertThat(countDocumentLeaderships("node-0")).isEqualTo(1);
+
+    host.setCompiling(false);
+    world.runFor(2_000);
+    assertThat(countDocumentLeaderships("node-0")).isEqualTo(3);
+  }
+
+  @Test
+  void survivorsShareTheLeadershipsOfAFailedNodeEqually() {
+    start(3, new ShardCounts(1, 1, 24));
+    getMachine(0).crash(POWER_LOSS);
+    world.runFor(400);
+    assertThat(countDocumentLeaderships("node-1")).isEqualTo(12);
+    assertThat(countDocumentLeaderships("node-2")).isEqualTo(12);
   }
 
   @Test
@@ -238,6 +265,10 @@ class SelfHealingTest {
   }
 
   private void start(int nodeCount) {
+    start(nodeCount, new ShardCounts(2, 2, 2));
+  }
+
+  private void start(int nodeCount, ShardCounts shardCounts) {
     world = new SimulatedWorld(nodeCount);
     Settings settings =
         Settings.DEFAULTS
@@ -248,7 +279,7 @@ class SelfHealingTest {
         new SimulatedCluster(
             world,
             SimulatedCluster.createConfig(
-                Collections.nCopies(nodeCount, ALL_ROLES), new ShardCounts(2, 2, 2), 3, settings),
+                Collections.nCopies(nodeCount, ALL_ROLES), shardCounts, 3, settings),
             2);
     cluster.waitUntilSettled();
     cluster.changeSchema(new SchemaChange.CreateCollection("items"));
@@ -317,6 +348,12 @@ class SelfHealingTest {
   private long countReplicas(int observerId, String nodeName) {
     return getStatus(observerId).shards().stream()
         .filter(shard -> shard.replicas().contains(nodeName))
+        .count();
+  }
+
+  private long countDocumentLeaderships(String nodeName) {
+    return getStatus(1).shards().stream()
+        .filter(shard -> shard.shard().role() == Role.DOCUMENT && nodeName.equals(shard.leader()))
         .count();
   }
 

@@ -9,6 +9,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -68,6 +69,28 @@ public record ClusterMetadata(
   /** Returns the node ids of a shard's replicas; the first is the preferred leader. */
   public List<Integer> getReplicas(ShardId shard) {
     return getPlacement(shard).replicas();
+  }
+
+  /**
+   * Returns a shard's replicas in the order in which they should lead. The second choice alternates
+   * among the shards of one preferred leader, so that its peers share them equally if it fails.
+   */
+  public List<Integer> listLeadersByPreference(ShardId shard) {
+    List<Integer> nodeIds = new ArrayList<>(getReplicas(shard));
+    List<Integer> successors = nodeIds.subList(1, nodeIds.size());
+    Collections.sort(successors);
+    Collections.rotate(successors, countEarlierShardsOfPreferredLeader(shard));
+    return List.copyOf(nodeIds);
+  }
+
+  /** Counts the shards of the same role that precede {@code shard} and prefer the same leader. */
+  public int countEarlierShardsOfPreferredLeader(ShardId shard) {
+    int nodeId = getReplicas(shard).getFirst();
+    return (int)
+        placement.headMap(shard).entrySet().stream()
+            .filter(entry -> entry.getKey().role() == shard.role())
+            .filter(entry -> entry.getValue().replicas().getFirst() == nodeId)
+            .count();
   }
 
   int getReplicationFactor() {

@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param incarnation drawn at random at each start of the node
  * @param declinesLeadership whether the node is stopping or is short of disk space
+ * @param isWarmingUp whether the node's JIT compiler is busy, so that it runs new work slowly
  * @param warnings empty unless a replica of the node, or a follower of one, is not in service
  */
 record Heartbeat(
@@ -18,6 +19,7 @@ record Heartbeat(
     long wallClockMs,
     long metadataVersion,
     boolean declinesLeadership,
+    boolean isWarmingUp,
     List<Leadership> leaderships,
     List<Warning> warnings)
     implements Message {
@@ -32,6 +34,7 @@ record Heartbeat(
         reader.readLong(),
         reader.readLong(),
         reader.readVarint(),
+        reader.readBoolean(),
         reader.readBoolean(),
         reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())));
@@ -48,6 +51,7 @@ record Heartbeat(
         .writeLong(wallClockMs)
         .writeVarint(metadataVersion)
         .writeBoolean(declinesLeadership)
+        .writeBoolean(isWarmingUp)
         .writeList(
             leaderships,
             (leadership, output) ->

@@ -26,6 +26,9 @@ final class MetadataFile {
   private final Disk disk;
   private final Executor worker;
 
+  /** Owned by the worker. */
+  private boolean isFailing;
+
   MetadataFile(NodeRuntime runtime) {
     this.disk = runtime.disk();
     this.worker = runtime.createWorker("metadata", 1);
@@ -58,9 +61,13 @@ final class MetadataFile {
         () -> {
           try {
             save(contents);
+            isFailing = false;
             onStored.run();
           } catch (IOException e) {
-            logger.warn("cannot store metadata version {}: {}", metadata.version(), e.toString());
+            if (!isFailing) {
+              logger.warn("cannot store metadata version {}: {}", metadata.version(), e.toString());
+            }
+            isFailing = true;
             onFailed.run();
           }
         });

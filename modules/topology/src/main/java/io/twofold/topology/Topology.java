@@ -43,7 +43,7 @@ public final class Topology {
   }
 
   private static final Logger logger = LoggerFactory.getLogger(Topology.class);
-  private static final int STORE_RETRY_DELAY_MS = 5_000;
+  private static final int STORE_RETRY_DELAY_MS = 500;
   private static final int HEARTBEAT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS;
   private static final int METADATA_REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 1;
   private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
@@ -71,6 +71,7 @@ public final class Topology {
   private boolean isMetadataCurrent;
   private boolean isRebalancing;
   private boolean isStopping;
+  private boolean isWarmingUp;
   private boolean hasRequestedMetadata;
   private boolean isHeartbeatQueued;
 
@@ -136,12 +137,9 @@ public final class Topology {
     return storedMetadataVersion == metadata.version();
   }
 
-  /**
-   * Returns whether a new replica of the metadata shard cannot become part of a rival. Its node
-   * must have stored the placement, to report it to later surveys. Called on the first loop.
-   */
+  /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
   public boolean mayCreateMetadataReplica() {
-    return isMetadataStored() && (isMetadataCurrent || survey.getStallReason(metadata) == null);
+    return isMetadataCurrent || survey.getStallReason(metadata) == null;
   }
 
   /** Returns metadata that has every change completed before this call. */
@@ -186,6 +184,17 @@ public final class Topology {
   public boolean canLead(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);
     return heartbeat != null && !heartbeat.declinesLeadership();
+  }
+
+  /** Returns whether a node has said that its JIT compiler is busy. */
+  public boolean isWarmingUp(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.isWarmingUp();
+  }
+
+  /** Sets what {@link #isWarmingUp} says of this node. Called on the first loop. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
   }
 
   /** Tells the other nodes not to hand leadership to this one. */
@@ -301,6 +310,7 @@ public final class Topology {
             loop.wallClockMs(),
             metadata.version(),
             isStopping || isShortOfSpace,
+            isWarmingUp,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()));
     for (Member member : metadata.members()) {

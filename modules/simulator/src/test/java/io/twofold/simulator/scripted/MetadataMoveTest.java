@@ -7,6 +7,7 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedDisk;
@@ -59,6 +60,39 @@ class MetadataMoveTest {
     disk.clearFaults();
     world.runFor(10_000);
     assertThat(world.getCounter("twofold.replicas.deleted")).isEqualTo(deletedCount + 1);
+  }
+
+  @Test
+  void learnerThatCouldNotStoreItsPlacementFoundsNoRivalOfAShardThatItOnceHeld() {
+    cluster.waitUntilSettled();
+    disk.setCapacityBytes(disk.getUsedBytes());
+    ShardId shard = new ShardId(Role.ROW, 0);
+    assertThat(cluster.findLeader(founder, shard)).contains(founder);
+    var _ =
+        successor
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.DrainNodes(List.of(founder.config().name())));
+    world.runFor(3_000);
+    assertThat(cluster.findLeader(founder, shard)).contains(successor);
+
+    // The shard is to move back, but its new replica gets no entry.
+    world.network().drop(envelope -> envelope.address() == Endpoint.RAFT.getAddress(shard));
+    var _ =
+        successor
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.AddNodes(List.of(founder.config().toNewNode())));
+    var _ =
+        successor
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.DrainNodes(List.of(successor.config().name())));
+    world.runFor(3_000);
+    world.network().isolate(founder.id());
+    founder.machine().restart(CrashMode.POWER_LOSS);
+    world.runFor(3_000);
+    assertThat(cluster.findLeader(founder, shard)).isEmpty();
   }
 
   @Test

@@ -109,7 +109,7 @@ public final class Node implements AutoCloseable {
             backupDriver,
             rowBinder,
             documentBinder);
-    documentServices = new DocumentServices(context);
+    documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings());
     replicas = new LocalReplicas(runtime, replicaHost, topology, this::createService);
     firstLoop = runtime.loops().getFirst();

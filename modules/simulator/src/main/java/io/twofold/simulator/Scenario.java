@@ -107,6 +107,7 @@ record Scenario(
     choose.accept(LogSettings.CACHE_SIZE, List.of("2KiB", "1MiB"));
     choose.accept(LogSettings.DISK_RESERVE, List.of("16KiB"));
     choose.accept(StorageSettings.MEMTABLE_MEMORY, List.of("32KiB", "128KiB", "4MiB"));
+    choose.accept(DocumentSettings.INLINE_SIZE, List.of("64B", "256KiB"));
     choose.accept(StorageSettings.READ_CACHE_MEMORY, List.of("1KiB", "1MiB"));
     choose.accept(CoordinatorSettings.OUTCOME_RETENTION, List.of("300ms", "2s", "35d"));
     choose.accept(

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -230,21 +231,66 @@ final class CommandExecution {
             return;
           }
           attempt.loadedBytes += document.outline().size();
-          access.draft.loadBody(new JsonTree(document.value()));
-          resume();
+          List<String> paths =
+              participant.worker().isInline(document.outline().size())
+                  ? List.of()
+                  : listPaths(access);
+          compute(
+              document.outline().size(),
+              () -> {
+                JsonTree body = new JsonTree(document.value());
+                paths.forEach(body::expand);
+                return body;
+              },
+              body -> {
+                access.draft.loadBody(body);
+                resume();
+              });
         });
+  }
+
+  /** Returns the paths of a document that its draft and the remaining commands use. */
+  private List<String> listPaths(Access access) {
+    List<String> paths = new ArrayList<>();
+    access.draft.getEdits().forEach(edit -> paths.add(edit.path()));
+    for (int index = results.size(); index < decodedCommands.length; index++) {
+      if (decodedCommands[index].key().equals(access.key)) {
+        paths.add(decodedCommands[index].path());
+      }
+    }
+    return paths;
+  }
+
+  private <T extends @Nullable Object> void compute(
+      long byteCount, Supplier<T> task, Consumer<T> callback) {
+    participant
+        .worker()
+        .run(
+            byteCount,
+            task,
+            result -> {
+              if (attempt.isActive()) {
+                callback.accept(result);
+              }
+            });
+  }
+
+  private void completeCheck(DocumentCommand.Check check, @Nullable String violation) {
+    if (violation == null) {
+      completeCommand(NO_RESULT);
+    } else {
+      String location = check.path().isEmpty() ? "" : "at path '" + check.path() + "' ";
+      reject(ErrorCode.CHECK_FAILED, check.key(), location + violation);
+    }
   }
 
   private void completeRead(DocumentCommand.Read read, byte @Nullable [] value) {
     budget.addExaminedBytes(value == null ? 0 : value.length);
     if (read instanceof DocumentCommand.Check check) {
-      String violation = check.findViolation(value);
-      if (violation == null) {
-        completeCommand(NO_RESULT);
-      } else {
-        String location = read.path().isEmpty() ? "" : "at path '" + read.path() + "' ";
-        reject(ErrorCode.CHECK_FAILED, read.key(), location + violation);
-      }
+      this.<@Nullable String>compute(
+          value == null ? 0 : value.length,
+          () -> check.findViolation(value),
+          violation -> completeCheck(check, violation));
       return;
     }
     resultBytes += value == null ? 0 : value.length;

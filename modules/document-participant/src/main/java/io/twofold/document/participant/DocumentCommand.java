@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 sealed interface DocumentCommand extends Message {
   ByteKey key();
 
+  String path();
+
   boolean isExclusive();
 
   /** A command that inspects the value at a path. */
-  sealed interface Read extends DocumentCommand {
-    String path();
-  }
+  sealed interface Read extends DocumentCommand {}
 
   record Get(ByteKey key, String path, boolean isExclusive) implements Read {
     @Override
@@ -86,6 +86,11 @@ sealed interface DocumentCommand extends Message {
   }
 
   record Write(ByteKey key, Precondition precondition, Edit edit) implements DocumentCommand {
+    @Override
+    public String path() {
+      return edit.path();
+    }
+
     @Override
     public boolean isExclusive() {
       return true;

@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 public final class DocumentParticipant implements Participant<DocumentAttempt> {
   private final EventLoop loop;
   private final DocumentStore store;
+  private final BodyWorker worker;
   private final IntentProtocol intentProtocol;
   private final CollectionDirectory collections;
   private final PathCache paths = new PathCache();
@@ -39,9 +41,15 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   private final Counter conflictCounter;
 
   private DocumentParticipant(
-      EventLoop loop, ShardId shard, long hostTerm, ClusterContext context, DocumentStore store) {
+      EventLoop loop,
+      ShardId shard,
+      long hostTerm,
+      ClusterContext context,
+      DocumentStore store,
+      BodyWorker worker) {
     this.loop = loop;
     this.store = store;
+    this.worker = worker;
     this.intentProtocol = new IntentProtocol(store);
     this.collections = new CollectionDirectory(context.catalog());
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
@@ -55,9 +63,14 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
    * @param hostTerm the Raft term of the shard whose leader hosts the participant
    */
   public static DocumentParticipant start(
-      EventLoop loop, ShardId shard, long hostTerm, ClusterContext context, DocumentStore store) {
+      EventLoop loop,
+      ShardId shard,
+      long hostTerm,
+      ClusterContext context,
+      DocumentStore store,
+      BodyWorker worker) {
     DocumentParticipant participant =
-        new DocumentParticipant(loop, shard, hostTerm, context, store);
+        new DocumentParticipant(loop, shard, hostTerm, context, store, worker);
     participant.server.start();
     new Sweeper(participant).start();
     return participant;
@@ -248,6 +261,10 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
 
   LockTable lockTable() {
     return server.getLockTable();
+  }
+
+  BodyWorker worker() {
+    return worker;
   }
 
   PathCache paths() {

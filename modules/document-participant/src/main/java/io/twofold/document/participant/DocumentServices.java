@@ -1,6 +1,7 @@
 package io.twofold.document.participant;
 
 import io.twofold.document.participant.DocumentSettings.Placement;
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreServer;
 import io.twofold.document.store.RemoteDocumentStore;
@@ -11,13 +12,17 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
+import java.util.concurrent.Executor;
 
 /** Assembles document stores and participants according to {@link DocumentSettings#PLACEMENT}. */
 public final class DocumentServices {
   private final ClusterContext context;
+  private final Executor executor;
   private final Placement placement;
 
-  public DocumentServices(ClusterContext context) {
+  /** Creates the services of a node, which parse large bodies on {@code executor}. */
+  public DocumentServices(ClusterContext context, Executor executor) {
+    this.executor = executor;
     this.context = context;
     this.placement = context.settings().get(DocumentSettings.PLACEMENT);
   }
@@ -32,6 +37,7 @@ public final class DocumentServices {
     return host ->
         ReplicatedDocumentStore.open(
             host,
+            createWorker(host),
             store -> {
               switch (placement) {
                 case STORE -> startParticipant(host, host.shard(), store);
@@ -57,9 +63,15 @@ public final class DocumentServices {
     };
   }
 
+  private BodyWorker createWorker(ReplicatedStore host) {
+    return new BodyWorker(
+        host.loop(), executor, context.settings().get(DocumentSettings.INLINE_SIZE));
+  }
+
   private void startParticipant(ReplicatedStore host, ShardId shard, DocumentStore store) {
     DocumentParticipant participant =
-        DocumentParticipant.start(host.loop(), shard, host.term(), context, store);
+        DocumentParticipant.start(
+            host.loop(), shard, host.term(), context, store, createWorker(host));
     host.onClose(participant::close);
   }
 }

@@ -24,7 +24,13 @@ public final class DocumentSettings {
           Placement.STORE,
           "Where document locks and intents are managed: store or coordinator.");
 
-  public static final List<Setting<?>> ALL = List.of(PLACEMENT);
+  public static final Setting<Long> INLINE_SIZE =
+      Setting.ofSize(
+          "document_inline_size",
+          "256KiB",
+          "Larger documents are parsed on a worker, so that they do not delay other shards.");
+
+  public static final List<Setting<?>> ALL = List.of(PLACEMENT, INLINE_SIZE);
 
   private DocumentSettings() {}
 }

@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
@@ -82,7 +83,8 @@ abstract class ParticipantFixture {
                 runtime.nodeId(),
                 new ClusterContext(
                     SHARD_COUNTS, ROUTER, () -> catalog, Settings.DEFAULTS, runtime.meters()),
-                store));
+                store,
+                new BodyWorker(runtime.loops().getFirst(), Runnable::run, 16)));
   }
 
   final AttemptId createAttemptId() {

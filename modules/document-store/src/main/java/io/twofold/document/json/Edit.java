@@ -63,6 +63,11 @@ public sealed interface Edit extends Message {
     };
   }
 
+  /** Returns the location that this edit changes. */
+  default String path() {
+    return "";
+  }
+
   /** Returns whether the result of this edit is independent of the previous body. */
   default boolean discardsBody() {
     return this instanceof Replace || this instanceof Delete;

@@ -47,6 +47,13 @@ public final class JsonTree {
     return output.array();
   }
 
+  /** Parses the containers on {@code path}, so that a later read or edit there scans no text. */
+  public void expand(String path) {
+    if (!path.isEmpty()) {
+      findNode(JsonPointers.splitTokens(path));
+    }
+  }
+
   /** Applies an edit, or throws {@link EditException}, after which the tree must be discarded. */
   public void apply(Edit edit) {
     if (!(edit instanceof Edit.Append)) {

@@ -30,6 +30,10 @@ public record Document(long version, byte[] attachment, Outline outline, byte @N
     writer.writeOptional(value, (text, output) -> output.writeBytes(text));
   }
 
+  Document withValue(byte @Nullable [] newValue) {
+    return new Document(version, attachment, outline, newValue);
+  }
+
   public boolean hasAttachment() {
     return attachment.length > 0;
   }

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 abstract class DocumentStoreContract {
   static final ShardId SHARD = ShardId.of(Role.DOCUMENT, 0);
   static final ByteKey KEY = DocumentKeys.encode(1, "1234567/12");
+  static final int MAX_INLINE_BYTES = 1000;
   private static final byte[] ATTACHMENT = {7};
 
   final SimulatedWorld world = new SimulatedWorld(1);
@@ -35,6 +37,7 @@ abstract class DocumentStoreContract {
   final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   SimulatedStore records;
   private long term;
+  Executor executor = Runnable::run;
   DocumentStore store;
 
   /** Returns the implementation under test, which is backed by {@code leader}. */
@@ -46,7 +49,8 @@ abstract class DocumentStoreContract {
       records.loseQuorum();
     }
     records = new SimulatedStore(SHARD, ++term, storeLoop, durableRecords);
-    store = connect(await(callback -> ReplicatedDocumentStore.open(records, callback)));
+    BodyWorker worker = new BodyWorker(storeLoop, task -> executor.execute(task), MAX_INLINE_BYTES);
+    store = connect(await(callback -> ReplicatedDocumentStore.open(records, worker, callback)));
   }
 
   @Test

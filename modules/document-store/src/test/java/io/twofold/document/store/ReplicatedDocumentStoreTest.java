@@ -119,6 +119,44 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   }
 
   @Test
+  void patchThatIsOvertakenWhileAWorkerParsesTheBodyConflicts() {
+    long version = write(KEY, replace("{\"a\":[],\"p\":\"" + "x".repeat(MAX_INLINE_BYTES) + "\"}"));
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    List<Long> results = new ArrayList<>();
+    List<Edit> patch = List.of(new Edit.Assign("/a", toBytes("1")));
+    store.compareAndSet(KEY, version, patch, DocumentStore.NO_ATTACHMENT, results::add);
+    world.runUntil("the worker has the body", 1_000, () -> !tasks.isEmpty());
+
+    assertThat(write(KEY, append("/a", "2"))).isEqualTo(version + 1);
+    executor = Runnable::run;
+    tasks.getFirst().run();
+
+    world.runUntil("the patch is answered", 1_000, () -> !results.isEmpty());
+    assertThat(results).containsExactly(DocumentStore.CONFLICT);
+    assertThat(read("/a")).isEqualTo("[2]");
+  }
+
+  @Test
+  void largeBodiesAreReadOneAtATime() {
+    write(KEY, replace("[1,\"" + "x".repeat(MAX_INLINE_BYTES) + "\"]"));
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    List<Document> documents = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      store.get(KEY, "/0", DocumentStore.Consistency.POSSIBLY_STALE, documents::add);
+    }
+
+    for (int readCount = 1; readCount <= 3; readCount++) {
+      world.runFor(20);
+      assertThat(records.bodyReadCount).isEqualTo(readCount);
+      tasks.removeFirst().run();
+    }
+    world.runFor(20);
+    assertThat(documents).hasSize(3).allMatch(found -> Arrays.equals(found.value(), toBytes("1")));
+  }
+
+  @Test
   void unknownFormatVersionIsRefused() {
     assertThatThrownBy(() -> DocumentFormat.decodeEpoch(new byte[] {2, 1}))
         .hasMessageContaining("format version 2");

@@ -1,0 +1,130 @@
+package io.twofold.document.store;
+
+import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.toRecordKey;
+
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.PathCache;
+import io.twofold.document.store.DocumentFormat.Head;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import java.util.ArrayDeque;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the heads and bodies of a shard's documents. */
+final class RecordReader {
+  private final ReplicatedStore records;
+  private final BodyWorker worker;
+  private final PathCache paths = new PathCache();
+
+  /** Large bodies are read one at a time, which bounds their memory. The first is in progress. */
+  private final ArrayDeque<Runnable> largeReads = new ArrayDeque<>();
+
+  /** The key of the last head that was read, unless any head was written since. */
+  private @Nullable ByteKey recentKey;
+
+  /** Saves the lookup of a CAS that follows its get at once. */
+  private Head recentHead = Head.ABSENT;
+
+  /** Returns, on the loop and while {@code head} is current, the work to do on its body. */
+  interface BodyTask<T> {
+    Function<JsonTree, T> create(Head head);
+  }
+
+  RecordReader(ReplicatedStore records, BodyWorker worker) {
+    this.records = records;
+    this.worker = worker;
+  }
+
+  void onHeadWritten() {
+    recentKey = null;
+  }
+
+  void readHead(ByteKey key, Consumer<Head> callback) {
+    if (key.equals(recentKey)) {
+      callback.accept(recentHead);
+      return;
+    }
+    records.get(
+        toRecordKey(HEAD_KEYSPACE, key),
+        bytes -> {
+          recentHead = Head.decode(bytes, paths);
+          recentKey = key;
+          callback.accept(recentHead);
+        });
+  }
+
+  /** Runs a task on the current body, on the worker if it is large, and passes on its result. */
+  <T> void processBody(ByteKey key, BodyTask<T> task, Consumer<T> callback) {
+    readHead(
+        key,
+        head -> {
+          if (worker.isInline(head.outline().size())) {
+            readAndProcessBody(key, task, callback);
+            return;
+          }
+          largeReads.add(
+              () ->
+                  readAndProcessBody(
+                      key,
+                      task,
+                      result -> {
+                        finishLargeRead();
+                        callback.accept(result);
+                      }));
+          if (largeReads.size() == 1) {
+            largeReads.getFirst().run();
+          }
+        });
+  }
+
+  private void finishLargeRead() {
+    largeReads.removeFirst();
+    if (!largeReads.isEmpty()) {
+      records.loop().execute(largeReads.getFirst());
+    }
+  }
+
+  private <T> void readAndProcessBody(ByteKey key, BodyTask<T> task, Consumer<T> callback) {
+    readBodyRecord(
+        key,
+        (head, record) -> {
+          Function<JsonTree, T> work = task.create(head);
+          worker.run(
+              record == null ? 0 : record.length,
+              () -> work.apply(DocumentFormat.decodeBody(record)),
+              callback);
+        });
+  }
+
+  /**
+   * Reads the current head and body record. Either read may wait for the disk while writes go on,
+   * so the head is read again after the body.
+   */
+  private void readBodyRecord(ByteKey key, BiConsumer<Head, byte @Nullable []> callback) {
+    readHead(
+        key,
+        head -> {
+          if (!head.outline().exists()) {
+            callback.accept(head, null);
+            return;
+          }
+          records.get(
+              toRecordKey(BODY_KEYSPACE, key),
+              record ->
+                  readHead(
+                      key,
+                      laterHead -> {
+                        if (laterHead.version() == head.version()) {
+                          callback.accept(head, record);
+                        } else {
+                          readBodyRecord(key, callback);
+                        }
+                      }));
+        });
+  }
+}

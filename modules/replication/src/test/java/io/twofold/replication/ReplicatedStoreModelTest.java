@@ -69,6 +69,7 @@ class ReplicatedStoreModelTest {
     awaitGets();
     assertThat(describe(replica.scanAll())).isEqualTo(describe(scanModel(KeyRange.USER_KEYS)));
     assertThat(world.getCounter("twofold.storage.disk.reads")).isPositive();
+    assertThat(world.getCounter("twofold.storage.filters.built")).isPositive();
     if (view != null) {
       replica.run(view::close);
     }

@@ -147,9 +147,9 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
       store.get(KEY, "/0", DocumentStore.Consistency.POSSIBLY_STALE, documents::add);
     }
 
-    for (int readCount = 1; readCount <= 3; readCount++) {
+    for (int i = 0; i < 3; i++) {
       world.runFor(20);
-      assertThat(records.bodyReadCount).isEqualTo(readCount);
+      assertThat(takeBodyReadCount()).isOne();
       tasks.removeFirst().run();
     }
     world.runFor(20);

@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 public final class Key extends Slice {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-  private int hash;
+  private long hash;
 
   private Key(byte[] array, int offset, int length) {
     super(array, offset, length);
-    hash = (int) HASHER.hashBytesToLong(array, offset, length);
+    hash = HASHER.hashBytesToLong(array, offset, length);
   }
 
   public static Key of(byte[] array) {
@@ -23,11 +23,15 @@ public final class Key extends Slice {
   @Override
   public void moveTo(byte[] newArray, int newOffset, int newLength) {
     super.moveTo(newArray, newOffset, newLength);
-    hash = (int) HASHER.hashBytesToLong(newArray, newOffset, newLength);
+    hash = HASHER.hashBytesToLong(newArray, newOffset, newLength);
   }
 
   public int getKeyspace() {
     return array()[offset()] & 0xFF;
+  }
+
+  long getLongHash() {
+    return hash;
   }
 
   public boolean isIn(KeyRange range) {
@@ -41,6 +45,6 @@ public final class Key extends Slice {
 
   @Override
   public int hashCode() {
-    return hash;
+    return (int) hash;
   }
 }

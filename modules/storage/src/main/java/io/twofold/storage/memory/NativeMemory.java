@@ -87,6 +87,10 @@ final class NativeMemory {
     ALL.asSlice(address, byteCount).fill((byte) 0);
   }
 
+  static void copy(long source, long target, int byteCount) {
+    MemorySegment.copy(ALL, source, ALL, target, byteCount);
+  }
+
   static void read(long address, byte[] target, int offset, int length) {
     MemorySegment.copy(ALL, ValueLayout.JAVA_BYTE, address, target, offset, length);
   }

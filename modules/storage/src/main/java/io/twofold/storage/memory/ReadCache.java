@@ -16,6 +16,9 @@ public final class ReadCache {
   /** Evicting slots in order would crowd the keys into one part of the table. */
   private static final int CLOCK_STRIDE = 0x9E3779B1;
 
+  /** A lowered capacity is approached in steps of this size, so that no call stalls the loop. */
+  private static final int MAX_SHRINK_BYTES = 1024;
+
   /** Allows for the unused end of the newest slab. */
   private static final long MIN_FREE_BYTES = 2 << 20;
 
@@ -72,6 +75,7 @@ public final class ReadCache {
       remove(key);
       return;
     }
+    long previousBytes = table.getUsedBytes();
     int slot = table.findSlot(key);
     int referenced = table.getAddress(slot) == NONE ? 0 : REFERENCED;
     if (value == null) {
@@ -80,7 +84,8 @@ public final class ReadCache {
       table.store(slot, key, referenced, value);
     }
     long capacity = capacityBytes.getAsLong();
-    while (table.getUsedBytes() > capacity) {
+    long limit = Math.max(capacity, previousBytes - MAX_SHRINK_BYTES);
+    while (table.getUsedBytes() > limit) {
       advanceClock();
     }
     table.limitFreeBytes(MIN_FREE_BYTES + capacity / 2);

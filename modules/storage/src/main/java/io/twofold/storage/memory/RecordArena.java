@@ -83,6 +83,16 @@ final class RecordArena {
     return address;
   }
 
+  /** Copies a record without a link from another arena, and returns its address here. */
+  int addCopy(RecordArena source, int sourceAddress) {
+    long record = source.locate(sourceAddress);
+    int capacity = NativeMemory.getInt(record);
+    int address = reserve(capacity);
+    NativeMemory.copy(record, locate(address), capacity);
+    usedBytes += capacity;
+    return address;
+  }
+
   /** Replaces a record's tag and value and clears its link, if the value fits. */
   boolean tryOverwrite(int address, int tag, Slice value) {
     long record = locate(address);

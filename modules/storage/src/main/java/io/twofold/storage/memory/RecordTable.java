@@ -12,10 +12,15 @@ final class RecordTable {
   /** The average size of the slots for one key. */
   private static final int SLOT_BYTES_PER_KEY = 16;
 
+  private static final int PRELOAD_COUNT = 64;
+
   private final SlabPool pool;
   private RecordArena arena;
   private SlotArray slots;
   private int keyCount;
+
+  @SuppressWarnings("UnusedVariable") // See Preloader.
+  private long preloadChecksum;
 
   RecordTable(SlabPool pool, int expectedKeyCount) {
     this.pool = pool;
@@ -140,13 +145,18 @@ final class RecordTable {
     }
     RecordArena source = arena;
     arena = new RecordArena(pool);
+    int[] addresses = getAddresses();
+    int copiedCount = 0;
     for (int slot = 0; slot < slots.length(); slot++) {
-      int address = getAddress(slot);
-      if (address != NONE) {
-        Key key = Key.of(source.getKey(address));
-        int copy =
-            arena.allocate(key, source.getTag(address), Slice.of(source.getValue(address)), NONE);
-        slots.set(slot, createContent(key.hashCode(), copy));
+      long content = slots.get(slot);
+      if (content != 0) {
+        if (copiedCount % PRELOAD_COUNT == 0) {
+          preloadChecksum +=
+              source.preload(
+                  addresses, copiedCount, Math.min(keyCount, copiedCount + PRELOAD_COUNT));
+        }
+        slots.set(
+            slot, createContent(getHash(content), arena.addCopy(source, addresses[copiedCount++])));
       }
     }
     source.release();

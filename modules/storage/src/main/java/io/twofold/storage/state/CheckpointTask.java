@@ -18,6 +18,7 @@ import java.util.List;
 record CheckpointTask(
     Database database,
     SlabPool pool,
+    KeyFilters filters,
     CheckpointHeader previous,
     List<Memtable> memtables,
     byte[] metadata,
@@ -46,7 +47,7 @@ record CheckpointTask(
 
   private SharedCheckpoint writeMemtable(Memtable memtable) throws IOException {
     CheckpointWriter update = database.beginUpdate(memtable.getDeletedRanges(), mayDropFiles);
-    try (HeaderWriter writer = new HeaderWriter(update, previous)) {
+    try (HeaderWriter writer = new HeaderWriter(update, previous, filters::addStoredKey)) {
       memtable.writeTo(writer);
       CheckpointHeader header = writer.writeHeader(metadata, transientKeyspaces);
       writer.commit();

@@ -9,14 +9,24 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** Passes a checkpoint's records on, and derives the header that follows them. */
 public final class HeaderWriter implements CheckpointWriter {
   private final CheckpointWriter target;
   private final List<byte[]> highestKeys;
+  private final Consumer<byte[]> keyListener;
   private final ByteWriter lastKey = new ByteWriter();
 
   HeaderWriter(CheckpointWriter target, CheckpointHeader previous) {
+    this(target, previous, _ -> {});
+  }
+
+  /**
+   * @param keyListener receives each key that gets a value
+   */
+  HeaderWriter(CheckpointWriter target, CheckpointHeader previous, Consumer<byte[]> keyListener) {
+    this.keyListener = keyListener;
     this.target = target;
     this.highestKeys = new ArrayList<>(previous.highestKeys());
   }
@@ -73,6 +83,7 @@ public final class HeaderWriter implements CheckpointWriter {
   }
 
   private void recordKey(byte[] key) {
+    keyListener.accept(key);
     if (lastKey.array()[0] != key[0]) {
       raiseHighestKey();
     }

@@ -37,6 +37,7 @@ public final class LocalStore {
   private final EventLoop loop;
   private final StorageResources resources;
   private final DiskTasks diskTasks;
+  private final KeyFilters filters;
   private final Counter checkpointCounter;
   private final Counter diskReadCounter;
 
@@ -78,6 +79,7 @@ public final class LocalStore {
     this.loop = loop;
     this.resources = resources;
     this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
+    this.filters = new KeyFilters(database, loop, resources, diskTasks);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
@@ -113,12 +115,14 @@ public final class LocalStore {
   /** Caches recently read and written values until {@link #disableCache}. For a leader. */
   public ReadCache enableCache() {
     flushBatches();
-    cache = resources.acquireCache();
+    filters.enable();
+    cache = resources.acquireCache(filters);
     return cache;
   }
 
   public void disableCache() {
     if (cache != null) {
+      filters.disable();
       resources.releaseCache(cache);
       cache = null;
     }
@@ -150,10 +154,14 @@ public final class LocalStore {
     if (!lookup.isComplete()) {
       Lookup applied = new Lookup(lookup.getKey());
       memtables.lookUp(applied);
-      if (applied.isComplete() || !checkpoint.getHeader().mayContain(lookup.getKey())) {
+      if (applied.isComplete() || !mayBeStored(lookup.getKey())) {
         cacheAndComplete(applied, lookup);
       }
     }
+  }
+
+  private boolean mayBeStored(Key key) {
+    return checkpoint.getHeader().mayContain(key) && filters.mayContain(key);
   }
 
   /** Reads {@code keys} on a worker. The callback completes its lookups from the result. */
@@ -168,6 +176,9 @@ public final class LocalStore {
                   Lookup applied = new Lookup(lookup.getKey());
                   laterWrites.lookUp(applied);
                   applied.complete(values.get(keyIndex));
+                  if (values.get(keyIndex) == null) {
+                    filters.onAbsentRead(lookup.getKey().getKeyspace());
+                  }
                   cacheAndComplete(applied, lookup);
                 }));
   }
@@ -241,6 +252,7 @@ public final class LocalStore {
         new CheckpointTask(
             database,
             resources.getPool(),
+            filters,
             checkpoint.getHeader(),
             memtables.listFrozen(),
             metadata,

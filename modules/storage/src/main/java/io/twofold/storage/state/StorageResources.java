@@ -36,9 +36,22 @@ public final class StorageResources {
   }
 
   /** Creates a cache that shares the budget equally with the others until it is released. */
-  ReadCache acquireCache() {
+  ReadCache acquireCache(KeyFilters filters) {
     cacheCount.incrementAndGet();
-    return new ReadCache(pool, () -> cacheBudget / Math.max(1, cacheCount.get()));
+    return new ReadCache(pool, () -> Math.max(0, getCacheShare() - filters.getUsedBytes()));
+  }
+
+  /** Returns one leader's equal part of the read cache budget. */
+  long getCacheShare() {
+    return cacheBudget / Math.max(1, cacheCount.get());
+  }
+
+  /**
+   * Returns how many fruitless disk reads in a few seconds justify a filter. A small node needs
+   * few.
+   */
+  int getFilterTriggerCount() {
+    return Math.clamp(cacheBudget >> 17, 1, 2000);
   }
 
   void releaseCache(ReadCache cache) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.storage.KeyRange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -120,6 +121,24 @@ class MemoryTablesTest {
     assertThat(memtable.tryRetain()).isFalse();
     assertThatThrownBy(() -> memtable.lookUp(new Lookup(createKey(1))))
         .isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
+  @Test
+  void compactedTableKeepsItsRecordsInLessMemory() {
+    RecordTable table = new RecordTable(pool, 0);
+    for (int i = 0; i < 10_000; i++) {
+      table.store(table.findSlot(createKey(i)), createKey(i), 0, createKey(-i));
+    }
+    table.removeRange(new KeyRange(createKey(1000).array(), createKey(10_000).array()));
+    long usedBytes = pool.getUsedBytes();
+
+    table.limitFreeBytes(0);
+
+    assertThat(pool.getUsedBytes()).isLessThan(usedBytes);
+    for (int i = 0; i < 1000; i++) {
+      int address = table.getAddress(table.findSlot(createKey(i)));
+      assertThat(table.getArena().getValue(address)).isEqualTo(createKey(-i).array());
+    }
   }
 
   private static Key createKey(int number) {

@@ -1,0 +1,241 @@
+package io.twofold.storage.state;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.Database;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.KeyValue;
+import io.twofold.storage.Page;
+import io.twofold.storage.memory.BloomFilter;
+import io.twofold.storage.memory.Key;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Filters that let a leader prove on its loop that no checkpoint has a key, which is the usual
+ * answer for a transaction id without a time and for a new document.
+ *
+ * <p>A keyspace gets a filter once many disk reads find nothing there, and a larger one when that
+ * happens again. The node's single writer thread fills it: with the keys of each checkpoint that it
+ * writes from then on, and by a slow scan of the earlier ones. Filters are not stored.
+ */
+final class KeyFilters {
+  private static final long COUNT_WINDOW_MS = 4_000;
+  private static final int MIN_WORD_COUNT = 16;
+  private static final int GROWTH_FACTOR = 4;
+
+  /** Above this load about a fifth of absent keys pass, and a filter is no longer worth a scan. */
+  private static final int MAX_KEYS_PER_WORD = 16;
+
+  private static final int SCAN_PAGE_BYTES = 256 << 10;
+  private static final long SCAN_PAUSE_MS = 2;
+
+  private final Database database;
+  private final EventLoop loop;
+  private final StorageResources resources;
+  private final DiskTasks diskTasks;
+  private final Counter buildCounter;
+
+  /** The complete filters and the one being built. Owned by the writer thread. */
+  private final List<BloomFilter> maintained = new ArrayList<>();
+
+  /** By keyspace, or empty while the replica does not lead. */
+  private @Nullable Keyspace[] keyspaces = {};
+
+  private @Nullable Build currentBuild;
+  private long usedBytes;
+
+  private static final class Keyspace {
+    @Nullable BloomFilter filter;
+
+    /** The filter's key count when it became complete. */
+    long initialKeyCount;
+
+    boolean isTooLarge;
+    long windowStartMs;
+    int absentReadCount;
+  }
+
+  /** The scan for a new filter. The writer thread owns it during a page, and the loop otherwise. */
+  private static final class Build {
+    final int keyspace;
+    final int maxWordCount;
+    int wordCount;
+    @Nullable BloomFilter filter;
+    KeyRange remaining;
+
+    Build(int keyspace, int wordCount, int maxWordCount) {
+      this.keyspace = keyspace;
+      this.wordCount = Math.min(wordCount, maxWordCount);
+      this.maxWordCount = maxWordCount;
+      this.remaining = KeyRange.ofKeyspace(keyspace);
+    }
+  }
+
+  private enum Progress {
+    UNFINISHED,
+    COMPLETE,
+    TOO_LARGE
+  }
+
+  KeyFilters(Database database, EventLoop loop, StorageResources resources, DiskTasks diskTasks) {
+    this.database = database;
+    this.loop = loop;
+    this.resources = resources;
+    this.diskTasks = diskTasks;
+    this.buildCounter = resources.getMeters().counter("twofold.storage.filters.built");
+  }
+
+  void enable() {
+    keyspaces = new Keyspace[256];
+  }
+
+  /** Drops all filters. A received snapshot would not be added to them. */
+  void disable() {
+    keyspaces = new Keyspace[0];
+    currentBuild = null;
+    usedBytes = 0;
+    diskTasks.cleanUp(
+        () -> {
+          maintained.forEach(BloomFilter::release);
+          maintained.clear();
+        });
+  }
+
+  /** Returns the size of the complete filters, by which the read cache shrinks. */
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Returns false if the checkpoint lacks a key that no memtable has changed. */
+  boolean mayContain(Key key) {
+    Keyspace state = key.getKeyspace() < keyspaces.length ? keyspaces[key.getKeyspace()] : null;
+    return state == null || state.filter == null || state.filter.mayContain(key);
+  }
+
+  /** Takes note of a disk read of a leader that found nothing. */
+  void onAbsentRead(int keyspace) {
+    Keyspace state = keyspaces[keyspace];
+    if (state == null) {
+      state = new Keyspace();
+      keyspaces[keyspace] = state;
+    }
+    if (loop.nowMs() - state.windowStartMs > COUNT_WINDOW_MS) {
+      state.windowStartMs = loop.nowMs();
+      state.absentReadCount = 0;
+    }
+    if (++state.absentReadCount >= resources.getFilterTriggerCount() && currentBuild == null) {
+      startBuildIfUseful(keyspace, state);
+    }
+  }
+
+  /** Adds a key that a checkpoint is about to store. Runs on the writer thread. */
+  void addStoredKey(byte[] key) {
+    for (int i = 0; i < maintained.size(); i++) {
+      if (maintained.get(i).getKeyspace() == (key[0] & 0xFF)) {
+        maintained.get(i).add(Key.of(key));
+      }
+    }
+  }
+
+  private void startBuildIfUseful(int keyspace, Keyspace state) {
+    BloomFilter old = state.filter;
+    long maxBytes = resources.getCacheShare() / 2;
+    int maxWordCount =
+        Integer.highestOneBit(Math.clamp(maxBytes / Long.BYTES, MIN_WORD_COUNT, 1 << 28));
+    // At its full size, a new filter differs only by the keys that were deleted.
+    boolean isUseful =
+        old == null
+            || (isOverloaded(old)
+                && (old.getWordCount() < maxWordCount
+                    || old.getKeyCount() > 2 * state.initialKeyCount));
+    if (isUseful && !state.isTooLarge) {
+      int wordCount =
+          old == null
+              ? Math.max(MIN_WORD_COUNT, maxWordCount / 64)
+              : GROWTH_FACTOR * old.getWordCount();
+      currentBuild = new Build(keyspace, wordCount, maxWordCount);
+      continueBuild(currentBuild, state);
+    }
+  }
+
+  private void continueBuild(Build build, Keyspace state) {
+    if (!build.equals(currentBuild)) {
+      return;
+    }
+    Consumer<Progress> onPage =
+        progress -> {
+          if (progress == Progress.UNFINISHED) {
+            loop.schedule(SCAN_PAUSE_MS, () -> continueBuild(build, state));
+          } else if (build.equals(currentBuild)) {
+            finishBuild(build, state, progress);
+          }
+        };
+    diskTasks.write(() -> scanPage(build), onPage, () -> onPage.accept(Progress.UNFINISHED));
+  }
+
+  private void finishBuild(Build build, Keyspace state, Progress progress) {
+    currentBuild = null;
+    BloomFilter built = requireNonNull(build.filter);
+    BloomFilter obsolete = progress == Progress.COMPLETE ? state.filter : built;
+    state.isTooLarge = progress == Progress.TOO_LARGE;
+    if (progress == Progress.COMPLETE) {
+      usedBytes +=
+          (long) Long.BYTES
+              * (built.getWordCount() - (obsolete == null ? 0 : obsolete.getWordCount()));
+      state.filter = built;
+      state.initialKeyCount = built.getKeyCount();
+      buildCounter.increment();
+    }
+    if (obsolete != null) {
+      diskTasks.cleanUp(() -> dropFilter(obsolete));
+    }
+  }
+
+  /** Runs on the writer thread, and so between two checkpoints. */
+  private Progress scanPage(Build build) throws IOException {
+    BloomFilter filter = build.filter;
+    if (filter == null) {
+      filter = new BloomFilter(resources.getPool(), build.keyspace, build.wordCount);
+      build.filter = filter;
+      maintained.add(filter);
+    }
+    Page page;
+    try (Checkpoint newest = database.openCheckpoint()) {
+      page = newest.scan(build.remaining, Integer.MAX_VALUE, SCAN_PAGE_BYTES);
+    }
+    for (KeyValue entry : page.getEntries()) {
+      filter.add(Key.of(entry.key()));
+    }
+    if (isOverloaded(filter) && build.wordCount < build.maxWordCount) {
+      dropFilter(filter);
+      build.filter = null;
+      build.wordCount = Math.min(GROWTH_FACTOR * build.wordCount, build.maxWordCount);
+      build.remaining = KeyRange.ofKeyspace(build.keyspace);
+      return Progress.UNFINISHED;
+    }
+    if (filter.getKeyCount() > (long) MAX_KEYS_PER_WORD * build.wordCount) {
+      return Progress.TOO_LARGE;
+    }
+    if (!page.isFull()) {
+      return Progress.COMPLETE;
+    }
+    build.remaining = build.remaining.startAfter(page.getLastKey());
+    return Progress.UNFINISHED;
+  }
+
+  private void dropFilter(BloomFilter filter) {
+    maintained.remove(filter);
+    filter.release();
+  }
+
+  private static boolean isOverloaded(BloomFilter filter) {
+    return filter.getKeyCount() > (long) BloomFilter.NOMINAL_KEYS_PER_WORD * filter.getWordCount();
+  }
+}

@@ -45,6 +45,10 @@ without an election waited out the whole timeout. The simulator had passed, sinc
 resends after 500 ms, doubling. That exposed a second point: RETRY from a later send says nothing about an earlier one, so it becomes
 UNKNOWN. `ForwardingTest` covers the resend.
 
+That fix took a slow request for a lost one. A request that waited 500 ms for a lock was resent too, and the reply to its first send
+was ignored. Its commit came back as a duplicate, without results over 64 KiB, and its lock timeout came back as UNKNOWN. Now an outcome
+counts whichever send it answers, a resend carries only the time that is left, and RETRY stands once every send has been refused.
+
 **One full disk stalled the cluster.** With one row node's disk filled under 20,000/s, the rate fell to 5,000/s until space returned.
 The node refused new work, as designed, but kept its third of the row leaders, and a check-in needs three row shards. Handing over
 on a stalled sync did not help, because the reserve keeps syncs working. A node that is short of space now says so in its heartbeat

@@ -37,7 +37,7 @@ clause that both the code and the mutations omit; the randomized simulator is th
 |---|---|---|---|
 | R1 | Reply and send commits before the decision is durable | `DecisionLog` | `InDoubtTest.presumedAbortOfAForgottenCommitUndoesNothing` |
 | R1 | Ignore a stored outcome when a request starts | `Coordinator` | `ForwardingTest.lostReplyIsRepeatedAndTheWriteAppliesOnce` |
-| R1 | Commit an id that expired while it ran | `Transaction` | `OutcomeTest.idThatExpiresWhileItRunsDoesNotCommit` |
+| R1 | Commit an id that expired while it ran | `Transaction` | `ExpiryTest.idThatExpiresWhileItRunsDoesNotCommit` |
 | R1 | Take a response of an earlier term for the attempt with the same sequence number | `TransactionTable` | `ReplayedMessageTest.voteForAnEarlierTermDoesNotCountForTheSameSequenceNumber` (added) |
 | R2 | A wound aborts a proposed commit | `Attempt` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient` |
 | R2 | Answer inquiries as soon as the commit is proposed | `Transaction` | `InDoubtTest.proposedCommitIsAbortedByNoTimeoutWoundInquiryOrClient` |
@@ -114,11 +114,11 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R16 | Resolve a running id before its abort is logged | `Coordinator` | `OutcomeTest.noRequestHearsOfAnOutcomeBeforeItIsLogged` (added) |
 | R16 | Log a retryable refusal as an outcome | `OneShotTransaction` | `ReplayedMessageTest.delayedAbortAndVoteOfAnEarlierAttemptDoNotAffectTheNext` |
 | R17 | Run an expired id again | `Retention` | `InDoubtTest.commitIsResentThroughEveryErrorExpiryAndFailover` |
-| R17 | The watermark follows the clock backward | `Retention` | `OutcomeTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
-| R17 | The watermark follows a forward jump of the clock | `Retention` | `OutcomeTest.clockThatJumpsForwardExpiresNoRecentId` |
-| R17 | The watermark is not replicated | `Retention` | `OutcomeTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
-| R17 | Reply EXPIRED before the watermark is durable | `Coordinator` | `OutcomeTest.idIsNotCalledExpiredBeforeTheWatermarkIsLogged` (added) |
-| R17 | Expiry also deletes ids without a time | `Retention` | `OutcomeTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
+| R17 | The watermark follows the clock backward | `Retention` | `ExpiryTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
+| R17 | The watermark follows a forward jump of the clock | `Retention` | `ExpiryTest.clockThatJumpsForwardExpiresNoRecentId` |
+| R17 | The watermark is not replicated | `Retention` | `ExpiryTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
+| R17 | Reply EXPIRED before the watermark is durable | `Coordinator` | `ExpiryTest.idIsNotCalledExpiredBeforeTheWatermarkIsLogged` (added) |
+| R17 | Expiry also deletes ids without a time | `Retention` | `ExpiryTest.expiredIdNeverRunsAgainWhateverTheClocksSay` |
 | R18 | Skip the probe after a start | `DiskRecovery` | `DiskRecoveryTest.replicaBelowItsFloorRefusesAStaleCandidate` |
 | R18 | One answer ends the probe | `DiskRecovery` | `DiskRecoveryTest.voteInFlightIsDiscardedOnceItsSenderHasProbed` |
 | R18 | Accept an answer to an earlier probe | `DiskRecovery` | `DiskRecoveryTest.probeRepliesToAnEarlierStartAreIgnored` |

@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,8 +15,10 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -143,6 +146,27 @@ final class OutcomeTest extends ScriptedCluster {
 
     assertThat(((Result.Row) results.getFirst()).columns()).containsKey("before");
     assertThat(waitFor(submit(ID, operations)).results()).isEqualTo(results);
+  }
+
+  @Test
+  void resendThroughANodeWithAStaleCatalogShowsTheColumnsOfItsCommit() {
+    startCluster(StoreKind.ROWS);
+    Host staleGateway =
+        cluster.listGateways().stream()
+            .filter(host -> !host.equals(getGateway()) && !host.equals(getLeader(ShardId.METADATA)))
+            .findFirst()
+            .orElseThrow();
+    int metadataCopyAddress = Endpoint.FIRST_NODE_ADDRESS + 2;
+    Interceptor copies =
+        network.hold(
+            matchReceiver(staleGateway).and(envelope -> envelope.address() == metadataCopyAddress));
+    addColumn("added");
+    waitUntilCaptured(copies);
+    Request request = createOneShot(ID, 0, first.read(), second.increment());
+    List<Result> results = call(request).results();
+
+    assertThat(waitFor(staleGateway.node().transactions().submit(request)).results())
+        .isEqualTo(results);
   }
 
   private void addColumn(String name) {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -48,8 +49,8 @@ final class RocksInstance {
   private RocksInstance(Path directory, RocksOptions options) throws IOException {
     this.directory = directory;
     this.options = options;
-    try {
-      this.rocksDb = RocksDB.open(options.getDatabaseOptions(), directory.toString());
+    try (Options instanceOptions = options.createInstanceOptions(directory)) {
+      this.rocksDb = RocksDB.open(instanceOptions, directory.toString());
     } catch (RocksDBException e) {
       throw translateException(e);
     }

@@ -1,6 +1,7 @@
 package io.twofold.storage;
 
 import io.twofold.runtime.Settings;
+import java.nio.file.Path;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -88,11 +89,10 @@ final class RocksOptions implements AutoCloseable {
             .setCompactionOptionsUniversal(compactionOptions)
             .setSstPartitionerFactory(keyspacePartitioner)
             .setTargetFileSizeBase(TARGET_FILE_BYTES)
-            .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT)
             // The checkpoint writer applies back pressure itself, without blocking a thread.
             .setLevel0SlowdownWritesTrigger(2 * LEVEL0_MAX_FILE_COUNT)
             .setLevel0StopWritesTrigger(2 * LEVEL0_MAX_FILE_COUNT)
-            .setMaxBackgroundJobs(4)
+            .setMaxBackgroundJobs(3)
             .setRateLimiter(rateLimiter)
             .setBytesPerSync(WRITE_BACK_BYTES)
             .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
@@ -133,6 +133,13 @@ final class RocksOptions implements AutoCloseable {
         .setCacheIndexAndFilterBlocks(true)
         .setCacheIndexAndFilterBlocksWithHighPriority(true)
         .setPinTopLevelIndexAndFilter(true);
+  }
+
+  /** Varies the compaction trigger, or replicas under equal load would all compact at once. */
+  Options createInstanceOptions(Path directory) {
+    int offset = Math.floorMod(directory.hashCode(), 5) - 2;
+    return new Options(databaseOptions)
+        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT + offset);
   }
 
   Options getDatabaseOptions() {

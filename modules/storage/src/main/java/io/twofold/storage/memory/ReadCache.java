@@ -42,6 +42,10 @@ public final class ReadCache {
     return table.getUsedBytes();
   }
 
+  public long getCapacityBytes() {
+    return capacityBytes.getAsLong();
+  }
+
   /** Drops a keyspace's entries and admits no more of them. */
   public void excludeKeyspace(int keyspace) {
     excludedKeyspaces.set(keyspace);

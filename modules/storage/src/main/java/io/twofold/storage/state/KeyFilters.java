@@ -1,6 +1,7 @@
 package io.twofold.storage.state;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * writes from then on, and by a slow scan of the earlier ones. Filters are not stored.
  */
 final class KeyFilters {
-  private static final long COUNT_WINDOW_MS = 4_000;
   private static final int MIN_WORD_COUNT = 16;
   private static final int GROWTH_FACTOR = 4;
 
@@ -40,6 +40,7 @@ final class KeyFilters {
   private final EventLoop loop;
   private final StorageResources resources;
   private final DiskTasks diskTasks;
+  private final ReadRates absentReadRates;
   private final Counter buildCounter;
 
   /** The complete filters and the one being built. Owned by the writer thread. */
@@ -58,8 +59,6 @@ final class KeyFilters {
     long initialKeyCount;
 
     boolean isTooLarge;
-    long windowStartMs;
-    int absentReadCount;
   }
 
   /** The scan for a new filter. The writer thread owns it during a page, and the loop otherwise. */
@@ -89,6 +88,7 @@ final class KeyFilters {
     this.loop = loop;
     this.resources = resources;
     this.diskTasks = diskTasks;
+    this.absentReadRates = new ReadRates(loop, resources);
     this.buildCounter = resources.getMeters().counter("twofold.storage.filters.built");
   }
 
@@ -121,16 +121,9 @@ final class KeyFilters {
 
   /** Takes note of a disk read of a leader that found nothing. */
   void onAbsentRead(int keyspace) {
-    Keyspace state = keyspaces[keyspace];
-    if (state == null) {
-      state = new Keyspace();
+    if (absentReadRates.countRead(keyspace) && currentBuild == null) {
+      Keyspace state = requireNonNullElseGet(keyspaces[keyspace], Keyspace::new);
       keyspaces[keyspace] = state;
-    }
-    if (loop.nowMs() - state.windowStartMs > COUNT_WINDOW_MS) {
-      state.windowStartMs = loop.nowMs();
-      state.absentReadCount = 0;
-    }
-    if (++state.absentReadCount >= resources.getFilterTriggerCount() && currentBuild == null) {
       startBuildIfUseful(keyspace, state);
     }
   }

@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
@@ -45,6 +47,7 @@ public final class LocalStore {
   private TransientTable transients;
   private MutationApplier applier = new MutationApplier();
   private @Nullable ReadCache cache;
+  private @Nullable CacheWarmer warmer;
 
   /** Everything since {@link #checkpoint}: frozen memtables, if any, and the active one. */
   private MemtableChain memtables;
@@ -117,12 +120,14 @@ public final class LocalStore {
     flushBatches();
     filters.enable();
     cache = resources.acquireCache(filters);
+    warmer = new CacheWarmer(cache, loop, resources, this::readPage);
     return cache;
   }
 
   public void disableCache() {
     if (cache != null) {
       filters.disable();
+      requireNonNull(warmer).close();
       resources.releaseCache(cache);
       cache = null;
     }
@@ -176,11 +181,17 @@ public final class LocalStore {
                   Lookup applied = new Lookup(lookup.getKey());
                   laterWrites.lookUp(applied);
                   applied.complete(values.get(keyIndex));
-                  if (values.get(keyIndex) == null) {
-                    filters.onAbsentRead(lookup.getKey().getKeyspace());
-                  }
+                  recordDiskRead(lookup.getKey(), values.get(keyIndex));
                   cacheAndComplete(applied, lookup);
                 }));
+  }
+
+  private void recordDiskRead(Key key, byte @Nullable [] value) {
+    if (value == null) {
+      filters.onAbsentRead(key.getKeyspace());
+    } else {
+      requireNonNull(warmer).onValueRead(key, value.length);
+    }
   }
 
   private void cacheAndComplete(Lookup applied, Lookup target) {
@@ -201,9 +212,10 @@ public final class LocalStore {
   /** Merges one page of the checkpoint with the memtables, which may have deleted all of it. */
   private void continueScan(
       KeyRange range, int readCount, int readBytes, Page page, Consumer<Page> callback) {
-    Checkpoint data = checkpoint.getData();
-    readCheckpoint(
-        () -> data.scan(range, readCount, readBytes),
+    readPage(
+        range,
+        readCount,
+        readBytes,
         (stored, laterWrites) -> {
           flushBatches();
           if (!range.isEmpty() && transients.overlaps(range)) {
@@ -216,6 +228,12 @@ public final class LocalStore {
             continueScan(rest, readCount, readBytes, page, callback);
           }
         });
+  }
+
+  private void readPage(
+      KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback) {
+    Checkpoint data = checkpoint.getData();
+    readCheckpoint(() -> data.scan(range, maxCount, maxBytes), callback);
   }
 
   /** Runs a read of the current checkpoint, and passes on its result with all later writes. */

@@ -46,11 +46,8 @@ public final class StorageResources {
     return cacheBudget / Math.max(1, cacheCount.get());
   }
 
-  /**
-   * Returns how many fruitless disk reads in a few seconds justify a filter. A small node needs
-   * few.
-   */
-  int getFilterTriggerCount() {
+  /** Returns how many disk reads in a few seconds justify a scan. A small cache needs few. */
+  int getFrequentReadCount() {
     return Math.clamp(cacheBudget >> 17, 1, 2000);
   }
 

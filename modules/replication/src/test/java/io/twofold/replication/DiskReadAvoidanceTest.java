@@ -9,7 +9,8 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.MemoryStorageEngine;
 import org.junit.jupiter.api.Test;
 
-class KeyFilterTest {
+/** What spares a leader its disk reads: key filters and the warming of its cache. */
+class DiskReadAvoidanceTest {
   private static final int KEYS_PER_CHECKPOINT = 4000;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
@@ -38,12 +39,26 @@ class KeyFilterTest {
     assertThat(readKeys(0, storedCount)).isEqualTo(storedCount);
   }
 
+  @Test
+  void newLeaderFillsItsCacheByScanningAndKeepsLaterWrites() {
+    storeKeys();
+    replica.run(() -> replica.getStore().delete(createKey(2 * (storedCount - 1))));
+    replica.applyAll();
+    replica.loseLeadership();
+    replica.acquireLeadership();
+    readKeys(0, 100);
+    world.runFor(1000);
+
+    assertThat(readKeys(0, storedCount)).isEqualTo(storedCount - 1);
+    assertThat(world.getCounter("twofold.storage.disk.reads")).isEqualTo(100);
+  }
+
   /** Stores the next even numbers. */
   private void storeKeys() {
     replica.run(
         () -> {
           for (int i = 0; i < KEYS_PER_CHECKPOINT; i++) {
-            replica.getStore().put(createKey(2 * storedCount++), new byte[100]);
+            replica.getStore().put(createKey(2 * storedCount++), new byte[80]);
           }
         });
     replica.checkpointAll();

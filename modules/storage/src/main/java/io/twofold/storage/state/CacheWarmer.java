@@ -1,0 +1,95 @@
+package io.twofold.storage.state;
+
+import io.twofold.runtime.EventLoop;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.KeyValue;
+import io.twofold.storage.Page;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Lookup;
+import io.twofold.storage.memory.ReadCache;
+import io.twofold.storage.memory.Slice;
+import java.util.BitSet;
+import java.util.function.BiConsumer;
+
+/**
+ * Fills a new leader's read cache by scanning, which costs a fiftieth of reading key by key. It
+ * scans a keyspace once, when small values are often read from the disk there, and only until the
+ * cache is half full.
+ */
+final class CacheWarmer {
+  private static final int MAX_VALUE_BYTES = 256;
+  private static final int PAGE_ENTRY_COUNT = 512;
+  private static final int PAGE_BYTES = 64 << 10;
+  private static final long PAUSE_MS = 1;
+
+  private final ReadCache cache;
+  private final EventLoop loop;
+  private final PageReader reader;
+  private final ReadRates readRates;
+  private final BitSet scannedKeyspaces = new BitSet();
+  private boolean closed;
+
+  /** Reads a page of the checkpoint, and passes it on with all later writes. */
+  interface PageReader {
+    void read(KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback);
+  }
+
+  CacheWarmer(ReadCache cache, EventLoop loop, StorageResources resources, PageReader reader) {
+    this.cache = cache;
+    this.loop = loop;
+    this.reader = reader;
+    this.readRates = new ReadRates(loop, resources);
+  }
+
+  /** Takes note of a disk read that found a value. */
+  void onValueRead(Key key, int valueLength) {
+    int keyspace = key.getKeyspace();
+    if (valueLength <= MAX_VALUE_BYTES
+        && !scannedKeyspaces.get(keyspace)
+        && !cache.isExcluded(key)
+        && readRates.countRead(keyspace)) {
+      scannedKeyspaces.set(keyspace);
+      readPage(KeyRange.ofKeyspace(keyspace), cache.getCapacityBytes() / 2);
+    }
+  }
+
+  void close() {
+    closed = true;
+  }
+
+  /**
+   * @param remainingBytes ends a scan that finds mostly large values
+   */
+  private void readPage(KeyRange range, long remainingBytes) {
+    if (closed || remainingBytes <= 0 || cache.getUsedBytes() > cache.getCapacityBytes() / 2) {
+      return;
+    }
+    reader.read(
+        range,
+        PAGE_ENTRY_COUNT,
+        PAGE_BYTES,
+        (page, laterWrites) -> {
+          long pageBytes = closed ? 0 : cachePage(page, laterWrites);
+          if (page.isFull()) {
+            KeyRange rest = range.startAfter(page.getLastKey());
+            loop.schedule(PAUSE_MS, () -> readPage(rest, remainingBytes - pageBytes));
+          }
+        });
+  }
+
+  /** Returns the size of the page. */
+  private long cachePage(Page page, MemtableChain laterWrites) {
+    long byteCount = 0;
+    for (KeyValue entry : page.getEntries()) {
+      byteCount += entry.key().length + entry.value().length;
+      if (entry.value().length <= MAX_VALUE_BYTES) {
+        Lookup lookup = new Lookup(Key.of(entry.key()));
+        laterWrites.lookUp(lookup);
+        lookup.complete(entry.value());
+        byte[] value = lookup.getValue();
+        cache.put(lookup.getKey(), value == null ? null : Slice.of(value));
+      }
+    }
+    return byteCount;
+  }
+}

@@ -113,6 +113,39 @@ Refused waiters also came back within 5 ms, and now back off. Each of the first 
 and the collapse stayed until the last was fixed too, so their separate gains are unknown. With all of them,
 35,000/s offered on a busy machine commits a steady 24,000/s with 175,000 requests waiting.
 
+## Many saturated keys
+
+`lock_queue_limit` bounds one key. A few hundred keys with 1,024 waiters each still filled `max_running_transactions` and
+`participant_attempt_limit`, and transactions on other keys were refused.
+
+| Option | Why not, or why |
+|---|---|
+| A full coordinator evicts its oldest transaction | The oldest is the lock's holder or next in line, so the hot keys would commit nothing. |
+| One limit on all waiters of a shard | The hot keys take it all, and a key with one waiter is refused. |
+| An equal share for each contended key | Keys that turn hot one after another take 1 + 1/2 + 1/3 + ... of the budget. |
+| **A queue may be 8 times as long as the budget's free room** | The rule of switches with a shared packet buffer. It is constant work, and one hot key can still use most of the budget. |
+
+A queue of under 4 always admits a waiter, so the bound is the budget plus 4 for each locked key. In `LockQueueTest`, 100 keys are offered 30
+waiters each against a limit of 2,000. An unrelated transaction was refused, and now commits. This was not measured on a real cluster.
+
+## Table scans
+
+A page of a table scan took a shared lock on the table in every shard, so it waited for all writers and stopped them. It now locks the key range that it
+covers. With 1,000 two-row transactions a second on 10,000 rows, and one client paging through them 100 at a time (simulated, two shards, three seeds):
+
+| Lock of a page | Writer p50 | Writer p99 | Pages a second |
+|---|---|---|---|
+| no scan | 3 to 4 ms | 4 to 5 ms | |
+| the table | 7 ms | 14 ms | 132 to 133 |
+| its range | 4 ms | 6 to 7 ms | 190 to 196 |
+
+Next-key locking would cost every insert a lookup of its successor. Waiting for each locked row in the range deadlocks with writers that hold
+a row and wait for the range. So a range is one more key in the lock table, and the writers already inside it are given its intention lock when it is
+created. Queues, deadlock detection and prepare records needed no change. Without that step, 16 of 300 simulator seeds fail.
+
+The end of a page is known only after reading it, so a shard reads, locks, and reads again if anything committed in between. A busy shard thus reads each page
+twice. An interactive transaction that pages through a whole table still ends up holding all of it, as serializability requires.
+
 ## Targets
 
 | Workload | Target | Result |

@@ -34,13 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockTable {
   private static final long STALL_CHECK_INTERVAL_MS = 5;
-  private static final long MIN_REPORT_INTERVAL_MS = 2;
-  private static final long MAX_REPORT_INTERVAL_MS = 50;
-
-  /** Reports become rarer as they grow, so that long queues cannot take over the loop. */
-  private static final int REPORTED_CONTENDERS_PER_MS = 50;
-
-  private static final int REPORTED_LOCKS_PER_MS = 5;
 
   /** Sparse, because following a collision chain costs a cache miss for each lock in it. */
   private static final float LOAD_FACTOR = 0.25f;
@@ -52,7 +45,7 @@ public final class LockTable {
   private static final int QUEUE_LENGTH_PER_FREE_SLOT = 8;
 
   private final EventLoop loop;
-  private final DeadlockPolicy deadlockPolicy;
+  private final ConflictReporter reporter;
   private final Function<ByteKey, String> keyDescriber;
   private final int maxQueueLength;
   private final int waiterBudget;
@@ -63,7 +56,6 @@ public final class LockTable {
   private final FrequentKeys awaitedKeys = new FrequentKeys();
   private int waiterCount;
   private long nextWaiterSequence;
-  private boolean isReportScheduled;
 
   /**
    * Creates a table.
@@ -79,7 +71,7 @@ public final class LockTable {
       DeadlockPolicy deadlockPolicy,
       Function<ByteKey, String> keyDescriber) {
     this.loop = loop;
-    this.deadlockPolicy = deadlockPolicy;
+    this.reporter = new ConflictReporter(loop, this, deadlockPolicy);
     this.keyDescriber = keyDescriber;
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
@@ -288,7 +280,7 @@ public final class LockTable {
     if (lock.queue == null) {
       lock.queue = new WaitQueue(keyDescriber.apply(lock.key), loop.nowMs());
       contendedLocks.add(lock);
-      scheduleReport(MIN_REPORT_INTERVAL_MS);
+      reporter.onContention();
     }
     return requireNonNull(lock.queue);
   }
@@ -379,27 +371,5 @@ public final class LockTable {
             + (loop.nowMs() - waiter.startTimeMs)
             + " ms for "
             + requireNonNull(waiter.lock.queue).keyDescription);
-  }
-
-  private void scheduleReport(long intervalMs) {
-    if (!isReportScheduled) {
-      isReportScheduled = true;
-      loop.schedule(
-          intervalMs - Math.floorMod(loop.nowMs(), MIN_REPORT_INTERVAL_MS), this::reportConflicts);
-    }
-  }
-
-  private void reportConflicts() {
-    isReportScheduled = false;
-    List<Conflict> conflicts = listConflicts(deadlockPolicy.getGracePeriodMs());
-    deadlockPolicy.onConflicts(conflicts);
-    if (!contendedLocks.isEmpty()) {
-      scheduleReport(
-          Math.clamp(
-              contendedLocks.size() / REPORTED_LOCKS_PER_MS
-                  + Conflict.countContenders(conflicts) / REPORTED_CONTENDERS_PER_MS,
-              MIN_REPORT_INTERVAL_MS,
-              MAX_REPORT_INTERVAL_MS));
-    }
   }
 }

@@ -1,0 +1,54 @@
+package io.twofold.transaction.lock;
+
+import io.twofold.runtime.EventLoop;
+import java.util.List;
+
+/** Tells the deadlock policy of a lock table's conflicts, for as long as it has any. */
+final class ConflictReporter {
+  private static final long MIN_REPORT_INTERVAL_MS = 2;
+  private static final long MAX_REPORT_INTERVAL_MS = 50;
+
+  /** Reports become rarer as they grow, so that long queues cannot take over the loop. */
+  private static final int REPORTED_CONTENDERS_PER_MS = 50;
+
+  private static final int REPORTED_LOCKS_PER_MS = 5;
+
+  private final EventLoop loop;
+  private final LockTable table;
+  private final DeadlockPolicy deadlockPolicy;
+  private boolean isReportScheduled;
+
+  ConflictReporter(EventLoop loop, LockTable table, DeadlockPolicy deadlockPolicy) {
+    this.loop = loop;
+    this.table = table;
+    this.deadlockPolicy = deadlockPolicy;
+  }
+
+  /** Called when a key gets its first waiter. */
+  void onContention() {
+    scheduleReport(MIN_REPORT_INTERVAL_MS);
+  }
+
+  private void scheduleReport(long intervalMs) {
+    if (!isReportScheduled) {
+      isReportScheduled = true;
+      loop.schedule(
+          intervalMs - Math.floorMod(loop.nowMs(), MIN_REPORT_INTERVAL_MS), this::reportConflicts);
+    }
+  }
+
+  private void reportConflicts() {
+    isReportScheduled = false;
+    List<Conflict> conflicts = table.listConflicts(deadlockPolicy.getGracePeriodMs());
+    deadlockPolicy.onConflicts(conflicts);
+    int lockCount = table.getContendedLocks().size();
+    if (lockCount > 0) {
+      scheduleReport(
+          Math.clamp(
+              lockCount / REPORTED_LOCKS_PER_MS
+                  + Conflict.countContenders(conflicts) / REPORTED_CONTENDERS_PER_MS,
+              MIN_REPORT_INTERVAL_MS,
+              MAX_REPORT_INTERVAL_MS));
+    }
+  }
+}

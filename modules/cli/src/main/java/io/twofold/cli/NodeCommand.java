@@ -33,12 +33,6 @@ final class NodeCommand implements Callable<Integer> {
       description = "The address to listen on, such as 0.0.0.0. Default: the node's host.")
   private @Nullable String bindHost;
 
-  @Option(
-      names = "--idle-background",
-      description =
-          "Checkpoint and compact only on idle cores. For nodes that share a large machine.")
-  private boolean hasIdleBackground;
-
   @Option(names = "--exit-with-process", hidden = true)
   private @Nullable Long ownerPid;
 
@@ -59,9 +53,6 @@ final class NodeCommand implements Callable<Integer> {
     NodeSecurity security = NodeSecurity.load(node.getFile(), config, node.getName(), host);
     NodeProcess process =
         NodeProcess.start(config, self, host, security, node.getDataDirectory(), loopCount);
-    if (hasIdleBackground) {
-      BackgroundThreads.keepAtIdlePriority();
-    }
     if (blockedPeersFile != null) {
       new BlockedPeersFile(blockedPeersFile).watch(process.runtime()::setBlockedPeers);
     }

@@ -205,9 +205,6 @@ public final class LocalCluster implements NodeProcesses {
     List<String> nodeOptions = new ArrayList<>();
     nodeOptions.add("--loops=" + machine.getLoopCount(nodeCount));
     nodeOptions.add("--blocked-peers-file=" + getNode(nodeName).getBlockedPeersFile().path());
-    if (machine.hasIdleCores(nodeCount)) {
-      nodeOptions.add("--idle-background");
-    }
     if (exitsWithThisProcess) {
       nodeOptions.add("--exit-with-process=" + ProcessHandle.current().pid());
     }

@@ -41,11 +41,6 @@ public record MachineSize(int coreCount, long memoryBytes) {
         : Math.clamp((long) coreCount / nodeCount, 1, 16);
   }
 
-  /** Returns whether several nodes share so many cores that some are idle even at full load. */
-  public boolean hasIdleCores(int nodeCount) {
-    return nodeCount > 1 && coreCount >= 3 * nodeCount;
-  }
-
   /** Gives each coordinator node's loops one leader each. */
   public int getCoordinatorShardCount(int coordinatorNodeCount) {
     return coordinatorNodeCount * getLoopCount(Math.max(1, 3 * coordinatorNodeCount));

@@ -193,11 +193,14 @@ class SelfHealingTest {
 
   @Test
   void survivorsShareTheLeadershipsOfAFailedNodeEqually() {
-    start(3, new ShardCounts(1, 1, 24));
+    start(3, new ShardCounts(1, 1, 18));
     getMachine(0).crash(POWER_LOSS);
     world.runFor(400);
-    assertThat(countDocumentLeaderships("node-1")).isEqualTo(12);
-    assertThat(countDocumentLeaderships("node-2")).isEqualTo(12);
+    assertThat(getStatus(1).shards())
+        .filteredOn(shard -> shard.shard().role() == Role.DOCUMENT)
+        .filteredOn(shard -> shard.replicas().getFirst().equals("node-0"))
+        .extracting(ClusterStatus.ShardStatus::leader)
+        .containsExactly("node-1", "node-2", "node-1", "node-2", "node-1", "node-2");
   }
 
   @Test

@@ -39,11 +39,7 @@ class MetadataMoveTest {
     cluster.waitUntilSettled();
     assertThat(cluster.findLeader(founder, ShardId.METADATA)).contains(founder);
 
-    var _ =
-        successor
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.DrainNodes(List.of(founder.config().name())));
+    changeCluster(new ClusterChange.DrainNodes(List.of(founder.config().name())));
     cluster.waitUntil(
         "the successor leads the metadata shard",
         5_000,
@@ -64,32 +60,21 @@ class MetadataMoveTest {
 
   @Test
   void learnerThatCouldNotStoreItsPlacementFoundsNoRivalOfAShardThatItOnceHeld() {
-    cluster.waitUntilSettled();
-    disk.setCapacityBytes(disk.getUsedBytes());
     ShardId shard = new ShardId(Role.ROW, 0);
+    cluster.waitUntilSettled();
     assertThat(cluster.findLeader(founder, shard)).contains(founder);
-    var _ =
-        successor
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.DrainNodes(List.of(founder.config().name())));
+    disk.setCapacityBytes(disk.getUsedBytes());
+    changeCluster(new ClusterChange.DrainNodes(List.of(founder.config().name())));
     world.runFor(3_000);
     assertThat(cluster.findLeader(founder, shard)).contains(successor);
 
     // The shard is to move back, but its new replica gets no entry.
     world.network().drop(envelope -> envelope.address() == Endpoint.RAFT.getAddress(shard));
-    var _ =
-        successor
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.AddNodes(List.of(founder.config().toNewNode())));
-    var _ =
-        successor
-            .node()
-            .cluster()
-            .changeCluster(new ClusterChange.DrainNodes(List.of(successor.config().name())));
+    changeCluster(new ClusterChange.AddNodes(List.of(founder.config().toNewNode())));
+    changeCluster(new ClusterChange.DrainNodes(List.of(successor.config().name())));
     world.runFor(3_000);
     world.network().isolate(founder.id());
+    disk.clearFaults();
     founder.machine().restart(CrashMode.POWER_LOSS);
     world.runFor(3_000);
     assertThat(cluster.findLeader(founder, shard)).isEmpty();
@@ -119,5 +104,9 @@ class MetadataMoveTest {
     world.network().heal();
     cluster.waitUntilSettled();
     assertThat(cluster.findLeader(founder, ShardId.METADATA)).contains(successor);
+  }
+
+  private void changeCluster(ClusterChange change) {
+    cluster.waitFor("the change is recorded", successor.node().cluster().changeCluster(change));
   }
 }

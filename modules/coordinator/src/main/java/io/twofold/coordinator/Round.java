@@ -1,6 +1,7 @@
 package io.twofold.coordinator;
 
 import io.twofold.model.ShardId;
+import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,11 @@ final class Round {
       }
     }
     return NOT_AWAITED;
+  }
+
+  /** See {@link Preloadable}. */
+  int preload() {
+    return awaited.length;
   }
 
   boolean isAnswered() {

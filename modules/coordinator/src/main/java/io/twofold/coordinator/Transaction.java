@@ -8,12 +8,13 @@ import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloadable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running transaction: it holds its id, runs attempts and makes the decision. */
-abstract sealed class Transaction implements Attempt.Listener
+abstract sealed class Transaction implements Attempt.Listener, Preloadable
     permits OneShotTransaction, InteractiveTransaction {
   private static final int MAX_WAITING_CALLS = 64;
 
@@ -49,6 +50,13 @@ abstract sealed class Transaction implements Attempt.Listener
 
   void onTick() {
     attempt.onTick();
+  }
+
+  @Override
+  public final int preload() {
+    return attempt.preload()
+        + fingerprint.length
+        + (key == null ? 0 : key.id().length() + key.outcomeKey().length);
   }
 
   final boolean hasEnded() {

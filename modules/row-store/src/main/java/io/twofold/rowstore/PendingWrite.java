@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.RowCodec;
+import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -11,8 +12,13 @@ sealed interface PendingWrite {
   record AfterImage(byte @Nullable [] row) implements PendingWrite {}
 
   /** Adds that were made under an escrow lock: a list of reservations, one for each column. */
-  final class Adds implements PendingWrite {
+  final class Adds implements PendingWrite, Preloadable {
     private @Nullable Reservation first;
+
+    @Override
+    public int preload() {
+      return first == null ? 0 : first.columnIndex;
+    }
 
     @Nullable Reservation getFirst() {
       return first;

@@ -9,7 +9,6 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ParticipantRequest;
@@ -103,15 +102,6 @@ final class Attempt {
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
     phase = Phase.AWAITING_LEADERS;
     executeIfLeadersAreKnown();
-  }
-
-  /** See {@link Preloadable}. */
-  int preload() {
-    int sum = round == null ? 0 : round.preload();
-    for (int i = 0; i < branches.size(); i++) {
-      sum += branches.get(i).voteToken.length;
-    }
-    return sum;
   }
 
   void onResponse(ParticipantResponse response) {

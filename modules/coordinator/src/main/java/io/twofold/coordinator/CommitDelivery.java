@@ -3,7 +3,6 @@ package io.twofold.coordinator;
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.PreparedAttemptGauge;
@@ -14,13 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Phase two: resends each durable commit until all of its participants acknowledge it (R4). */
 final class CommitDelivery {
-  private record Delivery(CommitRecord commit, long term, long startTimeMs, Round round)
-      implements Preloadable {
-    @Override
-    public int preload() {
-      return round.preload();
-    }
-
+  private record Delivery(CommitRecord commit, long term, long startTimeMs, Round round) {
     ParticipantRequest createRequest(int voteIndex) {
       return new ParticipantRequest.Commit(commit.attempt(), commit.votes().get(voteIndex).token());
     }
@@ -102,10 +95,6 @@ final class CommitDelivery {
         Inspection.State.COMMITTING,
         links.nowMs() - delivery.startTimeMs,
         delivery.round.listAwaited().stream().map(ShardId::toString).toList());
-  }
-
-  @Nullable Preloadable findState(AttemptId attempt) {
-    return deliveries.get(toKey(attempt));
   }
 
   private @Nullable Delivery findDelivery(AttemptId attempt) {

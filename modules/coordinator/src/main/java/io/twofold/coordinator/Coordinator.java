@@ -11,8 +11,6 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.Preloadable;
-import io.twofold.runtime.PreloadingHandler;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
@@ -140,10 +138,7 @@ public final class Coordinator {
     unfinishedCommits.forEach(commitDelivery::start);
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
-        new PreloadingHandler<>(
-            (senderNodeId, reader) -> onResponse(senderNodeId, ParticipantResponse.decode(reader)),
-            AttemptId::decodeFromMessage,
-            this::findState));
+        (senderNodeId, reader) -> onResponse(senderNodeId, ParticipantResponse.decode(reader)));
     inspector.serve(store.shard());
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(
@@ -265,11 +260,6 @@ public final class Coordinator {
       running.abort(error);
       store.whenDurable(reply);
     }
-  }
-
-  private @Nullable Preloadable findState(AttemptId attempt) {
-    Transaction transaction = table.findByAttempt(attempt);
-    return transaction != null ? transaction : commitDelivery.findState(attempt);
   }
 
   private void onResponse(int senderNodeId, ParticipantResponse response) {

@@ -1,7 +1,6 @@
 package io.twofold.coordinator;
 
 import io.twofold.model.ShardId;
-import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.List;
@@ -51,11 +50,6 @@ final class Round {
       }
     }
     return NOT_AWAITED;
-  }
-
-  /** See {@link Preloadable}. */
-  int preload() {
-    return awaited.length;
   }
 
   boolean isAnswered() {

@@ -8,13 +8,12 @@ import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloadable;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running transaction: it holds its id, runs attempts and makes the decision. */
-abstract sealed class Transaction implements Attempt.Listener, Preloadable
+abstract sealed class Transaction implements Attempt.Listener
     permits OneShotTransaction, InteractiveTransaction {
   private static final int MAX_WAITING_CALLS = 64;
 
@@ -50,13 +49,6 @@ abstract sealed class Transaction implements Attempt.Listener, Preloadable
 
   void onTick() {
     attempt.onTick();
-  }
-
-  @Override
-  public final int preload() {
-    return attempt.preload()
-        + fingerprint.length
-        + (key == null ? 0 : key.id().length() + key.outcomeKey().length);
   }
 
   final boolean hasEnded() {

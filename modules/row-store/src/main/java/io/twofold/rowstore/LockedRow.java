@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
-import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The row stays encoded, because a commit arrives after its objects have left the CPU cache, and
  * decoding one array then costs less than visiting an object for each column.
  */
-final class LockedRow implements Preloadable {
+final class LockedRow {
   private static final Value[] NO_DEFAULTS = {};
 
   private boolean isLoaded;
@@ -32,12 +31,6 @@ final class LockedRow implements Preloadable {
     LockedRow row = new LockedRow();
     hold.getLock().setAttachment(row);
     return row;
-  }
-
-  @Override
-  public int preload() {
-    return (encodedRow == null ? 0 : encodedRow.length)
-        + (firstEscrowColumn == null ? 0 : firstEscrowColumn.index);
   }
 
   boolean isLoaded() {

@@ -2,7 +2,6 @@ package io.twofold.rowstore;
 
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.RowCodec;
-import io.twofold.runtime.Preloadable;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +11,8 @@ sealed interface PendingWrite {
   record AfterImage(byte @Nullable [] row) implements PendingWrite {}
 
   /** Adds that were made under an escrow lock: a list of reservations, one for each column. */
-  final class Adds implements PendingWrite, Preloadable {
+  final class Adds implements PendingWrite {
     private @Nullable Reservation first;
-
-    @Override
-    public int preload() {
-      return first == null ? 0 : first.columnIndex;
-    }
 
     @Nullable Reservation getFirst() {
       return first;

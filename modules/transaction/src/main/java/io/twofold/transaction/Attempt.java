@@ -72,11 +72,6 @@ public abstract class Attempt extends LockOwner {
   }
 
   @Override
-  public int preload() {
-    return super.preload() + lockToken.length;
-  }
-
-  @Override
   public final Contender getContender() {
     return new Contender(getId(), startTimeMs);
   }

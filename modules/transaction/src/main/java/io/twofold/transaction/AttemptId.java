@@ -13,12 +13,6 @@ public record AttemptId(int coordinatorShard, long term, long sequence) implemen
     return new AttemptId(reader.readVarintAsInt(), reader.readVarint(), reader.readVarint());
   }
 
-  /** Reads the attempt of an encoded {@link ParticipantRequest} or {@link ParticipantResponse}. */
-  public static AttemptId decodeFromMessage(ByteReader reader) {
-    reader.skip(1);
-    return decode(reader);
-  }
-
   @Override
   public void encode(ByteWriter writer) {
     writer.writeVarint(coordinatorShard).writeVarint(term).writeVarint(sequence);

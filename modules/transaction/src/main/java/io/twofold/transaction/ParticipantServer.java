@@ -12,7 +12,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.PreloadingHandler;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.ParticipantRequest.Abort;
 import io.twofold.transaction.ParticipantRequest.Commit;
@@ -93,11 +92,7 @@ public final class ParticipantServer<A extends Attempt> {
         (_, responder) ->
             responder.accept(InspectionCodec.encode(inspector.inspect(attempts.getAll()))));
     participant.recover(
-        () ->
-            loop.register(
-                Endpoint.PARTICIPANT.getAddress(shard),
-                new PreloadingHandler<>(
-                    this::onMessage, AttemptId::decodeFromMessage, attempts::find)));
+        () -> loop.register(Endpoint.PARTICIPANT.getAddress(shard), this::onMessage));
   }
 
   /** Removes the server's gauge. To be called when the host's term ends. */

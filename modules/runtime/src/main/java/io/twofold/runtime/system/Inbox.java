@@ -8,9 +8,6 @@ final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
 
-  /** Small enough that what is preloaded for a group stays in the cache until it is used. */
-  private static final int GROUP_SIZE = 128;
-
   /** Receives the messages of a drain. */
   interface Receiver {
     void onMessage(int senderNodeId, int address, ByteReader payload);
@@ -33,30 +30,18 @@ final class Inbox {
     return filling.size() == 0;
   }
 
-  /**
-   * Passes every waiting message to {@code receiver}, in groups. {@code previewer} sees each group
-   * first, and {@code onPreviewed} runs between the two.
-   */
-  void drainTo(Receiver previewer, Runnable onPreviewed, Receiver receiver) {
+  /** Passes every waiting message to {@code receiver}. */
+  void drainTo(Receiver receiver) {
     swapBuffers();
-    ByteReader previewed = new ByteReader(draining.array(), 0, draining.size());
-    ByteReader received = new ByteReader(draining.array(), 0, draining.size());
-    while (received.hasRemaining()) {
-      readGroup(previewed, previewer);
-      onPreviewed.run();
-      readGroup(received, receiver);
-    }
-    draining = clearBuffer(draining);
-  }
-
-  private static void readGroup(ByteReader batch, Receiver receiver) {
-    for (int count = 0; count < GROUP_SIZE && batch.hasRemaining(); count++) {
+    ByteReader batch = new ByteReader(draining.array(), 0, draining.size());
+    while (batch.hasRemaining()) {
       int senderNodeId = batch.readInt();
       int address = batch.readInt();
       int length = batch.readInt();
       receiver.onMessage(
           senderNodeId, address, new ByteReader(batch.array(), batch.skip(length), length));
     }
+    draining = clearBuffer(draining);
   }
 
   private synchronized void swapBuffers() {

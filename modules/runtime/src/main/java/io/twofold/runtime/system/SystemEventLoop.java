@@ -6,11 +6,8 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
-import io.twofold.runtime.PreloadingHandler;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.ThreadFactory;
@@ -19,7 +16,6 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.MpscUnboundedArrayQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop on its own thread. An iteration runs tasks, messages, timers and end-of-iteration
@@ -36,7 +32,7 @@ final class SystemEventLoop implements EventLoop {
   private final Pacer pacer;
   private final Thread thread;
   private final Inbox inbox = new Inbox();
-  private final List<PreloadingHandler<?>> preloadingHandlers = new ArrayList<>();
+  private final Inbox.Receiver receiver = this::deliver;
   // Each producer bounds its own tasks by admission control; refusing one would lose a callback.
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final ArrayDeque<Runnable> iterationEndTasks = new ArrayDeque<>();
@@ -154,7 +150,7 @@ final class SystemEventLoop implements EventLoop {
     for (int i = 0; i < taskCount; i++) {
       tasks.remove().run();
     }
-    inbox.drainTo(this::preview, this::preloadGroups, this::deliver);
+    inbox.drainTo(receiver);
     timers.advanceTo(nowMs);
     for (Runnable task = iterationEndTasks.poll(); task != null; task = iterationEndTasks.poll()) {
       task.run();
@@ -162,28 +158,11 @@ final class SystemEventLoop implements EventLoop {
     outbox.flush();
   }
 
-  private void preview(int unusedSenderNodeId, int address, ByteReader payload) {
-    if (findHandler(address) instanceof PreloadingHandler<?> handler
-        && handler.addToGroup(payload)) {
-      preloadingHandlers.add(handler);
-    }
-  }
-
-  private void preloadGroups() {
-    preloadingHandlers.forEach(PreloadingHandler::preloadGroup);
-    preloadingHandlers.clear();
-  }
-
   private void deliver(int senderNodeId, int address, ByteReader payload) {
-    MessageHandler handler = findHandler(address);
-    if (handler != null) {
-      handler.onMessage(senderNodeId, payload);
-    }
-  }
-
-  private @Nullable MessageHandler findHandler(int address) {
     Dispatcher.Route route = dispatcher.findRoute(address);
-    return route != null && route.loop.equals(this) ? route.handler : null;
+    if (route != null && route.loop.equals(this)) {
+      route.handler.onMessage(senderNodeId, payload);
+    }
   }
 
   private void awaitWork() {

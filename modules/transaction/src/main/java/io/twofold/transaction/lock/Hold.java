@@ -1,6 +1,5 @@
 package io.twofold.transaction.lock;
 
-import io.twofold.runtime.Preloadable;
 import org.jspecify.annotations.Nullable;
 
 /** One owner's granted lock on one key. */
@@ -20,14 +19,6 @@ public final class Hold {
     this.lock = lock;
     this.owner = owner;
     this.grantTimeMs = grantTimeMs;
-  }
-
-  /** See {@link Preloadable}. */
-  int preload() {
-    return lock.key.bytes().length
-        + (next == null ? 0 : (int) next.grantTimeMs)
-        + (attachment instanceof Preloadable state ? state.preload() : 0)
-        + (lock.getAttachment() instanceof Preloadable state ? state.preload() : 0);
   }
 
   public Lock getLock() {

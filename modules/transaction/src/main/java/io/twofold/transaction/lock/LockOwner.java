@@ -1,7 +1,6 @@
 package io.twofold.transaction.lock;
 
 import io.twofold.model.TransactionError;
-import io.twofold.runtime.Preloadable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as one {@link LockTable} sees it. It waits for at most one key at a time. */
-public abstract class LockOwner implements Preloadable {
+public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
 
   final List<Hold> holds = new ArrayList<>(4);
@@ -31,15 +30,6 @@ public abstract class LockOwner implements Preloadable {
   /** Returns the holds in grant order. The list must not be modified. */
   public final List<Hold> getHolds() {
     return holds;
-  }
-
-  @Override
-  public int preload() {
-    int sum = 0;
-    for (int i = 0; i < Math.min(holds.size(), MAX_UNINDEXED_HOLDS); i++) {
-      sum += holds.get(i).preload();
-    }
-    return sum;
   }
 
   final @Nullable Hold findHold(Lock lock) {

@@ -33,6 +33,9 @@ final class ReplicaAgent {
   /** How much slower the spacing elapses while the node's JIT compiler is busy. */
   private static final int WARM_UP_SLOWDOWN = 8;
 
+  /** For how long at most a move waits for the JIT compilers of its new nodes. */
+  private static final int MAX_WARM_UP_POLLS = 100;
+
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
 
   private final ShardId shard;
@@ -45,6 +48,7 @@ final class ReplicaAgent {
   private long metadataVersion = -1;
   private List<Integer> leaderOrder = List.of();
   private int returnRank;
+  private int warmUpPolls;
   private boolean reportingMove;
 
   ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
@@ -137,13 +141,19 @@ final class ReplicaAgent {
     if (placement.move() != null) {
       advanceMove(placement.move(), status);
     } else {
+      warmUpPolls = 0;
       returnLeadership(status);
     }
   }
 
   private void advanceMove(ShardPlacement.Move move, RaftStatus status) {
     if (status.membershipVersion() < move.version()) {
-      getRaft().changeMembership(move.version(), move.voters());
+      if (warmUpPolls < MAX_WARM_UP_POLLS && shouldWaitForWarmUp(move, status)) {
+        warmUpPolls++;
+        getRaft().addLearners(move.version(), move.voters());
+      } else {
+        getRaft().changeMembership(move.version(), move.voters());
+      }
     } else if (!reportingMove) {
       reportingMove = true;
       topology
@@ -153,6 +163,13 @@ final class ReplicaAgent {
                       shard, placement -> placement.completeMove(move.version())))
           .whenComplete((_, _) -> loop.execute(() -> reportingMove = false));
     }
+  }
+
+  /** Interpreted code would slow the shard down. A shard that lacks a replica does not wait. */
+  private boolean shouldWaitForWarmUp(ShardPlacement.Move move, RaftStatus status) {
+    return status.voters().stream().allMatch(topology::isReachable)
+        && move.voters().stream()
+            .anyMatch(nodeId -> !status.voters().contains(nodeId) && topology.isWarmingUp(nodeId));
   }
 
   /** Hands over to the most preferred node that is ready, once it has been for long enough. */

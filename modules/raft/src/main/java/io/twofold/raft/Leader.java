@@ -130,8 +130,8 @@ final class Leader implements RaftRole {
     }
   }
 
-  void changeMembership(long version, List<Integer> voters) {
-    membership.setTarget(version, voters);
+  void changeMembership(long version, List<Integer> voters, boolean mayPromoteLearners) {
+    membership.setTarget(version, voters, mayPromoteLearners);
   }
 
   List<Integer> getCaughtUpNodeIds() {

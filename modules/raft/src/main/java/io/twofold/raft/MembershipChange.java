@@ -17,16 +17,18 @@ final class MembershipChange {
   private final ReplicaState state;
   private List<Integer> targetVoters = List.of();
   private long targetVersion;
+  private boolean mayPromote;
 
   MembershipChange(ReplicaState state) {
     this.state = state;
   }
 
-  void setTarget(long version, List<Integer> voters) {
+  void setTarget(long version, List<Integer> voters, boolean mayPromoteLearners) {
     if (voters.isEmpty() || Set.copyOf(voters).size() != voters.size()) {
       throw new IllegalArgumentException("voters must be distinct and not empty: " + voters);
     }
-    if (version > targetVersion) {
+    if (version >= targetVersion) {
+      mayPromote = mayPromoteLearners;
       targetVersion = version;
       targetVoters = List.copyOf(voters);
     }
@@ -60,7 +62,7 @@ final class MembershipChange {
     if (current.isJoint()) {
       return new Configuration(current.version(), current.voters(), List.of());
     }
-    if (!isPending()) {
+    if (!isPending() || !mayPromote) {
       return null;
     }
     Configuration joint = new Configuration(targetVersion, targetVoters, current.voters());

@@ -28,6 +28,9 @@ public interface RaftGroup {
    */
   void changeMembership(long version, List<Integer> voters);
 
+  /** Like {@link #changeMembership}, but the new members stay learners until that is called. */
+  void addLearners(long version, List<Integer> voters);
+
   /** Declares, on an operator's authority, that this replica's disk has lost nothing. */
   void vouchForDisk();
 

@@ -118,7 +118,14 @@ public final class RaftReplica implements RaftGroup {
   @Override
   public void changeMembership(long version, List<Integer> voters) {
     if (role instanceof Leader leader) {
-      leader.changeMembership(version, voters);
+      leader.changeMembership(version, voters, true);
+    }
+  }
+
+  @Override
+  public void addLearners(long version, List<Integer> voters) {
+    if (role instanceof Leader leader) {
+      leader.changeMembership(version, voters, false);
     }
   }
 

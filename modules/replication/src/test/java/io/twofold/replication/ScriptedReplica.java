@@ -250,6 +250,9 @@ final class ScriptedReplica implements RaftGroup {
   public void changeMembership(long version, List<Integer> voters) {}
 
   @Override
+  public void addLearners(long version, List<Integer> voters) {}
+
+  @Override
   public void vouchForDisk() {}
 
   @Override

@@ -192,6 +192,23 @@ class SelfHealingTest {
   }
 
   @Test
+  void nodeWhoseCompilerIsBusyGetsOneShardAtATimeAndLate() {
+    start(3, new ShardCounts(4, 4, 4));
+    Host host = cluster.startJoiningHost(ALL_ROLES);
+    host.setCompiling(true);
+    world.runFor(1_000);
+    change(0, new ClusterChange.AddNodes(List.of(host.config().toNewNode())));
+    world.runFor(9_000);
+    assertThat(countReplicas(0, "node-3")).isZero();
+    world.runFor(3_000);
+    assertThat(countReplicas(0, "node-3")).isEqualTo(1);
+
+    host.setCompiling(false);
+    cluster.waitUntilSettled();
+    assertThat(countReplicas(0, "node-3")).isEqualTo(9);
+  }
+
+  @Test
   void survivorsShareTheLeadershipsOfAFailedNodeEqually() {
     start(3, new ShardCounts(1, 1, 18));
     getMachine(0).crash(POWER_LOSS);

@@ -57,6 +57,11 @@ final class PeerDirectory {
     return times.length == 0 ? 0 : times[(times.length - 1) / 2];
   }
 
+  boolean isWarmingUp(int nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.isWarmingUp();
+  }
+
   long getSilenceMs(int nodeId) {
     Peer peer = peers.get(nodeId);
     return peer == null ? 0 : (intervalCount.get() - peer.interval) * Heartbeat.INTERVAL_MS;

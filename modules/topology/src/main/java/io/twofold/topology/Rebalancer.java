@@ -74,12 +74,22 @@ final class Rebalancer {
       ShardPlacement started = metadata.getPlacement(shard).startMove(metadata.version() + 1);
       if (started.getHolders().stream()
           .filter(peers::isReachable)
-          .allMatch(nodeId -> moveCounts.getOrDefault(nodeId, 0) < movesPerNode)) {
+          .allMatch(
+              nodeId -> moveCounts.getOrDefault(nodeId, 0) < getMoveLimit(nodeId, metadata))) {
         started.getHolders().forEach(nodeId -> moveCounts.merge(nodeId, 1, Integer::sum));
         result = result.withPlacement(shard, _ -> started);
       }
     }
     return result;
+  }
+
+  /** A node whose code is not yet compiled, or not yet in use, takes one shard at a time. */
+  private int getMoveLimit(int nodeId, ClusterMetadata metadata) {
+    boolean isCold =
+        peers.isWarmingUp(nodeId)
+            || metadata.placement().values().stream()
+                .noneMatch(placement -> placement.replicas().contains(nodeId));
+    return isCold ? Math.min(1, movesPerNode) : movesPerNode;
   }
 
   /** A move that cannot progress is not started, and does not count toward the limit. */

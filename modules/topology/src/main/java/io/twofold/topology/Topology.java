@@ -188,8 +188,7 @@ public final class Topology {
 
   /** Returns whether a node has said that its JIT compiler is busy. */
   public boolean isWarmingUp(int nodeId) {
-    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
-    return heartbeat != null && heartbeat.isWarmingUp();
+    return peers.isWarmingUp(nodeId);
   }
 
   /** Sets what {@link #isWarmingUp} says of this node. Called on the first loop. */

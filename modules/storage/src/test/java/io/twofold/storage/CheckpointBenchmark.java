@@ -37,7 +37,7 @@ public final class CheckpointBenchmark {
   private final SplittableRandom random;
   private final Database database;
   private final int[] sequences;
-  private final SlabPool pool = new SlabPool();
+  private final SlabPool pool = new SlabPool(Runnable::run);
 
   /** Evicts the CPU's caches between reads, as a node's other work does. */
   private final long[] evictionBuffer = new long[256 << 10];

@@ -29,6 +29,12 @@ final class NativeMemory {
           FunctionDescriptor.ofVoid(
               ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
 
+  private static final MethodHandle MEMSET =
+      link(
+          "memset",
+          FunctionDescriptor.ofVoid(
+              ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG));
+
   private NativeMemory() {}
 
   /** Returns the address of at least {@code byteCount} uninitialized bytes. */
@@ -60,6 +66,15 @@ final class NativeMemory {
       MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE);
     } catch (Throwable e) {
       throw new IllegalStateException("madvise failed", e);
+    }
+  }
+
+  /** Takes the page faults of new memory in native code, where they delay no safepoint. */
+  static void touch(long address, long byteCount) {
+    try {
+      MEMSET.invokeExact(address, 0, byteCount);
+    } catch (Throwable e) {
+      throw new IllegalStateException("memset failed", e);
     }
   }
 

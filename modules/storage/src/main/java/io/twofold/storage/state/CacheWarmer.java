@@ -12,7 +12,7 @@ import java.util.BitSet;
 import java.util.function.BiConsumer;
 
 /**
- * Fills a new leader's read cache by scanning, which costs a fiftieth of reading key by key. It
+ * Fills a new leader's read cache by scanning, which is much cheaper than reading key by key. It
  * scans a keyspace once, when small values are often read from the disk there, and only until the
  * cache is half full.
  */

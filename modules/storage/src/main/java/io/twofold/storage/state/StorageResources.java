@@ -18,7 +18,7 @@ public final class StorageResources {
   private final Executor readers;
   private final Executor writers;
   private final MeterRegistry meters;
-  private final SlabPool pool = new SlabPool();
+  private final SlabPool pool;
   private final long memtableBudget;
   private final long cacheBudget;
   private final AtomicLong memtableBytes = new AtomicLong();
@@ -28,6 +28,7 @@ public final class StorageResources {
   public StorageResources(NodeRuntime runtime, Settings settings) {
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
+    pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
     cacheBudget = settings.get(StorageSettings.READ_CACHE_MEMORY);

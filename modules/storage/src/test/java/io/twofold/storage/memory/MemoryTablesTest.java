@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.KeyRange;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class MemoryTablesTest {
   private static final Slice VALUE = Slice.of(new byte[25]);
 
-  private final SlabPool pool = new SlabPool();
+  private final SlabPool pool = new SlabPool(Runnable::run);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
@@ -139,6 +140,20 @@ class MemoryTablesTest {
       int address = table.getAddress(table.findSlot(createKey(i)));
       assertThat(table.getArena().getValue(address)).isEqualTo(createKey(-i).array());
     }
+  }
+
+  @Test
+  void workerKeepsAReserveOnceThePoolHasOutgrownItsFirstChunk() {
+    List<Runnable> tasks = new ArrayList<>();
+    SlabPool growing = new SlabPool(tasks::add);
+    while (tasks.isEmpty()) {
+      growing.acquireSlab();
+    }
+    assertThat(growing.getUsedBytes()).isGreaterThan(8 << 20);
+
+    tasks.removeFirst().run();
+
+    assertThat(growing.getReservedBytes() - growing.getUsedBytes()).isBetween(32L << 20, 40L << 20);
   }
 
   private static Key createKey(int number) {

@@ -6,8 +6,6 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.Database;
 import io.twofold.storage.MemoryStorageEngine;
-import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.Lookup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -51,9 +49,6 @@ public final class ApplyBenchmark {
       for (int i = 0; i < BATCH_COUNT; i++) {
         LocalStore store = stores.get(i % SHARD_COUNT);
         store.apply(batches.get(i));
-        if (isLeader) {
-          store.lookUpInMemory(new Lookup(Key.of(createKey(1, 0))));
-        }
       }
       long nanos = (System.nanoTime() - startNanos) / BATCH_COUNT / UPDATES_PER_BATCH;
       System.out.println("round " + round + ": " + nanos + " ns for each update");

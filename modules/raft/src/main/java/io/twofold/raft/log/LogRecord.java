@@ -72,18 +72,31 @@ sealed interface LogRecord {
   }
 
   static LogRecord decode(ByteReader reader) {
+    return decode(reader, true);
+  }
+
+  /** Omits the payload of an entry of type 0, which an {@link EntryIndex} does not keep. */
+  static LogRecord decodeForIndex(ByteReader reader) {
+    return decode(reader, false);
+  }
+
+  private static LogEntry decodeEntry(ByteReader reader, boolean keepsPayload) {
+    long index = reader.readVarint();
+    long term = reader.readVarint();
+    int type = reader.readByte();
+    if (keepsPayload || type != 0) {
+      return new LogEntry(index, term, type, reader.readBytes());
+    }
+    reader.skip(reader.readVarintAsInt());
+    return new LogEntry(index, term, type, new byte[0]);
+  }
+
+  private static LogRecord decode(ByteReader reader, boolean keepsPayload) {
     int start = reader.position();
     int kind = reader.readByte();
     LogRecord decoded =
         switch (kind) {
-          case APPEND ->
-              new Append(
-                  reader.readVarintAsInt(),
-                  new LogEntry(
-                      reader.readVarint(),
-                      reader.readVarint(),
-                      reader.readByte(),
-                      reader.readBytes()));
+          case APPEND -> new Append(reader.readVarintAsInt(), decodeEntry(reader, keepsPayload));
           case STATE ->
               new State(
                   reader.readVarintAsInt(),

@@ -5,7 +5,9 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Witness;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -35,6 +37,10 @@ final class LogRecovery {
   private final SegmentChain chain = new SegmentChain();
   private final List<Segment> spares = new ArrayList<>();
   private final Map<Integer, StoredGroup> groups = new TreeMap<>();
+
+  /** Holds one segment at a time. A new array for each would make a restart touch gigabytes. */
+  private byte[] content = new byte[0];
+
   private long nextFrameNumber = 1;
   private long lastRunId;
 
@@ -92,12 +98,13 @@ final class LogRecovery {
   }
 
   private void replayFrames(Segment segment) throws IOException {
-    byte[] content = readContent(segment);
+    readContent(segment);
     while (true) {
       int offset = (int) chain.getActiveOffset();
       FrameHeader header = FrameHeader.parse(content, offset, logId);
       if (header == null
           || header.number() != nextFrameNumber
+          || header.bodyLength() > segment.capacity() - offset - FrameHeader.SIZE
           || !header.hasValidBody(content, offset)) {
         return;
       }
@@ -105,7 +112,7 @@ final class LogRecovery {
       ByteReader body = new ByteReader(content, offset + FrameHeader.SIZE, header.bodyLength());
       while (body.hasRemaining()) {
         int start = body.position();
-        LogRecord logRecord = LogRecord.decode(body);
+        LogRecord logRecord = LogRecord.decodeForIndex(body);
         replayRecord(logRecord, segmentPosition + start, body.position() - start);
       }
       chain.advance(FrameHeader.SIZE + header.bodyLength());
@@ -147,7 +154,7 @@ final class LogRecovery {
   }
 
   private void checkNoLaterFrame(Segment segment, int fromOffset) throws IOException {
-    byte[] content = readContent(segment);
+    readContent(segment);
     for (int offset = fromOffset; offset < content.length; offset++) {
       FrameHeader header = FrameHeader.parse(content, offset, logId);
       if (header != null && header.number() > nextFrameNumber) {
@@ -171,7 +178,12 @@ final class LogRecovery {
     return new Result(logId, chain, spares, groups, nextFrameNumber, provenIntact);
   }
 
-  private static byte[] readContent(Segment segment) throws IOException {
-    return segment.read(0, Math.toIntExact(segment.capacity()));
+  private void readContent(Segment segment) throws IOException {
+    int length = Math.toIntExact(segment.capacity());
+    if (content.length < length) {
+      content = new byte[Math.addExact(length, length / 8)];
+    }
+    segment.file().read(0, ByteBuffer.wrap(content, 0, length));
+    Arrays.fill(content, length, content.length, (byte) 0);
   }
 }

@@ -37,7 +37,34 @@ joint.
 **Learners are not logged.** They affect no quorum, and the placement repeats its request to each new leader.
 
 **Timeouts count ticks.** With a clock, every long GC pause on a follower starts a pre-vote. Ticks are aligned to save
-wake-ups, so a timeout in whole ticks would split one election in five; the random part is in milliseconds.
+wake-ups, so a timeout in whole ticks would split one election in five. The rest is in milliseconds, and follows the order of
+succession ([failover.md](failover.md)).
+
+## Catch-up that ends
+
+A leader kept the log for a snapshot only up to four times `log_retention_size`. It then released it, and the next snapshot met the
+same end. In the simulator that took `catch_up_rate=256KiB`; with the defaults, a shard of about 2.7 GiB at 100 MB/s of writes.
+
+| Option | Verdict |
+|---|---|
+| A throttle that rises with the log's growth | Needed, or a low rate never gains on the log. Not enough: a large shard is bound by the disk and the network |
+| Refuse writes until the copy ends | Turns the repair of one replica into an outage |
+| Send the log beside the snapshot | Moves the same limit to the follower's log |
+| Retain the log while the peer advances | Chosen, with the first. The disk is the real limit |
+
+"Advances" must be something that can happen only finitely often, or a follower with a full disk fills the leader's too. It is an
+acknowledged chunk, or a new minimum of the lag. The log also stops copying entries forward meanwhile, which would rewrite the
+backlog four times a second. The simulator draws 256 KiB/s again.
+
+## Repairing a damaged checkpoint
+
+A checksum mismatch halted the node, with all its healthy shards, until an operator deleted a directory. Deleting it automatically is
+not safe: if all three replicas do so, R18 finds three empty logs and the shard starts again, empty. Waiting until the other two have
+elected a leader is not live: a rebooted peer needs the damaged replica's answer to its probe.
+
+So the replica restarts at once without its checkpoint, but its hard state keeps the position at which its log ended, as part of the
+floor. That position may be an uncommitted entry, which stalls nothing, because the next term passes it. The files are renamed, and
+deleted only after recovery. The simulator's supervisor no longer accepts a halt for a damaged checkpoint.
 
 ## What went wrong
 

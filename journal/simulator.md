@@ -98,12 +98,9 @@ is switched off, and an answer from stale metadata could end a recovery early.
 The first attempt at limiting the copies made copies only on a poll. A crash test of the log then reclaimed nothing in one of its short
 runs, so the first round stays immediate.
 
-Two limits remain. If the metadata shard has moved away from all its founders, and all of those are started again with empty
-disks, they found a rival. That is beyond one damaged disk, was found by reading the code, and is not guarded against.
-
-And a replica does not catch up under load if the log grows by more than four times `log_retention_size` during one
-snapshot transfer: the leader releases the entries that follow the snapshot, and sends the next one. That happened in 1 of 3,000 seeds
-with `catch_up_rate=256KiB` and 16 KiB of retention. The simulator draws 4 MiB/s at least, so it does not test this.
+One seed in 3,000 never caught up with `catch_up_rate=256KiB`, and the simulator's lowest rate was at first raised to hide that.
+[raft.md](raft.md#catch-up-that-ends) has the fix, and the rate is back. [placement.md](placement.md#a-rival-of-the-metadata-shard) has two
+more rival shards.
 
 ## Defects found in the tests
 
@@ -111,6 +108,10 @@ with `catch_up_rate=256KiB` and 16 KiB of retention. The simulator draws 4 MiB/s
 - An injected fsync failure fired after the repair, while the test waited for that node's reply.
 - The final read of 50 keys kept a 200 ms timeout. A document participant 10 ms from its store reads documents one after another, so the read could never succeed.
 - A transaction read one long list nine times. Its resend rightly omitted results over 64 KiB, and the workload called that a violation. Results now stay below the limit, so the check is as strict as before.
+
+A second reading found each of these checks as strict as before. A halt for corruption is still accepted only on a disk with an injected
+flip. Faults end at the repair, as the guarantees assume. The final read's timeout bounds only one attempt. The last correction narrows the
+workload instead: with 600 bytes of padding a list now has 13 elements, not 40.
 
 ## What the simulator misses
 

@@ -111,7 +111,7 @@ more rival shards.
 
 A second reading found each of these checks as strict as before. A halt for corruption is still accepted only on a disk with an injected
 flip. Faults end at the repair, as the guarantees assume. The final read's timeout bounds only one attempt. The last correction narrows the
-workload instead: with 600 bytes of padding a list now has 13 elements, not 40.
+workload instead: with 600 bytes of padding a list now has 13 elements, not 40, and no seed reaches omitted results. `OutcomeTest` covers those.
 
 ## What the simulator misses
 

@@ -321,4 +321,19 @@ final class OutcomeTest extends ScriptedCluster {
     assertThat(call(createCommit(handle)).error().code()).isEqualTo(ErrorCode.LEASE_EXPIRED);
     assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
   }
+
+  @Test
+  void resendOmitsResultsThatWereTooLargeToStore() {
+    startCluster(StoreKind.ROWS);
+    String json = "\"" + "x".repeat(Limits.MAX_STORED_RESULT_BYTES) + "\"";
+    commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large", json));
+    Operation read = new Operation.DocumentGet(StoreKind.COLLECTION, "large", "", false);
+    Operation write = new Operation.DocumentPut(StoreKind.COLLECTION, "small", "1");
+    assertThat(waitFor(submit(ID, read, write)).results()).hasSize(2);
+
+    Reply resent = waitFor(submit(ID, read, write));
+    assertThat(resent.status()).isEqualTo(Status.COMMITTED);
+    assertThat(resent.duplicate()).isTrue();
+    assertThat(resent.resultsOmitted()).isTrue();
+  }
 }

@@ -96,8 +96,23 @@ Trying 16 MiB documents on real processes led to two changes.
   the response to any copy.
 - One 16 MiB write that was still replicating counted as congestion, so the next append was refused. Congestion now needs a backlog of batches as well.
 
-A `set` still scans the document twice on the shard's loop, once to validate and once to commit. A third scan, which listed the arrays again, is gone: the outline now keeps the
-arrays that the edit cannot have moved. That gain was not measured.
+A `set` scanned the document on the shard's loop, to validate and again to commit, and so did a `get`. Three ways to bound that:
+
+- **Storing a tree of records** makes a `set` cheap, but changes the format, the backup and the cost of every append.
+- **Scanning in slices between iterations** needs a resumable parser.
+- **Parsing on a worker** (chosen). The store computes a patch's records as a pure function of the head and the body, and compares the version
+  again before it writes. The participant has the worker expand the paths that its commands use, and then edits the tree on the loop, so a
+  request with many edits changes threads once. A shard reads one large body at a time, or 200 readers would queue 2 GB.
+
+CPU time of the longest loop iteration of a transaction on a 10 MB document that is in the memtable. Medians of 9, in three alternating runs:
+
+| ms | Before | After |
+|---|---|---|
+| `set` | 31, 36, 32 | 5.0, 3.8, 2.6 |
+| `get` of one field | 23, 20, 17 | 4.7, 3.4, 3.3 |
+| `put` | 24, 25, 14 | 14, 8.2, 11 |
+
+What remains is copying. The simulator runs half of its seeds with `document_inline_size` at 64 bytes.
 
 ## CPU of an append
 
@@ -112,6 +127,22 @@ between phases, and created a document in half of the appends. Three alternating
 
 Three changes were measured together: the attachment's entry keeps the head for the commit, an append that creates a document computes its size without a tree,
 and records are encoded through one reused buffer.
+
+A later round changed four more things together: a CAS reuses the head that its get has just read, decoded paths are shared objects, an attempt's
+single intent needs no map, and the leader applies its writes in bulk. With the real storage layer under the participant, allocation fell from 4.35 to
+3.5 KB for each append. The time could not be resolved on a machine with other load: in six side-by-side pairs with flushed caches the old code
+took 12 to 17 µs and the new code 9 to 16, and each won some. On a quieter machine the old code took 2.6 µs with a warm third-level cache and 6.3 µs without.
+
+An append logs 303 bytes, of which the reading is 200, because it is in the intent and in the commit. A mutation that moves the intent's value
+into the body would save a third. It was not built: replicas would have to keep the values of stored transient records in memory.
+
+## Sweeps that stalled the loop
+
+At 40,000/s the document loops had iterations of 4 to 13 ms several times a second. Reading the code gave a cause: the sweep for intents scanned
+a keyspace every 2 s, and the first scan of a new memtable visits all its records. The sweep for dropped collections also sorted the recent heads.
+The first now lists the attachments that are in memory anyway, and the second runs only after a drop. The iterations were not timed again.
+
+## Binding
 
 Binding costs 1.2 to 1.7 µs and 2.5 KB. Reading strings as character arrays instead of `String`s changed nothing
 measurable and was reverted. A hand-written parser in place of Jackson was not tried.

@@ -9,7 +9,7 @@ the machine there.
 
 ## Method
 
-`CheckpointBenchmark` plays one replica. An operation is one durable write plus one transient put and
+`CheckpointBenchmark`, as of commit `03deef7`, plays one replica. An operation is one durable write plus one transient put and
 one transient delete. Half of the operations go to 3% of the keys, values compress to half, and a
 checkpoint follows every 50,000. It reports the process's CPU time, which includes compaction, the JIT
 and generating the data, and all bytes written. The first two tables are three runs with new seeds on
@@ -96,6 +96,8 @@ unpartitioned filters and 32 KiB blocks each changed that by less than the noise
 
 The log's size, not the memtable budget, starts the stores' checkpoints. The document node grows as its
 block cache fills. After one node of each role was killed, all three served again in 5.7 s.
+
+Later work on memory, compaction and disk reads is in [storage-at-scale.md](storage-at-scale.md).
 
 ## Rejected, and mistakes
 

@@ -28,6 +28,14 @@ public interface NodeRuntime {
    */
   Executor createWorker(String name, int threadCount);
 
+  /**
+   * Returns a one-thread worker for tasks that each take all waiting work. While the node is busy
+   * it may delay them, which makes them fewer.
+   */
+  default Executor createBatchWorker(String name) {
+    return createWorker(name, 1);
+  }
+
   /** Sets or replaces the network address of a peer. Messages to unknown peers are dropped. */
   void setPeerAddress(int nodeId, String host, int port);
 

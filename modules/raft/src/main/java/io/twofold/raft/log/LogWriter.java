@@ -47,7 +47,7 @@ final class LogWriter {
 
   LogWriter(NodeRuntime runtime, LogRecovery.Result log, SpaceManager space, long runId) {
     this.runtime = runtime;
-    this.worker = runtime.createWorker("log-writer", 1);
+    this.worker = runtime.createBatchWorker("log-writer");
     this.chain = log.chain();
     this.allocator =
         new SegmentAllocator(runtime, space.getSegmentCapacity(), chain.getActive(), log.spares());

@@ -14,7 +14,7 @@ final class Pacer {
   private final double fullyPacedWorkPerSecond;
   private long windowStartNs;
   private long windowWork;
-  private long intervalNs;
+  private volatile long intervalNs;
 
   private Pacer(
       long maxIntervalNs, double unpacedWorkPerSecond, double fullyPacedWorkPerSecond, long nowNs) {
@@ -29,9 +29,13 @@ final class Pacer {
     return new Pacer(maxIntervalNs, 50_000, 250_000, nowNs);
   }
 
-  /** Returns a pacer whose unit of work is a busy nanosecond. It paces from 12% to 62% load. */
+  /** Returns a pacer whose unit of work is a busy nanosecond. It paces from 14% to 36% load. */
   static Pacer forBusyTime(long maxIntervalNs, long nowNs) {
-    return new Pacer(maxIntervalNs, 0.12e9, 0.62e9, nowNs);
+    return new Pacer(maxIntervalNs, 0.14e9, 0.36e9, nowNs);
+  }
+
+  long getIntervalNs() {
+    return intervalNs;
   }
 
   /** Counts an iteration's work and returns the interval that should follow its start. */

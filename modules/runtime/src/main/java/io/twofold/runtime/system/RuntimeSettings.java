@@ -22,17 +22,17 @@ public final class RuntimeSettings {
   public static final Setting<Integer> BATCH_INTERVAL_US =
       Setting.ofCount(
           "batch_interval_us",
-          1_200,
+          1_500,
           "Microseconds for which a fully loaded event loop collects work. It waits less at less load.");
   public static final Setting<Integer> NETWORK_INTERVAL_US =
       Setting.ofCount(
           "network_interval_us",
-          500,
+          400,
           "Microseconds for which a busy network thread collects messages. An idle one never waits.");
   public static final Setting<Integer> FRAMES_PER_SECOND =
       Setting.ofCount(
           "frames_per_second",
-          16_000,
+          32_000,
           "Frames that a node sends to all peers together. Beyond this rate, frames grow instead.");
   public static final Setting<Path> WITNESS_DIRECTORY =
       new Setting<>(

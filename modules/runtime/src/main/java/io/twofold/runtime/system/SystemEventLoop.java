@@ -114,6 +114,11 @@ final class SystemEventLoop implements EventLoop {
     return inbox;
   }
 
+  /** Returns the current least time between iterations. Thread-safe. */
+  long getIntervalNs() {
+    return pacer.getIntervalNs();
+  }
+
   double getBusySeconds() {
     return busyNs.get() / 1e9;
   }

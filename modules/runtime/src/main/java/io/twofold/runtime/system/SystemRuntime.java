@@ -184,6 +184,23 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public Executor createBatchWorker(String name) {
+    ExecutorService worker =
+        new PacedWorker(createThreadFactory(name), this::computeWorkerIntervalNs);
+    workers.add(worker);
+    return worker;
+  }
+
+  /** Two thirds of the loops' mean interval, because each of several loops feeds a worker. */
+  private long computeWorkerIntervalNs() {
+    long sumNs = 0;
+    for (SystemEventLoop loop : systemLoops) {
+      sumNs += loop.getIntervalNs();
+    }
+    return sumNs / systemLoops.size() * 2 / 3;
+  }
+
+  @Override
   public void setPeerAddress(int nodeId, String host, int port) {
     transport.setPeerAddress(nodeId, host, port);
   }

@@ -42,6 +42,8 @@
   </modules>
 
   <properties>
+    <!-- Most tests end before the optimizing compiler repays the core that it takes. -->
+    <test.jvm.options>-XX:TieredStopAtLevel=1</test.jvm.options>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
     <!-- Messages are records over byte arrays, and enum ordinals are the wire encoding. -->
@@ -200,7 +202,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.options}</argLine>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

@@ -11,6 +11,11 @@
   <artifactId>twofold-runtime</artifactId>
   <description>Event loops, clock, messaging and disk.</description>
 
+  <properties>
+    <!-- The optimizing compiler exposes data races. -->
+    <test.jvm.options/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -11,6 +11,11 @@
   <artifactId>twofold-simulator</artifactId>
   <description>Runs whole clusters deterministically under faults.</description>
 
+  <properties>
+    <!-- Simulations run long enough for the optimizing compiler. -->
+    <test.jvm.options/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>

@@ -1,0 +1,16 @@
+# The time of the test suite
+
+`bin/test` took 342 s on two cores. Only four tests took over 8 s. Three of them start and kill real nodes (119 s together), and shortening their
+faults would weaken them. About half of the rest is Error Prone, which compiles one module at a time.
+
+| Change | Gain by itself |
+|---|---|
+| Maven runs without the optimizing compiler | Compiling takes 199 s of processor time instead of 284 s, and about the same wall time. |
+| Two modules build at once | Not measured by itself. It uses the core that the change above frees. |
+| Test JVMs run without the optimizing compiler, except for `simulator` and `runtime` | Not measured by itself. |
+| ArchUnit does not load foreign classes | Not measured by itself. The test took 10 s before. |
+
+With the first three, the suite took 749 s instead of 987 s, and 852 s of processor time instead of 1,070 s. That is one pair of simultaneous runs, on
+two cores each of a machine so busy that both were about three times slower than usual. Only the ratio means anything.
+
+Compiling in parallel and then testing serially, in two Maven runs, was worse: the second run compiled most modules again.

@@ -48,6 +48,7 @@ final class ReplicaAgent {
   private long metadataVersion = -1;
   private List<Integer> leaderOrder = List.of();
   private int returnRank;
+  private boolean hasRoleMoves;
   private int warmUpPolls;
   private boolean reportingMove;
 
@@ -122,6 +123,7 @@ final class ReplicaAgent {
       metadataVersion = metadata.version();
       leaderOrder = metadata.listLeadersByPreference(shard);
       returnRank = metadata.countEarlierShardsOfPreferredLeader(shard);
+      hasRoleMoves = metadata.hasMoves(shard.role());
     }
     getRaft()
         .updatePlacement(new KnownPlacement(metadataVersion, leaderOrder, placement.getHolders()));
@@ -186,10 +188,19 @@ final class ReplicaAgent {
     }
     boolean isSlowed = preferredReadyPolls >= RETURN_DELAY_POLLS && topology.isWarmingUp(nodeId);
     preferredReadyPolls += isSlowed ? 1.0 / WARM_UP_SLOWDOWN : 1;
-    if (preferredReadyPolls >= RETURN_DELAY_POLLS + RETURN_SPACING_POLLS * returnRank) {
+    if (preferredReadyPolls >= RETURN_DELAY_POLLS + RETURN_SPACING_POLLS * returnRank
+        && !wouldOverload(nodeId)) {
       preferredReadyPolls = 0;
       getRaft().transferLeadership(nodeId);
     }
+  }
+
+  /**
+   * The plan is balanced only once its moves are done. Until then a node leads its old shards too.
+   */
+  private boolean wouldOverload(int nodeId) {
+    return hasRoleMoves
+        && topology.countLeaderships(nodeId) >= topology.countLeaderships(loop.nodeId());
   }
 
   private boolean isReadyToLead(int nodeId, RaftStatus status) {

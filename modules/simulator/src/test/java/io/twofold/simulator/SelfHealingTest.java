@@ -209,6 +209,21 @@ class SelfHealingTest {
   }
 
   @Test
+  void noNodeGainsLeadershipsWhileItsShardsWaitToMove() {
+    start(3, new ShardCounts(1, 1, 12));
+    List<ClusterChange.NewNode> nodes = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      Host host = cluster.startJoiningHost(ALL_ROLES);
+      host.setCompiling(true);
+      nodes.add(host.config().toNewNode());
+    }
+    world.runFor(1_000);
+    change(0, new ClusterChange.AddNodes(nodes));
+    world.runFor(8_000);
+    assertThat(countDocumentLeaderships("node-0")).isEqualTo(4);
+  }
+
+  @Test
   void survivorsShareTheLeadershipsOfAFailedNodeEqually() {
     start(3, new ShardCounts(1, 1, 18));
     getMachine(0).crash(POWER_LOSS);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.NodeState;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -91,6 +92,13 @@ public record ClusterMetadata(
             .filter(entry -> entry.getKey().role() == shard.role())
             .filter(entry -> entry.getValue().replicas().getFirst() == nodeId)
             .count();
+  }
+
+  /** Returns whether a move of some shard of {@code role} is planned or in progress. */
+  public boolean hasMoves(Role role) {
+    return placement.entrySet().stream()
+        .filter(entry -> entry.getKey().role() == role)
+        .anyMatch(entry -> entry.getValue().move() != null || entry.getValue().needsMove());
   }
 
   int getReplicationFactor() {

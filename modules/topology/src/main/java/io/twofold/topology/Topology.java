@@ -186,6 +186,12 @@ public final class Topology {
     return heartbeat != null && !heartbeat.declinesLeadership();
   }
 
+  /** Returns how many shards a node leads, according to its last heartbeat. */
+  public int countLeaderships(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat == null ? 0 : heartbeat.leaderships().size();
+  }
+
   /** Returns whether a node has said that its JIT compiler is busy. */
   public boolean isWarmingUp(int nodeId) {
     return peers.isWarmingUp(nodeId);

@@ -48,7 +48,7 @@ public final class TransactionSettings {
       Setting.ofCount(
           "max_running_transactions",
           20_000,
-          "Running and queued transactions on one coordinator shard above which new ones are refused.");
+          "Transactions that one coordinator shard runs or queues, or one node forwards, before new ones are refused.");
 
   public static final List<Setting<?>> ALL =
       List.of(

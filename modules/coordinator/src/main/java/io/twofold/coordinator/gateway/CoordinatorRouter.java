@@ -3,6 +3,7 @@ package io.twofold.coordinator.gateway;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -14,6 +15,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
+import io.twofold.transaction.TransactionSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,10 +34,13 @@ final class CoordinatorRouter {
   private final ClusterContext context;
   private final List<Forwarder> forwarders = new ArrayList<>();
   private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
+  private final AtomicInteger forwardedCount = new AtomicInteger();
+  private final int maxForwardedCount;
   private final AtomicInteger nextShardIndex = new AtomicInteger();
 
   CoordinatorRouter(List<EventLoop> loops, ClusterContext context) {
     this.context = context;
+    this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
     for (EventLoop loop : loops) {
       forwarders.add(
@@ -69,7 +74,7 @@ final class CoordinatorRouter {
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
     if (leader == null) {
-      forwarder.forward(shard, request, false, responder);
+      forwardWithinLimit(forwarder, shard, request, responder);
       return;
     }
     leader.loop.execute(
@@ -83,6 +88,34 @@ final class CoordinatorRouter {
                     responder.accept(reply);
                   }
                 }));
+  }
+
+  /** Refuses new transactions while the node forwards as many requests as one shard may run. */
+  private void forwardWithinLimit(
+      Forwarder forwarder,
+      ShardId shard,
+      CoordinatorRequest request,
+      Consumer<CoordinatorReply> responder) {
+    boolean startsTransaction =
+        request.kind() == CoordinatorRequest.Kind.ONE_SHOT
+            || request.kind() == CoordinatorRequest.Kind.BEGIN;
+    if (startsTransaction && forwardedCount.get() >= maxForwardedCount) {
+      responder.accept(
+          CoordinatorReply.ofError(
+              Status.RETRY,
+              ErrorCode.OVERLOADED,
+              "the requests that this node forwards have reached max_running_transactions"));
+      return;
+    }
+    forwardedCount.incrementAndGet();
+    forwarder.forward(
+        shard,
+        request,
+        false,
+        reply -> {
+          forwardedCount.decrementAndGet();
+          responder.accept(reply);
+        });
   }
 
   private ShardId chooseShard(CoordinatorRequest request) {

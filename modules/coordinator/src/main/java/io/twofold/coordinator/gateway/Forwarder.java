@@ -22,6 +22,9 @@ import java.util.function.Consumer;
 final class Forwarder {
   private static final int POLL_INTERVAL_MS = 25;
 
+  /** Polls become rarer as deliveries pile up, so that their timers cannot take over the loop. */
+  private static final int MAX_POLLS_PER_INTERVAL = 1_000;
+
   /** The time that a coordinator gets to answer beyond the request's own timeout. */
   private static final int GRACE_MS = 1_000;
 
@@ -32,6 +35,7 @@ final class Forwarder {
   private final ShardRouter router;
   private final RpcClient rpcClient;
   private final int serverAddress;
+  private int deliveryCount;
 
   Forwarder(EventLoop loop, ShardRouter router, int responseAddress, int serverAddress) {
     this.loop = loop;
@@ -82,6 +86,7 @@ final class Forwarder {
               ? RequestBinder.DEFAULT_TIMEOUT_MS
               : request.timeoutMs();
       this.deadlineMs = loop.nowMs() + timeoutMs + GRACE_MS;
+      deliveryCount++;
     }
 
     void poll() {
@@ -98,7 +103,9 @@ final class Forwarder {
           && (term != sentInTerm || loop.nowMs() >= resendAtMs)) {
         send(term);
       }
-      timer = loop.schedule(POLL_INTERVAL_MS, this::poll);
+      timer =
+          loop.schedule(
+              POLL_INTERVAL_MS * (1L + deliveryCount / MAX_POLLS_PER_INTERVAL), this::poll);
     }
 
     private void send(long term) {
@@ -162,6 +169,7 @@ final class Forwarder {
 
     private void answer(CoordinatorReply reply) {
       isAnswered = true;
+      deliveryCount--;
       timer.cancel();
       responder.accept(reply);
     }

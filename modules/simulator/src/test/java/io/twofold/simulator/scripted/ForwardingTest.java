@@ -9,6 +9,7 @@ import io.twofold.model.Status;
 import io.twofold.simulator.Host;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A node that does not lead a request's shard forwards it, over a network that loses messages. */
@@ -73,6 +74,26 @@ final class ForwardingTest extends ScriptedCluster {
     network.heal();
 
     assertThat(waitFor(reply).status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void nodeThatForwardsItsLimitRefusesNewTransactionsAndLetsOpenOnesEnd() {
+    startCluster(StoreKind.ROWS, "max_running_transactions=3");
+    String handle = beginWith(ID, second.increment());
+    network.blockOneWay(findFollowerGateway().id(), getLeader(COORDINATOR).id());
+    List<CompletableFuture<Reply>> admitted =
+        Stream.generate(() -> forward(new Request.GetOutcome(createId()))).limit(3).toList();
+
+    CompletableFuture<Reply> refused = forward(createOneShot(createId(), 0, first.increment()));
+    CompletableFuture<Reply> commit = forward(createCommit(handle));
+
+    assertThat(refused)
+        .isCompletedWithValueMatching(reply -> reply.error().code() == ErrorCode.OVERLOADED);
+    network.heal();
+    assertThat(waitFor(commit).isCommitted()).isTrue();
+    assertThat(admitted).allMatch(reply -> waitFor(reply).status() == Status.UNDECIDED);
+    assertThat(waitFor(forward(createOneShot(createId(), 0, first.increment()))).isCommitted())
+        .isTrue();
   }
 
   private CompletableFuture<Reply> forward(Request request) {

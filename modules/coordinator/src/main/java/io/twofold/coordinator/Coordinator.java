@@ -93,6 +93,11 @@ public final class Coordinator {
                 }));
   }
 
+  /** Returns the number of requests that wait for admission. Called on the shard's loop. */
+  public int getQueueLength() {
+    return isClosed ? 0 : admission.getQueueLength();
+  }
+
   public DecisionGate getDecisionGate() {
     return decisionGate;
   }

@@ -15,7 +15,14 @@ public final class CoordinatorSettings {
           "admission_window",
           1_536,
           "One-shot transactions that a coordinator shard starts before it queues further ones.");
-  public static final List<Setting<?>> ALL = List.of(OUTCOME_RETENTION, ADMISSION_WINDOW);
+  public static final Setting<Integer> MAX_QUEUED_REQUESTS =
+      Setting.ofCount(
+          "max_queued_requests",
+          24_576,
+          "Requests that may wait to start on a coordinator node before it refuses new transactions.");
+
+  public static final List<Setting<?>> ALL =
+      List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, ADMISSION_WINDOW);
 
   private CoordinatorSettings() {}
 }

@@ -3,6 +3,7 @@ package io.twofold.coordinator.gateway;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -29,9 +30,46 @@ final class CoordinatorRouter {
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_GATEWAY_NODE_ADDRESS;
 
   /** A coordinator that leads on this node, and the loop that outlives its term. */
-  private record LocalLeader(EventLoop loop, Coordinator coordinator) {}
+  private final class LocalLeader {
+    final EventLoop loop;
+    final Coordinator coordinator;
+
+    /** The part of the admission queue that the backlog includes. Owned by the loop. */
+    private int countedQueueLength;
+
+    LocalLeader(EventLoop loop, Coordinator coordinator) {
+      this.loop = loop;
+      this.coordinator = coordinator;
+    }
+
+    /** Calls {@code responder} on the leader's loop, or at once to refuse the request. */
+    void submit(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+      if (!backlog.tryAdd(request)) {
+        responder.accept(Backlog.REFUSAL);
+        return;
+      }
+      loop.execute(
+          () -> {
+            coordinator.submit(
+                request,
+                reply -> {
+                  backlog.add(recountQueue());
+                  responder.accept(reply);
+                });
+            backlog.add(recountQueue() - 1);
+          });
+    }
+
+    /** Returns by how much the admission queue has grown since the last call. */
+    private int recountQueue() {
+      int growth = coordinator.getQueueLength() - countedQueueLength;
+      countedQueueLength += growth;
+      return growth;
+    }
+  }
 
   private final ClusterContext context;
+  private final Backlog backlog;
   private final List<Forwarder> forwarders = new ArrayList<>();
   private final AtomicReferenceArray<@Nullable LocalLeader> localLeaders;
   private final AtomicInteger forwardedCount = new AtomicInteger();
@@ -42,6 +80,7 @@ final class CoordinatorRouter {
     this.context = context;
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
+    this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
     for (EventLoop loop : loops) {
       forwarders.add(
           new Forwarder(
@@ -77,17 +116,15 @@ final class CoordinatorRouter {
       forwardWithinLimit(forwarder, shard, request, responder);
       return;
     }
-    leader.loop.execute(
-        () ->
-            leader.coordinator.submit(
-                request,
-                reply -> {
-                  if (reply.status() == Status.UNKNOWN && reply.equals(Coordinator.NOT_LEADER)) {
-                    forwarder.forward(shard, request, true, responder);
-                  } else {
-                    responder.accept(reply);
-                  }
-                }));
+    leader.submit(
+        request,
+        reply -> {
+          if (reply.status() == Status.UNKNOWN && reply.equals(Coordinator.NOT_LEADER)) {
+            forwarder.forward(shard, request, true, responder);
+          } else {
+            responder.accept(reply);
+          }
+        });
   }
 
   /** Refuses new transactions while the node forwards as many requests as one shard may run. */
@@ -149,9 +186,6 @@ final class CoordinatorRouter {
       return;
     }
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
-    leader.loop.execute(
-        () ->
-            leader.coordinator.submit(
-                request, reply -> serverLoop.execute(() -> responder.accept(reply))));
+    leader.submit(request, reply -> serverLoop.execute(() -> responder.accept(reply)));
   }
 }

@@ -1,0 +1,46 @@
+package io.twofold.coordinator.gateway;
+
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Counts a node's requests that wait for its processors, and refuses new transactions above a
+ * limit. Thread-safe.
+ *
+ * <p>A client that finds a node silent drops its stream and resends everything, while the first
+ * copies stay queued. Limits for each stream or shard do not bound that. Requests that wait for a
+ * lock are not counted, so saturated keys get no unrelated request refused.
+ */
+final class Backlog {
+  static final CoordinatorReply REFUSAL =
+      CoordinatorReply.ofError(
+          Status.RETRY, ErrorCode.OVERLOADED, "the node has reached max_queued_requests");
+
+  private final int limit;
+  private final AtomicInteger requestCount = new AtomicInteger();
+
+  Backlog(int limit) {
+    this.limit = limit;
+  }
+
+  /** Counts a request and returns true, unless it would start a transaction above the limit. */
+  boolean tryAdd(CoordinatorRequest request) {
+    boolean startsTransaction =
+        request.kind() == CoordinatorRequest.Kind.ONE_SHOT
+            || request.kind() == CoordinatorRequest.Kind.BEGIN;
+    if (startsTransaction && requestCount.get() >= limit) {
+      return false;
+    }
+    add(1);
+    return true;
+  }
+
+  void add(int count) {
+    if (count != 0) {
+      requestCount.addAndGet(count);
+    }
+  }
+}

@@ -61,12 +61,13 @@ final class ScannedRanges {
       // The scanner has read this range before.
       return range.lockKey;
     }
-    ranges.add(range);
     for (RowAttempt attempt : attempts) {
-      if (!attempt.equals(scanner) && isWritingIn(attempt, range)) {
+      if (!attempt.equals(scanner)
+          && (isWritingIn(attempt, range) || isQueuedFor(attempt, range))) {
         requireNonNull(lockTable.acquire(attempt, range.lockKey, LockMode.INTENTION, () -> {}));
       }
     }
+    ranges.add(range);
     return range.lockKey;
   }
 
@@ -107,11 +108,19 @@ final class ScannedRanges {
     ranges.removeIf(range -> !range.scanner.isActive());
   }
 
-  /** A writer that waits for another range counts too, so that later scans cannot starve it. */
+  /**
+   * Returns whether a writer that waits for an earlier range goes before {@code added}, so that
+   * later scans cannot starve it. One that must wait for the same scanner would deadlock with it.
+   */
+  private boolean isQueuedFor(RowAttempt writer, Range added) {
+    byte[] rowKey = writer.awaitedRowKey;
+    return rowKey != null
+        && added.contains(rowKey)
+        && ranges.stream()
+            .noneMatch(range -> range.scanner.equals(added.scanner) && range.contains(rowKey));
+  }
+
   private static boolean isWritingIn(RowAttempt attempt, Range range) {
-    if (attempt.awaitedRowKey != null && range.contains(attempt.awaitedRowKey)) {
-      return true;
-    }
     for (Hold hold : attempt.getHolds()) {
       if (hold.getAttachment() != null && range.contains(hold.getLock().getKey().bytes())) {
         return true;

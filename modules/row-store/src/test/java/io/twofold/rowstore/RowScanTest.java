@@ -155,6 +155,20 @@ class RowScanTest {
   }
 
   @Test
+  void overlappingPageDoesNotWaitForAWriterThatWaitsForItsScanner() {
+    commitDepots(10, 20, 30, 40);
+    Transaction scanner = shard.begin().execute(scanTable("depots", 1, null));
+    Transaction writer = shard.begin().prepare(putDepot(5, 1));
+
+    assertThat(scanner.execute(scanTable("depots", 2, null)).isWaiting()).isFalse();
+
+    assertThat(listIds(scanner)).containsExactly(10L, 20L);
+    assertThat(writer.isWaiting()).isTrue();
+    scanner.abort();
+    assertThat(writer.isWaiting()).isFalse();
+  }
+
+  @Test
   void scanPastTheLimitOfRangesLocksItsTable() {
     commitDepots(10, 20, 30, 40);
     for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT; i++) {

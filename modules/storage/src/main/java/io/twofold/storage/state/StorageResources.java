@@ -15,6 +15,9 @@ public final class StorageResources {
   private static final int READER_THREAD_COUNT = 4;
   private static final int WRITER_THREAD_COUNT = 1;
 
+  /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
+  private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
+
   private final Executor readers;
   private final Executor writers;
   private final MeterRegistry meters;
@@ -44,7 +47,7 @@ public final class StorageResources {
 
   /** Returns one leader's equal part of the read cache budget. */
   long getCacheShare() {
-    return cacheBudget / Math.max(1, cacheCount.get());
+    return Math.min(cacheBudget / Math.max(1, cacheCount.get()), MAX_CACHE_SHARE_BYTES);
   }
 
   /** Returns how many disk reads in a few seconds justify a scan. A small cache needs few. */

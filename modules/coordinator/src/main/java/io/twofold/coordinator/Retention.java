@@ -21,6 +21,8 @@ public final class Retention {
   private static final byte[] KEY = {CoordinatorKeys.RETENTION};
   private static final int MAX_CLOCK_SPEED = 2;
   private static final long NOT_STARTED = 0;
+  private static final long MIN_ADVANCE_INTERVAL_MS = 100;
+  private static final long MAX_ADVANCE_INTERVAL_MS = 10_000;
   private static final long MAX_DELETE_INTERVAL_MS = 3_600_000;
 
   /**
@@ -77,8 +79,7 @@ public final class Retention {
             state = State.decode(value);
           }
           advancedAtMs = store.loop().nowMs();
-          advance();
-          store.loop().scheduleRepeating(Math.clamp(retentionMs / 60, 100, 10_000), this::advance);
+          advanceRepeatedly();
           onLoaded.run();
         });
   }
@@ -105,6 +106,15 @@ public final class Retention {
         setClock(wallClockMs);
       }
     }
+  }
+
+  private void advanceRepeatedly() {
+    advance();
+    long intervalMs =
+        state.clockMs == NOT_STARTED
+            ? MIN_ADVANCE_INTERVAL_MS
+            : Math.clamp(retentionMs / 60, MIN_ADVANCE_INTERVAL_MS, MAX_ADVANCE_INTERVAL_MS);
+    store.loop().schedule(intervalMs, this::advanceRepeatedly);
   }
 
   private void advance() {

@@ -1,7 +1,7 @@
 package io.twofold.topology;
 
+import java.util.Collection;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -44,17 +44,17 @@ final class PeerDirectory {
   }
 
   /**
-   * Returns the lower median of the reachable nodes' last reported clocks, or 0 if there is none.
+   * Returns the lower median of the nodes' last reported clocks. An unreachable node counts as 0,
+   * so that a minority cannot put the result ahead even while it hears nobody else.
    */
-  long computeMedianWallClockMs() {
+  long computeMedianWallClockMs(Collection<Integer> nodeIds) {
     long[] times =
-        peers.keySet().stream()
+        nodeIds.stream()
             .map(this::findHeartbeat)
-            .filter(Objects::nonNull)
-            .mapToLong(Heartbeat::wallClockMs)
+            .mapToLong(heartbeat -> heartbeat == null ? 0 : heartbeat.wallClockMs())
             .sorted()
             .toArray();
-    return times.length == 0 ? 0 : times[(times.length - 1) / 2];
+    return times[(times.length - 1) / 2];
   }
 
   boolean isWarmingUp(int nodeId) {

@@ -173,7 +173,11 @@ public final class Topology {
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
   public long getClusterTimeMs() {
-    return peers.computeMedianWallClockMs();
+    return peers.computeMedianWallClockMs(
+        metadata.members().stream()
+            .filter(member -> member.state() != NodeState.REMOVED)
+            .map(Member::id)
+            .toList());
   }
 
   public boolean isReachable(int nodeId) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.twofold.model.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ public record MachineSize(int coreCount, long memoryBytes) {
   /** Overrides the number of event loops of each local node. */
   private static final String LOOP_COUNT_VARIABLE = "TWOFOLD_NODE_LOOPS";
 
+  private static final int MAX_LOOP_COUNT = 16;
   private static final long MAX_HEAP_MIB = 2 << 10;
   private static final long MIN_HEAP_MIB = 384;
 
@@ -38,7 +40,15 @@ public record MachineSize(int coreCount, long memoryBytes) {
     String override = System.getenv(LOOP_COUNT_VARIABLE);
     return override != null
         ? Integer.parseInt(override)
-        : Math.clamp((long) coreCount / nodeCount, 1, 16);
+        : Math.clamp(Math.round((double) coreCount / nodeCount), 1, MAX_LOOP_COUNT);
+  }
+
+  /** Row shards are few and costly, so a loop that leads two of them saturates first. */
+  int getLoopCount(int nodeCount, List<Role> roles) {
+    int loopCount = getLoopCount(nodeCount);
+    return roles.equals(List.of(Role.ROW)) && System.getenv(LOOP_COUNT_VARIABLE) == null
+        ? Math.min(loopCount * 3 / 2, MAX_LOOP_COUNT)
+        : loopCount;
   }
 
   /** Gives each coordinator node's loops one leader each. */

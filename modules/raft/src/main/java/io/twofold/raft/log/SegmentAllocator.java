@@ -82,17 +82,18 @@ final class SegmentAllocator {
   private void createSpare(long capacity) throws IOException {
     DiskFile file = disk.open(Segment.formatPath(nextSequence));
     byte[] zeros = new byte[ZERO_WRITE_SIZE];
-    try {
-      for (long offset = 0; offset < capacity; offset += zeros.length) {
+    for (long offset = 0; offset < capacity; offset += zeros.length) {
+      try {
         file.write(
             offset, ByteBuffer.wrap(zeros, 0, (int) Math.min(zeros.length, capacity - offset)));
-        if ((offset + zeros.length) % SYNC_INTERVAL_BYTES == 0) {
-          file.sync();
-        }
+      } catch (IOException e) {
+        // A short spare is still valid. The writer handles a full disk when it extends the file.
+        LOG.warn("Could not pre-write log segment {}: {}", nextSequence, e.toString());
+        break;
       }
-    } catch (IOException e) {
-      // A short spare is still valid. The writer handles a full disk when it extends the file.
-      LOG.warn("Could not pre-write log segment {}: {}", nextSequence, e.toString());
+      if ((offset + zeros.length) % SYNC_INTERVAL_BYTES == 0) {
+        file.sync();
+      }
     }
     file.sync();
     disk.syncDirectory(Segment.DIRECTORY);

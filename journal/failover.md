@@ -35,7 +35,7 @@ each. The first fault lasts 20 s and the others 9 s. Every audit passed and no t
 
 The in-doubt time is mostly the election timeout (300 to 500 ms) and the client's detection of silence (400 ms), which overlap.
 What goodput misses comes when the node *returns*: one second had a p99 of 297 ms about 4 s after a killed coordinator restarted. The
-likely cause is that it takes back its leaderships before its code is compiled; that is not confirmed.
+likely cause is that it takes back its leaderships before its code is compiled; the last section has more causes.
 
 ## What went wrong
 
@@ -72,3 +72,40 @@ which log no outcome, while the checker's workload expected one. None appeared o
 
 `verify --rate 40000 --duration 45 --faults empty_disk,old_disk` replaced 7 disks under 2,077,455 transactions, with no violation and
 no failed check-in. Once the cluster was warm, the p99 of the worst second around each replacement was 0.3 to 1.0 s.
+
+## Power loss on nine machines
+
+Earlier runs on separate machines recorded only the worst p99 of any second, 1.8 s. `bench failover --fault external` now measures the
+real criteria. The machines have 4 cores each; the load is 40,000 a second for 48 s, the victim is silent from second 8 and restarts
+8.5 s later without its witness. Three sets of machines ran at once, and the slowest had half the speed of the fastest. Other parts of
+the code changed between the rows, so no row isolates one change.
+
+| Code | Runs | Met | In-doubt locks free | Goodput in the worst depot | Runs with failures |
+|---|--:|--:|---|---|--:|
+| Before | 9 | 2 | 0.7 to 3.6 s | 85% to 97% | 2 |
+| Shared `catch_up_rate`, ordered timeouts, slower returns | 6 | 3 | 1.0 to 4.5 s | 70% to 99.7% | 1 |
+| Handover by the winner, applied index, 2 GiB initial heap in 4 runs; coordinators only | 6 | 5 | 0.5 to 1.8 s | 97% to 100% | 0 |
+| All changes | 6 | 5 | 0.5 to 1.3 s | 70% once, else 98% to 99.9% | 1 |
+
+**The return hurt more than the loss.** The unexplained stall at a node's restart was its backlog. Each of 16 or 32 shards sent up to 8 MiB
+at once, from the cache and so without any throttle. The two *healthy* nodes then missed each other's heartbeats for a second, and in one
+run 44,000 check-ins failed. All lagging replicas of a node now share one rate and a small window.
+
+**A cold JIT was the wrong guess for the worst returns.** With leaderships 4 s apart, the first shard still stalled for up to 5 s. The node had
+every entry, and so counted as caught up, but was still replaying its log and could not serve. Replies now carry the applied index. What remains of
+the cold JIT is one second with a p99 of 400 to 900 ms, for the first shard.
+
+**Ordered timeouts alone made things worse.** Random timeouts split about one vote in three here. A fixed order ended that, but one
+survivor then won every shard and collapsed under twice its load: a dying node's last frame holds all groups, so one peer's logs are longer
+in all of them. That peer now wins the election and hands over before it serves.
+
+**A small heap.** With stored data in native memory, a coordinator's heap settled at 240 MB. A failover's backlog made it grow, at 13 µs
+for each new page. Pauses went from 5 ms to 300 ms, the client took the node for dead and resent, and the collapse lasted 13 s. On the
+same machines with 2 GiB from the start, locks were free after 0.5 and 1.0 s. The launcher now starts at an eighth of the machine's memory.
+
+**Still missed.** On the slowest set, the loss of a coordinator left one survivor unable to keep up, and 8.7% of the run's check-ins failed until
+the node returned. Elections and locks were on time. Each pause of that survivor made the client resend its whole backlog.
+
+**Restart time.** With a full log of 1.1 GiB a restart took 8.7 to 12.5 s on the fast machines. Recovery allocated an array for each segment and
+each entry, all in new pages. With one buffer it took 5.7 to 8.2 s on the slow ones, at 40,000 a second instead of 60,000.
+After a real power loss, with a cold page cache, three restarts took 5.3, 7.9 and 10.7 s.

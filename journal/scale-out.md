@@ -65,7 +65,7 @@ One cluster of 4-core machines with TLS, 5 GiB heaps and `frames_per_second=3000
 generators shared the load, except in step 1. The runs at fixed rates had 20 s of warm-up and 30 s of measurement. Every audit passed.
 
 1. At 40,000 a second, a row machine lost power and its unsynced writes, and 30 s later all nine did. The audit found 3,126,572 readings.
-   While the row node restarted, commits stopped for about 1 s and two row nodes reported the third as silent; the cause is unknown.
+   While the row node restarted, commits stopped for about 1 s and two row nodes reported the third as silent. [failover.md](failover.md#power-loss-on-nine-machines) has the cause.
 2. Nine machines sustained 120,000 a second. Offered 220,000, they committed 93,000, with the coordinators 6 to 11% idle.
 3. Growth at 80,000 a second took 52 s. A backlog built up for about 10 s, and 1,283 check-ins failed with UNAVAILABLE or a commit
    later than 10 s. The new nodes had just started.
@@ -76,6 +76,39 @@ generators shared the load, except in step 1. The runs at fixed rates had 20 s o
 
 The two growths differ in both load and JIT state, so the failures cannot be attributed to either. Why the two runs of 18
 machines at 220,000 differ is unknown, and nine machines were offered that rate only once, early. The maximum of the 18 was not searched for.
+
+## Growth at 80,000 a second, again
+
+Four more growths from 9 to 18 machines, each on just-started nodes with the default JVM options. Nine such machines are close to their
+limit at this rate.
+
+| Code | Founders | Settled after | Failed | p99 of the run |
+|---|---|--:|--:|--:|
+| After the [failover changes](failover.md#power-loss-on-nine-machines) | Slow | 49 s | 7% | 6.0 s |
+| A cold node takes one shard at a time, and each waits for its JIT | Slow | | Collapsed before the growth began | |
+| The same, with the leaner log recovery | Fast | 64 s | 0.3% | 0.9 s |
+| No leadership goes to a busier node while shards move | Fast | 62 s | 0 | 0.25 s |
+
+The first guess was that six cold leaders at once did the damage. They did some, but the logs of the third run showed the old coordinators
+falling silent *first*. The new plan had changed the preferred leader of the shards that stayed, which took effect at once, so one node
+was to lead 12 of 24 shards until its own had moved away. Slowing the moves had only made that last longer.
+
+The second run committed nothing for most of two minutes. After a pause of a coordinator the client dropped its stream and resent everything
+to the other nodes, while the first copies stayed queued. Every limit applied to one stream or one shard, and a 6.4 GB heap filled. The
+store nodes were 70% idle. `max_queued_requests` now limits the whole node, and leaves out requests that wait for a lock.
+
+Two generators then offered 240,000 a second for 30 s to nine machines that had sustained 130,000. Each row is one run.
+
+| `max_queued_requests` | No limit | 24,576 | 10,240 | 4,096 |
+|---|--:|--:|--:|--:|
+| Committed a second | 15,000 | 66,000 | 67,000 | 137,000 |
+
+Only the lowest limit keeps the throughput. It is not the default, because it would refuse part of one full HTTP batch, and a
+client's default of 65,536 requests in flight over three nodes. A limit on the time in the queue might serve both, and was not tried.
+
+Bulk reads remain open. An audit of 10 million readings on the slow machines caused 454 elections on the document nodes and took 83 s; one
+of 18 million on the fast machines caused none and took 33 s. A document node's live heap grew to 2.4 GB, with pauses of up to 500 ms. What holds
+that memory was not determined.
 
 ## Not tried
 

@@ -77,7 +77,7 @@ no failed check-in. Once the cluster was warm, the p99 of the worst second aroun
 
 Earlier runs on separate machines recorded only the worst p99 of any second, 1.8 s. `bench failover --fault external` now measures the
 real criteria. The machines have 4 cores each; the load is 40,000 a second for 48 s, the victim is silent from second 8 and restarts
-8.5 s later without its witness. Three sets of machines ran at once, and the slowest had half the speed of the fastest. Other parts of
+8.5 s later without its witness. Three sets of machines ran at once, with median latencies from 22 to 36 ms. Other parts of
 the code changed between the rows, so no row isolates one change.
 
 | Code | Runs | Met | In-doubt locks free | Goodput in the worst depot | Runs with failures |
@@ -95,7 +95,7 @@ run 44,000 check-ins failed. All lagging replicas of a node now share one rate a
 every entry, and so counted as caught up, but was still replaying its log and could not serve. Replies now carry the applied index. What remains of
 the cold JIT is one second with a p99 of 400 to 900 ms, for the first shard.
 
-**Ordered timeouts alone made things worse.** Random timeouts split about one vote in three here. A fixed order ended that, but one
+**Ordered timeouts alone made things worse.** Random timeouts split two of six votes in one run. A fixed order ended that, but one
 survivor then won every shard and collapsed under twice its load: a dying node's last frame holds all groups, so one peer's logs are longer
 in all of them. That peer now wins the election and hands over before it serves.
 

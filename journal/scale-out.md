@@ -97,7 +97,7 @@ The second run committed nothing for most of two minutes. After a pause of a coo
 to the other nodes, while the first copies stayed queued. Every limit applied to one stream or one shard, and a 6.4 GB heap filled. The
 store nodes were 70% idle. `max_queued_requests` now limits the whole node, and leaves out requests that wait for a lock.
 
-Two generators then offered 240,000 a second for 30 s to nine machines that had sustained 130,000. Each row is one run.
+Two generators then offered 240,000 a second for 30 s to nine machines that had just kept up with 130,000. Each row is one run.
 
 | `max_queued_requests` | No limit | 24,576 | 10,240 | 4,096 |
 |---|--:|--:|--:|--:|

@@ -18,7 +18,7 @@ public final class CoordinatorSettings {
   public static final Setting<Integer> MAX_QUEUED_REQUESTS =
       Setting.ofCount(
           "max_queued_requests",
-          24_576,
+          4_096,
           "Requests that may wait to start on a coordinator node before it refuses new transactions.");
 
   public static final List<Setting<?>> ALL =

@@ -19,6 +19,9 @@ final class Backlog {
       CoordinatorReply.ofError(
           Status.RETRY, ErrorCode.OVERLOADED, "the node has reached max_queued_requests");
 
+  /** An HTTP batch arrives all at once, and its client resends nothing by itself. */
+  private static final int BATCH_LIMIT_FACTOR = 6;
+
   private final int limit;
   private final AtomicInteger requestCount = new AtomicInteger();
 
@@ -31,7 +34,7 @@ final class Backlog {
     boolean startsTransaction =
         request.kind() == CoordinatorRequest.Kind.ONE_SHOT
             || request.kind() == CoordinatorRequest.Kind.BEGIN;
-    if (startsTransaction && requestCount.get() >= limit) {
+    if (startsTransaction && requestCount.get() >= (request.isBatched() ? (long) BATCH_LIMIT_FACTOR * limit : limit)) {
       return false;
     }
     add(1);

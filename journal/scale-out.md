@@ -103,8 +103,8 @@ Two generators then offered 240,000 a second for 30 s to nine machines that had 
 |---|--:|--:|--:|--:|
 | Committed a second | 15,000 | 66,000 | 67,000 | 137,000 |
 
-Only the lowest limit keeps the throughput. It is not the default, because it would refuse part of one full HTTP batch, and a
-client's default of 65,536 requests in flight over three nodes. A limit on the time in the queue might serve both, and was not tried.
+Only the lowest limit keeps the throughput, so it is the default. It would refuse part of one full HTTP batch, whose requests therefore
+get six times the limit; the Java client resends by itself. A limit on the time in the queue was not tried.
 
 Bulk reads remain open. An audit of 10 million readings on the slow machines caused 454 elections on the document nodes and took 83 s; one
 of 18 million on the fast machines caused none and took 33 s. A document node's live heap grew to 2.4 GB, with pauses of up to 500 ms. What holds

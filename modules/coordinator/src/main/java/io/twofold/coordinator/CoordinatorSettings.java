@@ -19,7 +19,7 @@ public final class CoordinatorSettings {
       Setting.ofCount(
           "max_queued_requests",
           4_096,
-          "Requests that may wait to start on a coordinator node before it refuses new transactions.");
+          "Requests that may wait to start on a coordinator node before it refuses new transactions. HTTP batches may fill six times as many.");
 
   public static final List<Setting<?>> ALL =
       List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, ADMISSION_WINDOW);

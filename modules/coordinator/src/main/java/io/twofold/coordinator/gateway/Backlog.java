@@ -34,7 +34,9 @@ final class Backlog {
     boolean startsTransaction =
         request.kind() == CoordinatorRequest.Kind.ONE_SHOT
             || request.kind() == CoordinatorRequest.Kind.BEGIN;
-    if (startsTransaction && requestCount.get() >= (request.isBatched() ? (long) BATCH_LIMIT_FACTOR * limit : limit)) {
+    if (startsTransaction
+        && requestCount.get()
+            >= (request.isBatched() ? (long) BATCH_LIMIT_FACTOR * limit : limit)) {
       return false;
     }
     add(1);

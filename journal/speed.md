@@ -49,16 +49,54 @@ Part of that gain is only the higher rate, since wake-ups and syncs cost about s
 ## The best run did not repeat
 
 The run that compared scheduling policies committed 200,000/s for 68 s at 99 µs each, with an overall p99 of 95 ms, and it is the source of
-the tuned column above. Later 60 s runs on the same machine, with nothing else running, cost 124 µs and had a p99 of 528 ms. In between, pacing
-had been changed to start at a higher load, and a per-command execution budget had been added. Undoing the pacing change gave 120 µs and
-432 ms in one run, too close to tell apart, so it stayed. The host's other tenants are the other suspect. The cause is not known, and
-bisecting from `cfec28a` with alternating runs is the first thing to do.
+the tuned column above. Later runs cost 124 µs and had a p99 of 528 ms. Two commits in between were suspected. The likelier cause is the host:
+on one virtual machine, one build later cost 96 µs in some minutes, and nearly the same code 130 to 140 µs in others. The pointer-chasing test moved with it,
+from 180 to between 225 and 255 ns. So from here on a change was switched on and off within one run, or given to one node of three.
+
+## Looking for the tail instead of the mean
+
+The guess had been that the tail came from thread wake-ups. A trace of every sync, loop iteration and collector pause above 4 ms, merged
+over all nodes, showed five other causes. The idle scheduling policy in the table above is [gone again](storage-at-scale.md).
+
+| Cause | Evidence | Change | Effect alone |
+|---|---|---|---|
+| A new log segment was written whole and synced once | All nine logs stalled together for 20 to 110 ms | Sync each 256 KiB | Nine syncing threads beside 150 MB/s of such writes were stalled for 7.4% of the time before and 0% after. At 40,000/s, a typical second's p99 went from about 27 to 13 ms. |
+| Memtables on the heap | Extra pauses of 8 to 19 ms, several a second | [Native memory](storage-at-scale.md), and 70% of a 2 GiB heap for the young generation | Those pauses are gone. The largest node went from 3,840 to 3,060 MiB. |
+| Deadlock reports under a backlog | A fifth of the document loops' time, which lengthened the backlog | The interval grows with the contended locks | 8% of those loops in a later saturated run |
+| Netty's timer spins for the last 0.5 ms before a deadline | 0.3 cores in `select` on the coordinators | Poll by a JDK timer. A node with few streams does not poll. | Within the noise of whole runs |
+| A row loop that leads two shards | It ran 60% of the time and waited for a core in the rest, and its iterations grew from 14 to 48 ms | Six loops on row nodes, four on the others | At 190,000/s, p99 101 ms with four row loops and 54 ms with six, one run each |
+
+Pacing, switched within one run at 190,000/s for 7 s each. The figures are the range of the seconds' p99, with three loops a node:
+
+| Loop, network and sync interval, µs | p50 ms | p99 ms | Cores | Threads waiting for a core |
+|---|--:|--:|--:|--:|
+| 1,500, 400, 1,000 (chosen), twice | 25 to 29 | 38 to 78 | 24.1, 21.7 | 10.8, 7.5 |
+| 2,500, 700, 2,000 | 34 to 37 | 52 to 65 | 22.7 | 5.7 |
+| The first, with each node confined to 3 or 4 cores, twice | 24 to 27 | 40 to 113 | 22.1, 22.3 | 8.5, 9.0 |
+| The first, with loops on 16 cores and all else on the others, twice | 25 to 35 | 39 to 102 | 25.7, 25.3 | 12.7, 10.9 |
+
+Confining nodes saved 0 to 8% of CPU in several runs, did not shorten the tail, and was worse when the host was busy, so it was left out.
+
+## What did not, in the second pass
+
+- **Overlapping the cache misses of a group of messages.** A loop looked up the attempts of 128 messages and read their objects in one
+  tight loop before it handled any. The handlers became faster by what the new pass cost, as if this machine overlapped few misses: switched every
+  4 s at 140,000/s, the loops used 2 to 4% more CPU with it. Commit `5388840` has it.
+- **Prefetching further ahead of allocation, or inlining less,** each on one node of three, changed the loops' CPU by less than the nodes differ.
+- **Six loops on every node** used 16 cores for loops instead of about 10 and collapsed, although the host was slow then too.
+- **A smaller admission window** under saturation: 768 and 512 committed no more than 1,536, and usually less.
+- **A 6 GiB heap with six collector threads** gave the same p99 at 190,000/s, 99 against 101 ms. Row loops were the limit in both runs.
+- **Direct I/O for the log,** in a C test of nine writers: a 40 KB sync took 211 µs instead of 330 and 26% less CPU, and an 8 KB one the
+  same. That is about 0.3 cores at full load and needs aligned frames, so it was not built.
+- **Loops that own their sockets** were rejected on paper. 27 loops would make about 380 sends a millisecond instead of 144.
+  With network pacing switched off, which is most of what they could gain, p50 at 40,000/s fell by under 1 ms.
+
+The number of coordinator shards follows the number of loops, so that each loop leads one. Six shards on two loops gave a typical p99 of 90 ms at
+190,000/s, nine on three 50 to 60 ms. It was not varied apart from the loops. Log entries are not compressed.
 
 ## What limits it now
 
-At saturation the cluster uses only about 24 of 32 cores. A wake-up waits 200 µs on average before it runs, and a check-in
-passes about 30 threads' hand-overs in sequence. The tail is a collector pause of 10 to 20 ms in one of nine processes plus the
-backlog behind it. The next steps are to let the loops read and write their sockets themselves, which removes 12 hand-overs, and
-to cut the 30 KB that a check-in allocates.
-
-Not tried: compressing log entries, direct I/O for the log, and a sweep of the number of coordinator shards apart from the number of loops.
+CPU. Beyond about 25 busy cores of 32, threads wait for a core about as long as they run, and each check-in costs more because its state has
+left the cache. Below that, the tail is a young collection of 10 to 25 ms, about three times a second in one of ten processes. It copies 5 to 7 MB
+of transactions in flight. Both shrink with the objects that a transaction keeps alive, so the next step is to keep an attempt's state in
+one flat record on the coordinator and on the row shards.

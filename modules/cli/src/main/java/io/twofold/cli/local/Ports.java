@@ -14,7 +14,15 @@ public final class Ports {
   static final int RANGE_LENGTH = 200;
 
   private static final int FIRST_BASE_PORT = 7400;
-  private static final int LAST_BASE_PORT = 20_000;
+
+  /**
+   * Some hosts assign ephemeral ports from 16,000 or 16,384 on. An outgoing connection could take
+   * such a port while its node restarts.
+   */
+  private static final int LAST_BASE_PORT = 16_000 - RANGE_LENGTH;
+
+  /** Leaves a few ranges up to {@link #LAST_BASE_PORT} in case the chosen one is in use. */
+  private static final int RANDOM_RANGE_COUNT = 36;
 
   private Ports() {}
 
@@ -25,7 +33,12 @@ public final class Ports {
 
   /** Like {@link #findFreeRange()}, but unlikely to return the same range to concurrent callers. */
   public static int findRandomFreeRange() {
-    return findFreeRange(FIRST_BASE_PORT + RANGE_LENGTH * new SplittableRandom().nextInt(1, 50));
+    return findRandomFreeRange(new SplittableRandom());
+  }
+
+  static int findRandomFreeRange(SplittableRandom random) {
+    return findFreeRange(
+        FIRST_BASE_PORT + RANGE_LENGTH * random.nextInt(1, RANDOM_RANGE_COUNT + 1));
   }
 
   private static int findFreeRange(int firstBasePort) {

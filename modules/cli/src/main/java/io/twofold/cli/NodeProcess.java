@@ -10,11 +10,13 @@ import io.twofold.node.Node;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
 import io.twofold.server.ServerOptions;
+import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
                 meters,
                 config.settings(),
                 security.certificate()));
+    syncExistingData(dataDirectory);
     RocksStorageEngine engine =
         RocksStorageEngine.open(
             RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
@@ -77,6 +80,20 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
             meters);
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
     return new NodeProcess(runtime, engine, node, server);
+  }
+
+  /**
+   * Files that an operator has just copied may exist only in the page cache, and a power loss would
+   * drop them after the node has acknowledged writes that depend on them. All data lies in
+   * subdirectories. The lock file beside them is not opened, because closing it releases its lock.
+   */
+  private static void syncExistingData(Path dataDirectory) throws IOException {
+    for (Path entry : Directories.list(dataDirectory)) {
+      if (Files.isDirectory(entry)) {
+        Directories.syncRecursively(entry);
+      }
+    }
+    Directories.sync(dataDirectory);
   }
 
   @Override

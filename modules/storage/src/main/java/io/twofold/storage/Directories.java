@@ -41,6 +41,16 @@ public final class Directories {
     sync(directory);
   }
 
+  /** Makes a tree durable, except entries that this process may not read, such as lost+found. */
+  public static void syncRecursively(Path path) throws IOException {
+    if (Files.isReadable(path) && (Files.isDirectory(path) || Files.isRegularFile(path))) {
+      for (Path entry : list(path)) {
+        syncRecursively(entry);
+      }
+      sync(path);
+    }
+  }
+
   /** Returns the entries of a directory in name order, or none if it is absent. */
   public static List<Path> list(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {

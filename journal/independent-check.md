@@ -1,8 +1,9 @@
 # Independent check
 
 The simulator, the history checker and `verify` share their authors' assumptions with the code. This check took its promises from the
-requirements, the README, [the guarantees](../docs/guarantees.md) and [the API](../docs/api.md), and tested them from outside: over HTTP, on
-nine processes of `local start`, with a Python client and checker that share no code with Twofold and are not in the repository.
+requirements, the README, [the guarantees](../docs/guarantees.md) and [the API](../docs/api.md), and tested them from outside: over HTTP,
+with a Python client and checker that share no code with Twofold and are not in the repository. It ran twice: first on nine processes of
+`local start`, then on the final code, also on separate machines.
 
 ## Method
 
@@ -19,7 +20,114 @@ replica B for 3 s, pause C, damage A's disk, then resume B and start A. A and B 
 refuse to serve until C resumes 8 s later. The damage was an empty or old directory (with and without the shared-memory witness), an old
 or missing log, old or missing checkpoints, or one flipped bit in the log.
 
-## Runs
+The second check added table scans against writers. Sessions page through the partitions' table, one page or three in a transaction, and
+each key inside a page counts as a read, also an absent one. Forty token rows move by a delete and an insert, and a paged scan in one transaction
+must see each exactly once. Half of the ids have no time. After the load, every one-shot request that returns no results is sent again.
+
+In each run of the second check, three recorded reads were in turn made stale by one acknowledged write: a row, a page and a token.
+The checker reported a cycle every time.
+
+## Second check: the final code, `35ac674`
+
+It began on `8325f87` and `8d58ef4`. Since `8d58ef4`, only the fixes of findings 6 (`26b7a97`) and 7 (`35ac674`) changed the code.
+
+### Separate machines
+
+Each run had nine virtual machines of 4 cores, TLS, 4,000 keys, one machine for the sessions and one for `bench` with its audit.
+A power loss drops unsynced writes. Most restarts after one also deleted the witness, as a reboot does.
+
+| Cluster | Settings | Load beside the sessions |
+|---|---|---|
+| Default | Only `frames_per_second=3000`, which the others share | `checkin`, 40,000/s |
+| Small | 48 MiB of memtables, 16 MiB of read cache, 32 MiB of block cache, 32 MiB of log | `checkin --untimed-ids`, 15,000/s |
+| Alternative | `wound_wait`, 256 MiB of memtables, 128 MiB of log; coordinator placement except in plan B | `mixed`, 12,000/s on 100,000 vehicles |
+
+| Plan | Code | Faults |
+|---|---|---|
+| A, 110 s | `8325f87` | Power loss of all machines; a kill |
+| B, 480 s | `8d58ef4` | Power loss of one machine (twice), of each role, and of all (twice); two partitions and two one-way partitions; a 20 s pause; a kill |
+| C, 570 s | `26b7a97` | One clock 40 days ahead; a machine destroyed and replaced empty; a stale majority; packet loss and reordering; SIGTERM; an empty disk. Power loss of all and a kill of all came after the load. |
+| D, 340 s | `35ac674` | Every node restarted on an unsynced copy of its directory, then power loss of all; a stale majority; a one-way partition; an empty disk, and 12 s later power loss of all; power loss of the coordinators |
+
+| Plan | Cluster | Seed | Calls | Committed ids | Violations | Audited readings | Failed check-ins |
+|---|---|--:|--:|--:|--:|--:|--:|
+| A | Default | 9210 | 56,881 | 7,274 | 0 | 3,088,778 | 19% |
+| | Small | 9211 | 61,477 | 9,496 | 0 | 1,286,591 | 13% |
+| | Alternative | 9212 | 50,303 | 5,286 | 0 | 5,509,688 | 65% |
+| B | Default | 9310 | 285,850 | 37,364 | 0 | 14,905,748 | 21% |
+| | Small | 9311 | 323,452 | 53,587 | 0 | 6,465,238 | 9% |
+| | Alternative | 9312 | 400,384 | 63,942 | 0 | 10,033,044 | 12% |
+| C | Default | 9410 | 329,473 | 64,698 | 0 | 20,720,307 | 7% |
+| | Small | 9411 | 470,442 | 88,767 | 0 | Not audited | |
+| | Alternative | 9412 | 482,990 | 89,558 | 0 | Not audited | |
+| D | Default | 9510 | 195,236 | 22,530 | 0 | 9,443,080 | 29% |
+| | Small | 9511 | 210,821 | 29,171 | 0 | 4,242,269 | 15% |
+| | Alternative | 9512 | 154,234 | 18,216 | 0 | 7,380,310 | 46% |
+
+Every audit that ran passed. The plans stop whole roles on purpose, so many check-ins fail. In seeds 9411 and 9412, finding 7 kept a row node
+down and `bench` gave up; their histories were checked after that node had been restarted empty. In seed 9311 the nodes wrote
+about 9,000 checkpoints, installed 125 snapshots, read from disk 11 million times and built 364 filters.
+
+### One machine
+
+Each run had a virtual machine of 8 cores, with nine nodes and the load on it.
+
+| Seed | Code | Setup | Faults | Calls | Committed ids | Violations |
+|--:|---|---|--:|--:|--:|--:|
+| 9202 | `8325f87` | 8 MiB of memtables and of log, beside 5,000 audited check-ins/s with untimed ids | 11 | 176,194 | 20,429 | 0 |
+| 9402 | `26b7a97` | The same | 11 | 189,735 | 23,445 | 0 |
+| 9201 | `26b7a97` | Defaults | 18 | 470,452 | 65,765 | 0 |
+| 9501 | `35ac674` | Defaults | 15 | 401,318 | 53,454 | 0 |
+
+A first run of seed 9201 stalled in the script. A node refused its log after a flipped bit, as [documented](../docs/operations.md#damaged-data),
+and the script waited for it. The script now requires that message, empties the directory and restarts the node.
+
+| `verify --duration 400` seed | Code | Rate | Transactions | Faults | Violations |
+|--:|---|--:|--:|--:|--:|
+| 9203 | `8325f87` | 2,000 | Stopped by finding 6 | 9 | |
+| 9204 | `8325f87` | 15,000 | 2,858,876 | 35 | 0 |
+| 9203 | `26b7a97` | 2,000 | 732,510 | 37 | 0 |
+| 9403 | `26b7a97` | 2,000 | 739,511 | 35 | 0 |
+| 9404 | `26b7a97` | 15,000 | 3,205,044 | 35 | 0 |
+| 9503 | `35ac674` | 2,000 | 785,175 | 33 | 0 |
+
+### Simulator
+
+| First seed | Seeds | Code | Failed |
+|--:|--:|---|--:|
+| 770000000 | 30,000 | `8325f87` | 0 |
+| 880000000 | 100,000 | `8d58ef4` | 0 |
+| 881000000 | 100,000 | `26b7a97` | 0 |
+| 882000000 | 100,000 | `35ac674` | 0 |
+
+## Promises
+
+| Promise | How the second check tested it | Result |
+|---|---|---|
+| Durable | Each COMMITTED id is in all of its final lists, rows and counters, also after all machines lost power | Held, but see finding 7 |
+| Never partial | Every read, also in transactions that aborted later, is a prefix of the final list and a node of the graph | Held |
+| Strictly serializable | The graph has no cycle, also when clients reach an isolated coordinator. Scripted races cover phantoms, absent keys and bounded adds. | Held |
+| A table scan locks its page's range, and little more | 2,400 to 9,900 scanning transactions in each run but plan A's. Scripted inserts and deletes in, before and after a page, and 300 open ranges. | Held |
+| At most once for each id | No id is listed twice or has two outcomes, no aborted id is listed, and only one reply lacks `duplicate`, also with cold caches after failovers | Held |
+| A resend repeats the outcome | Results and error codes are compared across all replies, also after a column was added and after a table was dropped | Held |
+| A read-only id is checked but not used up | Scripted with unused, committed, resolved and expired ids | Held |
+| Resolvable within 30 s | Every id left open was resolved after the run: up to 34,111 ids, and in at most 25 s for all of a run's ids | Held |
+| Refusals, never wrong answers | Each status has its HTTP code. With two of three row nodes paused, 100 of 100 document transactions committed and a mixed one got RETRY; likewise the reverse. | Held |
+| Faults cost only time | Commits resumed 9 to 18 s after all nine machines lost power, of which they were off for 3 to 5 s | Held, but see finding 8 |
+| Old or empty disks catch up first | Stale majorities on one machine and on nine; replaced machines of each role | Held |
+| A damaged checkpoint repairs itself | One bit flipped in every SST file of a node, for each role. It quarantined 4 to 32 replicas and settled. | Held |
+| A paused coordinator blocks nothing for long | The longest time without a commit in a 20 s pause was 1.2 s | Held |
+| No guarantee depends on clocks | No id expired while one coordinator's clock was 5 days past `outcome_retention` | Held |
+| Ids expire and never run again | With 20 s of retention, both forms of timed id gave EXPIRED. An expired id stayed so after retention was raised, and after a restore. | Held |
+| Calls, operations, statuses, codes and limits | 987 assertions, including the limits of a batch's results and concurrent writes to a 2 MiB document | Held |
+| Columns are added under load | Each was at once visible through another node | Held |
+| Backups are consistent | A backup under load had every earlier acknowledgement and no half transaction. Export and restore agreed with it, a replay applied only the missing ids, and a damaged file was refused. | Held |
+| Commands | `local`, `init`, `node` with TLS and tokens, `status`, `cluster wait`, `bench`, `backup`, `restore`, `export`, `verify` | Finding 6 |
+
+Only the simulator and the test suite cover adding and removing nodes, the metadata survey, full disks and torn writes. gRPC ran only through
+`bench` and `verify`.
+
+## First check: one machine, up to `3899af6`
 
 | Run | Code | Faults | Calls | Committed ids | Violations |
 |---|---|--:|--:|--:|--:|
@@ -42,26 +150,7 @@ nearly all refused as OVERLOADED, in runs that made shards unavailable on purpos
 
 The simulator passed 400 new seeds, from 990100001, after the last fix. Other work shared the machine throughout, so times are upper bounds.
 
-## Promises
-
-| Promise | How it was checked | Result |
-|---|---|---|
-| Durable | Each COMMITTED id is in all of its final lists, rows and counters, also after all nodes were killed | Held |
-| Never partial | Every read, also in transactions that aborted later, is a prefix of the final list and a node of the graph | Held |
-| Strictly serializable | The graph has no cycle. Scripted races cover phantoms, absent keys and bounded adds. | Held |
-| At most once for each id | No id is listed twice or has two outcomes, no aborted id is listed, and only one reply lacks `duplicate` | Held |
-| A resend repeats the outcome | Results and error codes are compared across all replies | Findings 3 and 5 |
-| Resolvable within 30 s | Every id left open was resolved after the run: at most 13,766, in 7.5 s | Held |
-| Refusals, never wrong answers | Each status has its HTTP code. With two of three row nodes paused, 100 of 100 document transactions committed and a mixed one got RETRY at once; likewise the reverse. | Held |
-| Old or empty disks catch up first | The stale majorities above | Held |
-| A paused coordinator blocks nothing for long | The longest time without a commit in a full 20 s pause was 1.4 s | Held |
-| Ids expire and never run again | With 20 s of retention, both forms of timed id gave EXPIRED after 20.4 s. An expired id stayed so after retention was raised, and after a restore. | Held |
-| Calls, operations, statuses, codes and limits | 658 assertions, including the size and depth limits and exact numbers and text | Findings 1, 3 and 5 |
-| Columns are added under load | 47 columns during 12,661 commits; each was at once visible through another node | Held |
-| Backups are consistent | A backup under load had every earlier acknowledgement and no half transaction. Export and restore agreed with it, a replay of 7,868 ids applied only the missing ones, and a damaged file was refused. | Held |
-| Commands | `demo`, `local`, `init`, `node` with TLS and tokens, `bench`, `backup`, `restore`, `export`, `verify` | Finding 4 |
-
-Not covered here: power loss, separate machines, clock jumps, and gRPC other than through `bench` and `verify`.
+It made 658 API assertions, and led to findings 1 to 5. It did not cover power loss, separate machines or clock jumps.
 
 ## Findings
 
@@ -73,9 +162,20 @@ Not covered here: power loss, separate machines, clock jumps, and gRPC other tha
    with the outcome.
 4. **`TWOFOLD_NODE_JAVA_OPTIONS=-Xmx1g` stopped every node,** because the computed `-Xms` was larger.
 5. **A resend's rows show columns that were added later,** with their defaults. Exact repetition needs the schema version in each stored
-   outcome. This is documented instead of changed.
+   outcome. This was documented at first, and fixed before the second check.
+6. **`verify` failed with "Address already in use".** Temporary clusters used ports up to 17,400, and the host's ephemeral ports began at
+   16,384, so a restarting node found its port taken. Automatic ports now end below 16,000.
+7. **A node acknowledged writes on top of files that were never synced.** An old disk was put in place with `cp -a`, and a power loss
+   three minutes later emptied `log/identity`. The node refused to start, so no answer was wrong, but the same on two replicas would have needed a backup.
+   A node now syncs its data directory at start. The simulator does not run that code, so plan D and `NodeProcessTest` test it.
+8. **Coordinator placement recovers slowly from a backlog. Not fixed.** After all nodes restarted under `mixed` at 12,000/s, retries kept
+   the cluster near 5,000 commits a second for over a minute, in one run until the load ended. It happened with both deadlock policies, and on
+   the final code. With the default placement, the same machines were back at the full rate within 30 s.
 
 Also documented: `timeout_ms` can be exceeded by 1 s when a coordinator is silent, and an INVALID step leaves its transaction open.
+
+On one 8-core machine, nine restarted nodes are short of CPU until their code is compiled. In the first run of `verify` seed 9203, a kill of
+all nodes was followed by about 40 s with almost no commit.
 
 ## Second reading of changed tests
 

@@ -66,7 +66,7 @@ A power loss drops unsynced writes. Most restarts after one also deleted the wit
 
 Every audit that ran passed. The plans stop whole roles on purpose, so many check-ins fail. In seeds 9411 and 9412, finding 7 kept a row node
 down and `bench` gave up; their histories were checked after that node had been restarted empty. In seed 9311 the nodes wrote
-about 9,000 checkpoints, installed 125 snapshots, read from disk 11 million times and built 364 filters.
+thousands of checkpoints, installed 125 snapshots, read from disk millions of times and built over 100 Bloom filters.
 
 ### One machine
 
@@ -107,7 +107,7 @@ and the script waited for it. The script now requires that message, empties the 
 | Durable | Each COMMITTED id is in all of its final lists, rows and counters, also after all machines lost power | Held, but see finding 7 |
 | Never partial | Every read, also in transactions that aborted later, is a prefix of the final list and a node of the graph | Held |
 | Strictly serializable | The graph has no cycle, also when clients reach an isolated coordinator. Scripted races cover phantoms, absent keys and bounded adds. | Held |
-| A table scan locks its page's range, and little more | 2,400 to 9,900 scanning transactions in each run but plan A's. Scripted inserts and deletes in, before and after a page, and 300 open ranges. | Held |
+| A table scan locks its page's range, and little more | 2,400 to 9,900 scanning transactions in each run of plans B to D. Scripted inserts and deletes in, before and after a page, and 300 open ranges. | Held |
 | At most once for each id | No id is listed twice or has two outcomes, no aborted id is listed, and only one reply lacks `duplicate`, also with cold caches after failovers | Held |
 | A resend repeats the outcome | Results and error codes are compared across all replies, also after a column was added and after a table was dropped | Held |
 | A read-only id is checked but not used up | Scripted with unused, committed, resolved and expired ids | Held |

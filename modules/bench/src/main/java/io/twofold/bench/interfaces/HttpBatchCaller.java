@@ -1,7 +1,9 @@
 package io.twofold.bench.interfaces;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.TransactionError;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -33,7 +35,10 @@ final class HttpBatchCaller implements Caller {
     Pending pending = new Pending(request, new CompletableFuture<>());
     queue.add(pending);
     startBatchIfPossible();
-    return pending.reply.join();
+    Reply reply = pending.reply.join();
+    // The results of a batch have a limit, beyond which the API asks for a separate call.
+    TransactionError error = reply.error();
+    return error != null && error.code() == ErrorCode.TOO_LARGE ? http.call(request) : reply;
   }
 
   private void startBatchIfPossible() {

@@ -100,3 +100,8 @@ CPU. Beyond about 25 busy cores of 32, threads wait for a core about as long as 
 left the cache. Below that, the tail is a young collection of 10 to 25 ms, about three times a second in one of ten processes. It copies 5 to 7 MB
 of transactions in flight. Both shrink with the objects that a transaction keeps alive, so the next step is to keep an attempt's state in
 one flat record on the coordinator and on the row shards.
+
+The tuning runs lasted about a minute, and that misled. Over ten minutes p99 was 354 ms, and at 40,000/s the final runs had 28 to 60 ms where tuning runs on
+another host had 16 to 18. Neither was traced. The suspects are compaction and cold document reads, which grow with the data, and stalls of
+the shared disk; tracing a long run comes before any other change. The extra loops probably also raised the idle cost, from 0.44 to 0.7 cores, and
+the time to break a deadlock rose from 15 to 22 ms, perhaps through the rarer reports.

@@ -35,20 +35,19 @@ public record MachineSize(int coreCount, long memoryBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
-  /** Gives each loop a core. Loops sleep between batches, which leaves time for other threads. */
+  /** Returns a node's share of the cores, rounded, since loops sleep between batches. */
   public int getLoopCount(int nodeCount) {
-    String override = System.getenv(LOOP_COUNT_VARIABLE);
-    return override != null
-        ? Integer.parseInt(override)
-        : Math.clamp(Math.round((double) coreCount / nodeCount), 1, MAX_LOOP_COUNT);
+    return getLoopCount(nodeCount, List.of());
   }
 
-  /** Row shards are few and costly, so a loop that leads two of them saturates first. */
   int getLoopCount(int nodeCount, List<Role> roles) {
-    int loopCount = getLoopCount(nodeCount);
-    return roles.equals(List.of(Role.ROW)) && System.getenv(LOOP_COUNT_VARIABLE) == null
-        ? Math.min(loopCount * 3 / 2, MAX_LOOP_COUNT)
-        : loopCount;
+    String override = System.getenv(LOOP_COUNT_VARIABLE);
+    if (override != null) {
+      return Integer.parseInt(override);
+    }
+    int share = Math.clamp(Math.round((double) coreCount / nodeCount), 1, MAX_LOOP_COUNT);
+    // Row shards are few and costly, so a loop that leads two of them saturates first.
+    return roles.equals(List.of(Role.ROW)) ? Math.min(share * 3 / 2, MAX_LOOP_COUNT) : share;
   }
 
   /** Gives each coordinator node's loops one leader each. */
@@ -74,7 +73,6 @@ public record MachineSize(int coreCount, long memoryBytes) {
     List<String> options = new ArrayList<>(readCommonOptions());
     options.add("--enable-native-access=ALL-UNNAMED");
     options.add("--sun-misc-unsafe-memory-access=allow");
-
     options.add("-Xmx" + heapMib + "m");
     // Libraries and the JVM size their thread pools by this count.
     options.add("-XX:ActiveProcessorCount=" + Math.clamp(2L * coreCount / nodeCount, 2, 64));
@@ -85,7 +83,6 @@ public record MachineSize(int coreCount, long memoryBytes) {
       // The whole heap from the start, even if TWOFOLD_NODE_JAVA_OPTIONS changes its size.
       options.add("-XX:InitialRAMPercentage=100");
       options.add("-XX:MaxHeapFreeRatio=100");
-
       options.add("-XX:+AlwaysPreTouch");
     }
     options.add("-XX:ParallelGCThreads=" + Math.clamp(Math.ceilDiv(coreCount, nodeCount), 1, 16));

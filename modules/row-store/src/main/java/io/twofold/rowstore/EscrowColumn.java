@@ -1,5 +1,6 @@
 package io.twofold.rowstore;
 
+import io.twofold.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,11 @@ final class EscrowColumn {
     }
   }
 
+  /** Returns whether a pending add can change the value. */
+  boolean hasPendingAdd() {
+    return lowestValue != highestValue;
+  }
+
   /** Keeps a rejection true until {@code own} is released. */
   void holdRejection(Reservation own, BoundCheck rejection) {
     own.rejection = rejection;
@@ -80,6 +86,9 @@ final class EscrowColumn {
 
   /** Applies a reservation's sum and releases it. */
   void commit(Reservation own) {
+    Invariants.check(
+        own.rejection == null && own.lowestSum <= own.sum && own.sum <= own.highestSum,
+        "a committed sum was reserved");
     release(own);
     lowestValue += own.sum;
     highestValue += own.sum;
@@ -88,6 +97,7 @@ final class EscrowColumn {
   void release(Reservation own) {
     lowestValue -= own.lowestSum;
     highestValue -= own.highestSum;
+    Invariants.check(lowestValue <= highestValue, "a reservation is released once");
     if (own.rejection != null) {
       countRejection(own.rejection, -1);
     }
@@ -99,6 +109,7 @@ final class EscrowColumn {
     } else {
       aboveMaxCount += increment;
     }
+    Invariants.check(belowMinCount >= 0 && aboveMaxCount >= 0, "a rejection is released once");
     if (belowMinCount == 0 && aboveMaxCount == 0) {
       isAddBlockedByRejection = false;
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.Invariants;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,9 @@ final class LockedRow {
 
   /** Replaces the committed row, or deletes it. No add may be pending. */
   void replace(byte @Nullable [] newRow) {
+    for (EscrowColumn column = firstEscrowColumn; column != null; column = column.next) {
+      Invariants.check(!column.hasPendingAdd(), "a replaced row has no pending add");
+    }
     isLoaded = true;
     encodedRow = newRow;
     firstEscrowColumn = null;

@@ -32,7 +32,8 @@ sealed interface PendingWrite {
     /** Adds to {@code values} and returns them as an encoded row. */
     byte[] applyTo(Value[] values) {
       for (Reservation own = first; own != null; own = own.next) {
-        values[own.columnIndex] = Value.of(values[own.columnIndex].asLong() + own.sum);
+        values[own.columnIndex] =
+            Value.of(Math.addExact(values[own.columnIndex].asLong(), own.sum));
       }
       return RowCodec.encode(values);
     }

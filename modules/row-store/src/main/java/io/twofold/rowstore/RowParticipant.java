@@ -9,10 +9,12 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Invariants;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.Arrays;
 import java.util.List;
@@ -165,6 +167,10 @@ final class RowParticipant implements Participant<RowAttempt> {
   }
 
   private void applyWrite(Hold hold, PendingWrite write) {
+    Invariants.check(
+        hold.getMode()
+            .covers(write instanceof PendingWrite.Adds ? LockMode.ESCROW : LockMode.EXCLUSIVE),
+        "a write is applied under its lock");
     byte[] key = hold.getLock().getKey().bytes();
     LockedRow row = LockedRow.getOrAttach(hold);
     switch (write) {

@@ -9,6 +9,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Invariants;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -67,12 +68,12 @@ final class AttemptTable<A extends Attempt> {
 
   void add(A attempt) {
     attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    attempts.put(attempt.getId(), attempt);
+    Invariants.check(attempts.put(attempt.getId(), attempt) == null, "an attempt is added once");
     scheduleSweep();
   }
 
   void remove(Attempt attempt) {
-    attempts.remove(attempt.getId());
+    Invariants.check(attempts.remove(attempt.getId(), attempt), "an attempt is removed once");
   }
 
   void postponeInquiry(A attempt) {

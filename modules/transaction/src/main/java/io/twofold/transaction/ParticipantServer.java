@@ -195,6 +195,7 @@ public final class ParticipantServer<A extends Attempt> {
     if (!attempt.isActive()) {
       return;
     }
+    Invariants.check(!attempt.isWaiting(), "an execution ends with all of its locks granted");
     if (mode == ParticipantRequest.Mode.CONFIRM) {
       participant.confirm(
           attempt, () -> replyExecuted(attempt, execution, ParticipantRequest.NO_TOKEN, false));
@@ -299,6 +300,9 @@ public final class ParticipantServer<A extends Attempt> {
   }
 
   private void beginRequest(A attempt, int senderNodeId, int requestNumber) {
+    Invariants.check(
+        attempt.isActive() && !attempt.isBusy && requestNumber > attempt.requestNumber,
+        "an active attempt runs each request once, in order");
     if (attempt.requestNumber >= 0) {
       attempts.postponeInquiry(attempt);
     }
@@ -310,6 +314,9 @@ public final class ParticipantServer<A extends Attempt> {
 
   private void replyExecuted(
       A attempt, Participant.Execution execution, byte[] voteToken, boolean needsConfirmation) {
+    Invariants.check(
+        voteToken.length == 0 || (attempt.isPrepared && execution.rejection() == null),
+        "only a prepared attempt without a rejection votes");
     finishRequest(
         attempt,
         new Executed(

@@ -1,6 +1,7 @@
 package io.twofold.transaction.lock;
 
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,7 @@ public final class Lock {
   }
 
   void removeHold(Hold hold) {
+    Invariants.check(hold.previous != null || hold == oldestHold, "a hold is released once");
     if (hold.previous == null) {
       oldestHold = hold.next;
     } else {

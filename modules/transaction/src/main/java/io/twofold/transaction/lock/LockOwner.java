@@ -32,6 +32,11 @@ public abstract class LockOwner {
     return holds;
   }
 
+  /** Returns whether the owner has a request in a queue. */
+  public final boolean isWaiting() {
+    return waiter != null;
+  }
+
   final @Nullable Hold findHold(Lock lock) {
     if (holdIndex != null) {
       return holdIndex.get(lock);

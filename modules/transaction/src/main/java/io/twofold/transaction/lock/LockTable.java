@@ -180,6 +180,7 @@ public final class LockTable {
   }
 
   private Hold grant(Lock lock, LockOwner owner, LockMode mode, boolean hasPassedWaiters) {
+    Invariants.check(lock.admitsMode(mode), "a granted mode is compatible with every holder");
     Hold hold = new Hold(lock, owner, loop.nowMs());
     hold.hasPassedWaiters = hasPassedWaiters;
     lock.mode = mode;
@@ -250,7 +251,7 @@ public final class LockTable {
 
   private void dequeue(WaitQueue queue, Waiter waiter) {
     if (queue.remove(waiter)) {
-      waiterCount--;
+      Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
     }
   }
 
@@ -294,7 +295,7 @@ public final class LockTable {
     WaitQueue queue = lock.queue;
     if (queue == null) {
       if (!lock.isHeld()) {
-        locks.remove(lock.key);
+        Invariants.check(locks.remove(lock.key, lock), "a key has one lock");
       }
     } else if (!queue.isDispatchScheduled) {
       queue.isDispatchScheduled = true;
@@ -314,6 +315,8 @@ public final class LockTable {
     boolean isPassingWaiters = isPassingWaiters(lock);
     for (Waiter waiter : group) {
       if (waiter == queue.upgrader) {
+        Invariants.check(
+            lock.findOldestHoldExcept(waiter.owner) == null, "only a sole holder upgrades");
         lock.mode = LockMode.EXCLUSIVE;
       } else {
         grant(lock, waiter.owner, waiter.mode, isPassingWaiters);

@@ -28,6 +28,9 @@ public final class Requests {
     if (request instanceof Request.Commit commit) {
       return commit.handle();
     }
+    if (request instanceof Request.Abandon abandon) {
+      return abandon.handle();
+    }
     return request instanceof Request.Rollback rollback ? rollback.handle() : null;
   }
 

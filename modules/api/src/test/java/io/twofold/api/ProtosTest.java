@@ -82,6 +82,7 @@ class ProtosTest {
             new Request.Execute("h", 1, OPERATIONS, 2),
             new Request.Commit("h", 2, OPERATIONS, 0),
             new Request.Rollback("h"),
+            new Request.Abandon("h"),
             new Request.Resolve("id"),
             new Request.GetOutcome("id"))) {
       assertThat(decode(parseKnownFields(Proto.Request.parser(), RequestWire.encode(request))))

@@ -165,7 +165,7 @@ public final class Coordinator {
               call.request().work().catalogVersion(),
               () -> call.reply(CoordinatorReply.ofResults(Status.COMMITTED, List.of())));
       case ONE_SHOT, BEGIN -> startTransaction(call, running);
-      case EXECUTE, COMMIT, ROLLBACK -> continueTransaction(call);
+      case EXECUTE, COMMIT, ROLLBACK, ABANDON -> continueTransaction(call);
       case RESOLVE -> resolve(call, running);
       case GET_OUTCOME -> replyUndecided(call);
       case CHECK_ID -> checkId(call, running);

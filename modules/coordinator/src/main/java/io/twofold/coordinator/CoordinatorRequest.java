@@ -33,6 +33,7 @@ public record CoordinatorRequest(
     EXECUTE,
     COMMIT,
     ROLLBACK,
+    ABANDON,
     RESOLVE,
     GET_OUTCOME,
     /** Makes the shard refuse work bound to a catalog older than that of {@code work}. */
@@ -63,7 +64,7 @@ public record CoordinatorRequest(
   /** Returns whether running the request, or the step that it stands for, can decide its id. */
   public boolean canDecide() {
     return switch (kind) {
-      case BEGIN, GET_OUTCOME -> false;
+      case BEGIN, ABANDON, GET_OUTCOME -> false;
       case CHECK_ID -> attempt != null;
       default -> id != null;
     };

@@ -17,6 +17,9 @@ final class InteractiveTransaction extends Transaction {
   /** Stands for an absent fingerprint in an outcome, where an empty one would match any request. */
   private static final byte[] NO_DESCRIPTION = {0};
 
+  private static final TransactionError ABANDONED =
+      new TransactionError(ErrorCode.ROLLED_BACK, "the client abandoned the attempt");
+
   private static final int MAX_RETAINED_STEPS = 1_000;
 
   private record CompletedStep(int number, byte[] workFingerprint, List<ShardResult> results) {}
@@ -37,12 +40,15 @@ final class InteractiveTransaction extends Transaction {
     renewLease();
   }
 
-  /** Handles an EXECUTE, COMMIT or ROLLBACK request with this transaction's handle. */
+  /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
   void onCall(Call call) {
     CoordinatorRequest request = call.request();
     renewLease();
     if (request.kind() == Kind.ROLLBACK && !isCommitting()) {
       rollBack(call);
+    } else if (request.kind() == Kind.ABANDON && !isCommitting()) {
+      refuse(ABANDONED);
+      call.reply(CoordinatorReply.ofError(Status.RETRY, ABANDONED));
     } else if (activeCall != null) {
       defer(call);
     } else if (request.step() == lastStep + 1

@@ -35,7 +35,11 @@ public sealed interface Request {
   record Commit(String handle, int step, List<Operation> operations, int timeoutMs)
       implements Request {}
 
+  /** Ends an interactive transaction and makes ABORTED its id's final outcome. */
   record Rollback(String handle) implements Request {}
+
+  /** Ends an interactive transaction without an outcome, so that its id can run again. */
+  record Abandon(String handle) implements Request {}
 
   /** Returns an id's final outcome, aborting it if it is undecided or unseen. */
   record Resolve(String id) implements Request {}

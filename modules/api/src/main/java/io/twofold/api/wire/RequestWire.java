@@ -1,5 +1,6 @@
 package io.twofold.api.wire;
 
+import static io.twofold.api.v1.Proto.Request.ABANDON_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.BEGIN_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.COMMIT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.EXECUTE_FIELD_NUMBER;
@@ -53,6 +54,8 @@ public final class RequestWire {
       writeOperations(writer, commit.operations());
     } else if (request instanceof Request.Rollback) {
       start = writer.beginMessage(ROLLBACK_FIELD_NUMBER);
+    } else if (request instanceof Request.Abandon) {
+      start = writer.beginMessage(ABANDON_FIELD_NUMBER);
     } else {
       start =
           writer.beginMessage(
@@ -121,6 +124,7 @@ public final class RequestWire {
       case EXECUTE_FIELD_NUMBER -> new Request.Execute(handle, step, operations, timeoutMs);
       case COMMIT_FIELD_NUMBER -> new Request.Commit(handle, step, operations, timeoutMs);
       case ROLLBACK_FIELD_NUMBER -> new Request.Rollback(handle);
+      case ABANDON_FIELD_NUMBER -> new Request.Abandon(handle);
       case RESOLVE_FIELD_NUMBER -> new Request.Resolve(id == null ? "" : id);
       case GET_OUTCOME_FIELD_NUMBER -> new Request.GetOutcome(id == null ? "" : id);
       default -> throw WireReader.malformed("Request has the unknown field " + kind);

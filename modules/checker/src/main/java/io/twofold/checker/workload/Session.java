@@ -179,6 +179,7 @@ final class Session {
       case Request.Begin begin -> begin.id();
       case Request.Execute execute -> Handle.parse(execute.handle()).id();
       case Request.Commit commit -> Handle.parse(commit.handle()).id();
+      case Request.Abandon abandon -> Handle.parse(abandon.handle()).id();
       case Request.Rollback rollback -> Handle.parse(rollback.handle()).id();
       case Request.Resolve resolve -> resolve.id();
       case Request.GetOutcome query -> query.id();

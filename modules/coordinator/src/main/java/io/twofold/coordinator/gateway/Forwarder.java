@@ -6,6 +6,7 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
@@ -83,7 +84,7 @@ final class Forwarder {
       this.responder = responder;
       int timeoutMs =
           request.kind() == CoordinatorRequest.Kind.BEGIN
-              ? RequestBinder.DEFAULT_TIMEOUT_MS
+              ? Limits.DEFAULT_TIMEOUT_MS
               : request.timeoutMs();
       this.deadlineMs = loop.nowMs() + timeoutMs + GRACE_MS;
       deliveryCount++;

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import static io.twofold.model.Limits.DEFAULT_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.coordinator.CoordinatorRequest;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
 final class RequestBinder {
-  static final int DEFAULT_TIMEOUT_MS = 5_000;
   private static final int DEFAULT_LEASE_MS = 5_000;
   private static final byte[] ANY_FINGERPRINT = {};
 
@@ -54,6 +54,8 @@ final class RequestBinder {
           bindStep(Kind.COMMIT, handle, step, operations, timeoutMs, catalog);
       case Request.Rollback(String handle) ->
           bindStep(Kind.ROLLBACK, handle, 0, List.of(), 0, catalog);
+      case Request.Abandon(String handle) ->
+          bindStep(Kind.ABANDON, handle, 0, List.of(), 0, catalog);
       case Request.Resolve(String id) -> bindQuery(Kind.RESOLVE, id);
       case Request.GetOutcome(String id) -> bindQuery(Kind.GET_OUTCOME, id);
     };

@@ -25,6 +25,7 @@ public enum Right {
       case Request.Commit step -> findRequired(Handle.parse(step.handle()).id(), step.operations());
       case Request.Rollback rollback ->
           findRequired(Handle.parse(rollback.handle()).id(), List.of());
+      case Request.Abandon abandon -> findRequired(Handle.parse(abandon.handle()).id(), List.of());
       case Request.Resolve _ -> WRITE;
       case Request.GetOutcome _ -> READ;
     };

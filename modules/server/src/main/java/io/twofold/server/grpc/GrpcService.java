@@ -85,6 +85,11 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void abandon(Proto.RollbackRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setAbandon(request), observer);
+  }
+
+  @Override
   public void transactBatch(
       Proto.TransactBatchRequest request, StreamObserver<Proto.TransactBatchReply> observer) {
     respond(

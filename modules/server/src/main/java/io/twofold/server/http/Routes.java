@@ -58,6 +58,7 @@ final class Routes {
     add("POST", "/v1/transactions/execute", call -> submit(call, RequestJson::readExecute));
     add("POST", "/v1/transactions/commit", call -> submit(call, RequestJson::readCommit));
     add("POST", "/v1/transactions/rollback", call -> submit(call, RequestJson::readRollback));
+    add("POST", "/v1/transactions/abandon", call -> submit(call, RequestJson::readAbandon));
     add("POST", "/v1/outcomes/resolve", Routes::resolve);
     add("GET", "/v1/outcomes", Routes::getOutcome);
 

@@ -56,6 +56,10 @@ public final class RequestJson {
     return new Request.Rollback(input.asObject().allowOnly("handle").getString("handle"));
   }
 
+  public static Request readAbandon(JsonInput input) {
+    return new Request.Abandon(input.asObject().allowOnly("handle").getString("handle"));
+  }
+
   public static Request readResolve(JsonInput input) {
     return new Request.Resolve(input.asObject().allowOnly("id").getString("id"));
   }

@@ -313,6 +313,22 @@ final class OutcomeTest extends ScriptedCluster {
   }
 
   @Test
+  void abandonFreesTheLocksAndLeavesTheIdOpen() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    assertThat(call(new Request.Abandon(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readCounts(first)).containsExactly(0L);
+    assertThat(call(createCommit(handle)).error().code()).isEqualTo(ErrorCode.ROLLED_BACK);
+
+    String nextHandle = beginWith(ID, first.increment());
+    assertThat(call(new Request.Abandon(handle)).status()).isEqualTo(Status.RETRY);
+    CompletableFuture<Reply> commit = submit(createCommit(nextHandle));
+    assertThat(waitFor(commit).status()).isEqualTo(Status.COMMITTED);
+    assertThat(call(new Request.Abandon(nextHandle)).status()).isEqualTo(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @Test
   void expiredLeaseFreesTheLocksAndLogsNothing() {
     startCluster(StoreKind.ROWS);
     String handle = call(new Request.Begin(ID, 300, null)).handle();

@@ -1,6 +1,10 @@
 package io.twofold.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * generation with a marker is the database, and everything else is deleted on opening.
  */
 final class RocksDatabase implements Database {
+  static final String DELETED_SUFFIX = ".deleted";
+
   private static final String MARKER_FILE = "COMPLETE";
 
   private final Path directory;
@@ -31,6 +37,7 @@ final class RocksDatabase implements Database {
     this.directory = directory;
     this.options = options;
     Directories.createDurably(directory);
+    checkMarkerExists(directory);
     Path newest = deleteObsoleteGenerations(directory);
     if (newest == null) {
       current = createGeneration();
@@ -42,14 +49,25 @@ final class RocksDatabase implements Database {
     }
   }
 
+  /** Renames first, so that a crash leaves no partial database under {@code directory}. */
   static void delete(Path directory) throws IOException {
-    Path newest = deleteObsoleteGenerations(directory);
-    if (newest != null) {
-      Directories.sync(directory);
-      Files.delete(newest.resolve(MARKER_FILE));
-      Directories.sync(newest);
+    Path renamed = directory.resolveSibling(directory.getFileName() + DELETED_SUFFIX);
+    if (Files.exists(directory)) {
+      Files.move(directory, renamed, StandardCopyOption.ATOMIC_MOVE);
+      Directories.sync(requireNonNull(directory.getParent()));
+      Directories.deleteRecursively(renamed);
     }
-    Directories.deleteRecursively(directory);
+  }
+
+  /** The first generation is marked while it is empty, so data without any marker is damage. */
+  private static void checkMarkerExists(Path directory) throws IOException {
+    try (Stream<Path> files = Files.walk(directory)) {
+      List<String> names = files.map(file -> String.valueOf(file.getFileName())).toList();
+      if (!names.contains(MARKER_FILE) && names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+        throw new DamagedDataException(
+            "database " + directory + " is damaged: file " + MARKER_FILE + " is missing");
+      }
+    }
   }
 
   /** Returns the generation that remains, if any. */

@@ -192,12 +192,18 @@ final class RocksInstance {
   IOException translateException(RocksDBException exception) {
     Status status = exception.getStatus();
     String message = "database " + directory + ": " + exception.getMessage();
-    if (status != null && status.getCode() == Status.Code.Corruption) {
+    if (status != null && (status.getCode() == Status.Code.Corruption || isMissingFile(status))) {
       return new DamagedDataException(message);
     }
     return status != null && status.getSubCode() == Status.SubCode.NoSpace
         ? new DiskFullException(message)
         : new IOException(message, exception);
+  }
+
+  /** RocksJava has no constant for the subcode {@code kPathNotFound}. */
+  private static boolean isMissingFile(Status status) {
+    return status.getCode() == Status.Code.IOError
+        && String.valueOf(status.getState()).contains("No such file or directory");
   }
 
   private void deleteIfUnused() {

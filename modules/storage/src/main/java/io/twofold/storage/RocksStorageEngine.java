@@ -30,6 +30,11 @@ public final class RocksStorageEngine implements StorageEngine {
   public static RocksStorageEngine open(Path directory, Settings settings) throws IOException {
     loadNativeLibrary();
     Directories.createDurably(directory.toAbsolutePath());
+    for (Path database : Directories.list(directory)) {
+      if (database.toString().endsWith(RocksDatabase.DELETED_SUFFIX)) {
+        Directories.deleteRecursively(database);
+      }
+    }
     try {
       return new RocksStorageEngine(directory.toAbsolutePath(), new RocksOptions(settings));
     } catch (RocksDBException e) {

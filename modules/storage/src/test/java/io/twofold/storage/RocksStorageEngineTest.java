@@ -14,6 +14,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStorageEngineTest {
   private static final String NAME = "row-0";
@@ -92,15 +94,16 @@ class RocksStorageEngineTest {
     }
   }
 
-  @Test
-  void databaseWithAMissingFileIsReportedAndNotRecreated() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT", "COMPLETE", "MANIFEST-", ".sst"})
+  void databaseWithAMissingFileIsReportedAndNotRecreated(String fileName) throws IOException {
     appendAndCommit(database.beginUpdate(List.of(), false), "value");
     database.close();
-    Files.delete(findFiles("CURRENT").getFirst());
+    Files.delete(findFiles(fileName).getFirst());
 
     assertThatThrownBy(() -> engine.openDatabase(NAME))
         .isInstanceOf(DamagedDataException.class)
-        .hasMessageContaining("is damaged");
+        .hasMessageContaining(fileName);
   }
 
   @Test
@@ -160,9 +163,9 @@ class RocksStorageEngineTest {
     }
   }
 
-  private List<Path> findFiles(String suffix) throws IOException {
+  private List<Path> findFiles(String namePart) throws IOException {
     try (Stream<Path> files = Files.walk(directory)) {
-      return files.filter(file -> file.toString().endsWith(suffix)).toList();
+      return files.filter(file -> file.getFileName().toString().contains(namePart)).toList();
     }
   }
 }

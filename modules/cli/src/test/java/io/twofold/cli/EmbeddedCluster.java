@@ -20,32 +20,36 @@ import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 
-/** A cluster of one node that has every role and runs in the test's process. */
+/** A cluster that runs in the test's process. Requests go to its first node. */
 final class EmbeddedCluster implements AutoCloseable {
   static final String NODE_NAME = "only";
   private static final String HOST = "127.0.0.1";
 
   private final ClusterConfig config;
+  private final List<NodeProcess> processes = new ArrayList<>();
   private final NodeProcess process;
 
-  /** Starts the node of {@code configFile}, on free ports unless it needs its configured ones. */
+  /** Starts the nodes of {@code configFile}, on free ports unless it needs its configured ones. */
   EmbeddedCluster(Path configFile, boolean usesConfiguredPorts) throws IOException {
     config = ConfigFile.read(configFile);
-    NodeConfig self = usesConfiguredPorts ? config.nodes().getFirst() : createNode(0, 0, 0);
-    process =
-        NodeProcess.start(
-            config,
-            self,
-            HOST,
-            NodeSecurity.load(configFile, config, NODE_NAME, HOST),
-            ConfigFile.getDataDirectory(configFile, NODE_NAME),
-            1);
+    for (NodeConfig self : usesConfiguredPorts ? config.nodes() : List.of(createNode(0, 0, 0))) {
+      processes.add(
+          NodeProcess.start(
+              config,
+              self,
+              HOST,
+              NodeSecurity.load(configFile, config, self.name(), HOST),
+              ConfigFile.getDataDirectory(configFile, self.name()),
+              1));
+    }
+    process = processes.getFirst();
     long deadlineNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(1);
     while (!getService().getStatus().join().isHealthy()) {
       assertThat(System.nanoTime()).as("start-up deadline").isLessThan(deadlineNanos);
@@ -93,7 +97,7 @@ final class EmbeddedCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    process.close();
+    processes.parallelStream().forEach(NodeProcess::close);
     SystemRuntime.deleteWitnesses(config.clusterId(), config.settings());
   }
 

@@ -3,13 +3,13 @@ package io.twofold.storage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
-import java.nio.file.StandardCopyOption;
-import java.util.stream.Stream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,7 +4,7 @@ const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
 const HISTORY_LENGTH = 60;
 const NOTABLE_AGE_MS = 100;
-const WRAPPING_COLUMNS = new Set(["Key", "Id", "Cause", "Awaits", "Holders", "Waiters", "Replicas (filled: leader)"]);
+const WRAPPING_COLUMNS = new Set(["Key", "Id", "Cause", "Problem", "Awaits", "Holders", "Waiters", "Replicas (filled: leader)"]);
 
 const commitRates = [];
 const tailLatencies = [];
@@ -125,6 +125,21 @@ function renderShards(status) {
   );
 }
 
+function renderDatabases(databases) {
+  getElement("database-section").hidden = databases.length === 0;
+  renderTable(
+    "databases",
+    ["Database", "State", "Unflushed", "Flush lag", "Problem"],
+    databases.map((database) => [
+      database.name,
+      database.serving ? "up" : createElement("span", "bad", "unavailable"),
+      formatCount(database.unflushed_count),
+      formatDuration(database.flush_lag_ms),
+      database.problem,
+    ]),
+  );
+}
+
 function renderInspection(inspection) {
   const transactions = new Map(inspection.transactions.map((open) => [open.attempt, open]));
   const isNotable = (entry) => entry.age_ms > NOTABLE_AGE_MS;
@@ -203,6 +218,7 @@ async function refresh() {
     summarize(status, inspection);
     renderTraffic(inspection.traffic);
     renderShards(status);
+    renderDatabases(status.databases);
     renderInspection(inspection);
     getElement("content").hidden = false;
     getElement("content").classList.remove("stale");

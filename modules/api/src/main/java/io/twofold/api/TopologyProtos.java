@@ -46,7 +46,20 @@ public final class TopologyProtos {
             .addAllReplicas(status.replicas())
             .addAllMovingTo(status.movingTo())
             .addAllWarnings(status.warnings());
+    if (status.database() != null) {
+      proto.setDatabase(toProto(status.database()));
+    }
     return (status.leader() == null ? proto : proto.setLeader(status.leader())).build();
+  }
+
+  private static Proto.DatabaseState toProto(ClusterStatus.DatabaseState state) {
+    Proto.DatabaseState.Builder proto =
+        Proto.DatabaseState.newBuilder()
+            .setName(state.name())
+            .setServing(state.isServing())
+            .setUnflushedCount(state.unflushedCount())
+            .setFlushLagMs(state.flushLagMs());
+    return (state.problem() == null ? proto : proto.setProblem(state.problem())).build();
   }
 
   public static Proto.ClusterChange toProto(ClusterChange change) {
@@ -120,7 +133,17 @@ public final class TopologyProtos {
         proto.hasLeader() ? proto.getLeader() : null,
         List.copyOf(proto.getReplicasList()),
         List.copyOf(proto.getMovingToList()),
-        List.copyOf(proto.getWarningsList()));
+        List.copyOf(proto.getWarningsList()),
+        proto.hasDatabase() ? fromProto(proto.getDatabase()) : null);
+  }
+
+  private static ClusterStatus.DatabaseState fromProto(Proto.DatabaseState proto) {
+    return new ClusterStatus.DatabaseState(
+        proto.getName(),
+        proto.hasProblem() ? proto.getProblem() : null,
+        proto.getServing(),
+        proto.getUnflushedCount(),
+        proto.getFlushLagMs());
   }
 
   public static ClusterChange fromProto(Proto.ClusterChange proto) {

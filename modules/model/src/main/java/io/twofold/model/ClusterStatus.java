@@ -1,6 +1,8 @@
 package io.twofold.model;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One node's view of the cluster. Clients route by it. */
@@ -25,17 +27,71 @@ public record ClusterStatus(
    * @param replicas the preferred leader first
    * @param movingTo the planned replicas if they differ from {@code replicas}, or else empty
    * @param warnings why a replica waits or lags, as its node or its leader reports it
+   * @param database null unless the shard has a leader and keeps its data in an external database
    */
   public record ShardStatus(
       ShardId shard,
       @Nullable String leader,
       List<String> replicas,
       List<String> movingTo,
-      List<String> warnings) {
+      List<String> warnings,
+      @Nullable DatabaseState database) {
+    /** Creates the status of a shard without an external database. */
+    public ShardStatus(
+        ShardId shard,
+        @Nullable String leader,
+        List<String> replicas,
+        List<String> movingTo,
+        List<String> warnings) {
+      this(shard, leader, replicas, movingTo, warnings, null);
+    }
+
+    /** Returns whether the shard has a leader that can use its database. */
+    public boolean isServing() {
+      return leader != null && (database == null || database.isServing());
+    }
+
     /** Returns whether the preferred node leads, every replica is current and none will move. */
     public boolean isSettled() {
       return replicas.get(0).equals(leader) && movingTo.isEmpty() && warnings.isEmpty();
     }
+  }
+
+  /**
+   * An external database, as the leader of one shard sees it or as all of its shards' leaders do.
+   *
+   * @param name the database's URL, without user, password or parameters
+   * @param problem why reads or writes fail, or null
+   * @param isServing false while transactions that need the database get RETRY
+   * @param unflushedCount the committed writes that the database does not show yet
+   * @param flushLagMs the age of the oldest of them
+   */
+  public record DatabaseState(
+      String name,
+      @Nullable String problem,
+      boolean isServing,
+      long unflushedCount,
+      long flushLagMs) {
+    private DatabaseState merge(DatabaseState other) {
+      boolean isOtherWorse = problem == null || (isServing && !other.isServing);
+      return new DatabaseState(
+          name,
+          isOtherWorse ? other.problem : problem,
+          isServing && other.isServing,
+          unflushedCount + other.unflushedCount,
+          Math.max(flushLagMs, other.flushLagMs));
+    }
+  }
+
+  /** Returns each external database, in the worst state that one of its shards reports. */
+  public List<DatabaseState> listDatabases() {
+    Map<String, DatabaseState> statesByName = new LinkedHashMap<>();
+    for (ShardStatus shard : shards) {
+      if (shard.database != null) {
+        statesByName.merge(shard.database.name, shard.database, DatabaseState::merge);
+      }
+    }
+    return List.copyOf(statesByName.values());
   }
 
   /** Returns whether every shard is settled, so that any one node can be stopped. */
@@ -45,6 +101,6 @@ public record ClusterStatus(
 
   /** Returns whether every shard serves. */
   public boolean isHealthy() {
-    return shards.stream().allMatch(shard -> shard.leader != null);
+    return shards.stream().allMatch(ShardStatus::isServing);
   }
 }

@@ -9,10 +9,11 @@ import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
 import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.ReadCache;
+import io.twofold.storage.memory.Slice;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.MutationBatch;
-import io.twofold.storage.state.StoreView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -203,8 +204,29 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
-  public StoreView openView() {
-    return localStore.openView();
+  public ValueCache getCache() {
+    return new ValueCache() {
+      @Override
+      public byte @Nullable [] find(byte[] key) {
+        Lookup lookup = new Lookup(Key.of(key));
+        if (!closed) {
+          cache.lookUp(lookup);
+        }
+        return lookup.getValue();
+      }
+
+      @Override
+      public void put(byte[] key, byte[] value) {
+        if (!closed) {
+          cache.put(Key.of(key), Slice.of(value));
+        }
+      }
+    };
+  }
+
+  @Override
+  public ShardView openView() {
+    return new LocalView(localStore.openView());
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.twofold.replication;
 
 import io.twofold.model.ShardId;
 import io.twofold.runtime.EventLoop;
-import io.twofold.storage.state.StoreView;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +55,9 @@ public interface ReplicatedStore {
   /** Hints that a keyspace's values are rarely read twice, so caching them is wasted work. */
   default void excludeFromCache(byte keyspace) {}
 
+  /** Returns a cache for the keys of a keyspace that is never read from this store. */
+  ValueCache getCache();
+
   /**
    * Reads a value, or null. The callback runs before this method returns if the answer is in
    * memory, and otherwise after a disk read. The value reflects every write made before the
@@ -95,7 +97,7 @@ public interface ReplicatedStore {
    * Returns the committed data as it is now, for a backup. The caller closes the view, which
    * outlasts the leadership.
    */
-  StoreView openView();
+  ShardView openView();
 
   /**
    * Returns whether new work should be refused: the log or checkpoints lag, or the disk is full.

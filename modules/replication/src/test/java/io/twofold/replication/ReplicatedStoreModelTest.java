@@ -8,9 +8,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.KeyRange;
-import io.twofold.storage.Page;
 import io.twofold.storage.StorageEngine;
-import io.twofold.storage.state.StoreView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +39,7 @@ class ReplicatedStoreModelTest {
   private SimulatedWorld world;
   private ScriptedReplica replica;
   private int pendingGetCount;
-  private StoreView view;
+  private ShardView view;
   private List<Entry> expectedViewEntries;
 
   @ParameterizedTest
@@ -175,10 +174,11 @@ class ReplicatedStoreModelTest {
 
   private void checkAndReplaceView() {
     if (view != null) {
-      Page page = replica.await(callback -> view.scan(KeyRange.USER_KEYS, 1 << 30, callback));
-      List<Entry> entries =
-          page.getEntries().stream().map(entry -> new Entry(entry.key(), entry.value())).toList();
-      assertThat(describe(entries)).isEqualTo(describe(expectedViewEntries));
+      KeyRange keys = KeyRange.USER_KEYS;
+      ShardView.Page page =
+          replica.await(
+              callback -> view.scan(keys.from(), keys.to(), 1 << 30, callback, Assertions::fail));
+      assertThat(describe(page.entries())).isEqualTo(describe(expectedViewEntries));
       replica.run(view::close);
     }
     replica.applyAll();

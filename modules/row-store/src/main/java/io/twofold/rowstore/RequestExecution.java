@@ -140,14 +140,16 @@ final class RequestExecution implements Runnable {
       case RowCommand.Add add ->
           hold.getMode() == LockMode.ESCROW
               ? addUnderEscrow(layout, add, hold)
-              : writeRow(hold, RowEvaluator.applyAdd(layout, add, PendingWrite.readOwnRow(hold)));
+              : writeRow(
+                  layout, hold, RowEvaluator.applyAdd(layout, add, PendingWrite.readOwnRow(hold)));
       case RowCommand.Get get -> {
         byte[] row = PendingWrite.readOwnRow(hold);
         yield row == null ? NO_RESULT : new RowResult(get.columnCount(), row).toBytes();
       }
       case RowCommand.Write write ->
-          writeRow(hold, RowEvaluator.applyWrite(layout, write, PendingWrite.readOwnRow(hold)));
-      case RowCommand.Delete _ -> writeRow(hold, null);
+          writeRow(
+              layout, hold, RowEvaluator.applyWrite(layout, write, PendingWrite.readOwnRow(hold)));
+      case RowCommand.Delete _ -> writeRow(layout, hold, null);
       case RowCommand.Check check -> {
         RowEvaluator.evaluateCheck(layout, check, PendingWrite.readOwnRow(hold));
         yield NO_RESULT;
@@ -204,7 +206,15 @@ final class RequestExecution implements Runnable {
     return row.isLoaded();
   }
 
-  private byte[] writeRow(Hold hold, byte @Nullable [] newRow) {
+  private byte[] writeRow(TableLayout layout, Hold hold, byte @Nullable [] newRow)
+      throws Rejection {
+    if (newRow != null) {
+      String defect =
+          participant.getRestrictions().findDefect(layout, hold.getLock().getKey().bytes(), newRow);
+      if (defect != null) {
+        throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
+      }
+    }
     if (hold.getAttachment() instanceof PendingWrite.AfterImage previous) {
       attempt.writtenBytes -= measureWrite(hold, previous.row());
     }

@@ -1,6 +1,7 @@
 package io.twofold.rowstore;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.KeyCodec;
@@ -33,6 +34,7 @@ final class RowParticipant implements Participant<RowAttempt> {
   private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
 
   private final ReplicatedStore store;
+  private final StoreRestrictions restrictions;
   private final Supplier<Catalog> catalog;
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowAttempt> server;
@@ -45,8 +47,9 @@ final class RowParticipant implements Participant<RowAttempt> {
   /** The reads that recovery waits for. */
   private int pendingRecoveryReadCount;
 
-  RowParticipant(ReplicatedStore store, ClusterContext context) {
+  RowParticipant(ReplicatedStore store, StoreRestrictions restrictions, ClusterContext context) {
     this.store = store;
+    this.restrictions = restrictions;
     this.catalog = context.catalog();
     this.server = new ParticipantServer<>(store.loop(), store.shard(), store.term(), context, this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
@@ -59,6 +62,10 @@ final class RowParticipant implements Participant<RowAttempt> {
 
   ReplicatedStore getStore() {
     return store;
+  }
+
+  StoreRestrictions getRestrictions() {
+    return restrictions;
   }
 
   LockTable getLockTable() {
@@ -84,6 +91,7 @@ final class RowParticipant implements Participant<RowAttempt> {
         () -> {
           if (--pendingRecoveryReadCount == 0) {
             new DroppedTableCleaner(store, catalog, getLockTable()).start();
+            restrictions.setReadFailureHandler(this::refuseUnpreparedAttempts);
             onRecovered.run();
           }
         };
@@ -127,7 +135,20 @@ final class RowParticipant implements Participant<RowAttempt> {
 
   @Override
   public void execute(RowAttempt attempt, List<Command> commands, Consumer<Execution> onExecuted) {
+    TransactionError outage = restrictions.findOutage();
+    if (outage != null) {
+      attempt.refuse(outage);
+      return;
+    }
     new RequestExecution(this, attempt, commands, onExecuted).run();
+  }
+
+  private void refuseUnpreparedAttempts(TransactionError error) {
+    for (RowAttempt attempt : List.copyOf(server.getAttempts())) {
+      if (!attempt.isPrepared()) {
+        attempt.refuse(error);
+      }
+    }
   }
 
   @Override

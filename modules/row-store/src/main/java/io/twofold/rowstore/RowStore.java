@@ -14,6 +14,11 @@ public final class RowStore implements LeaderService {
 
   @Override
   public void start(ReplicatedStore store) {
-    new RowParticipant(store, context).start();
+    start(store, StoreRestrictions.NONE);
+  }
+
+  /** Starts serving from a store whose rows lie in an external database. */
+  public void start(ReplicatedStore store, StoreRestrictions restrictions) {
+    new RowParticipant(store, restrictions, context).start();
   }
 }

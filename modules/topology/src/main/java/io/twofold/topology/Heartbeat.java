@@ -21,7 +21,8 @@ record Heartbeat(
     boolean declinesLeadership,
     boolean isWarmingUp,
     List<Leadership> leaderships,
-    List<Warning> warnings)
+    List<Warning> warnings,
+    List<DatabaseReports.Report> databases)
     implements Message {
   static final int INTERVAL_MS = 100;
 
@@ -37,7 +38,8 @@ record Heartbeat(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
-        reader.readList(input -> new Warning(decodeShard(input), input.readString())));
+        reader.readList(input -> new Warning(decodeShard(input), input.readString())),
+        reader.readList(DatabaseReports.Report::decode));
   }
 
   private static ShardId decodeShard(ByteReader reader) {
@@ -58,7 +60,7 @@ record Heartbeat(
                 output.writeVarint(leadership.shard.code()).writeVarint(leadership.term))
         .writeList(
             warnings,
-            (warning, output) ->
-                output.writeVarint(warning.shard.code()).writeString(warning.text));
+            (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))
+        .writeList(databases, DatabaseReports.Report::encode);
   }
 }

@@ -18,6 +18,7 @@ final class StatusBuilder {
   private final LeaderDirectory leaders;
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
+  private final Map<ShardId, ClusterStatus.DatabaseState> databasesByShard = new HashMap<>();
 
   StatusBuilder(ClusterMetadata metadata, PeerDirectory peers, LeaderDirectory leaders) {
     this.metadata = metadata;
@@ -28,6 +29,7 @@ final class StatusBuilder {
       Heartbeat heartbeat = peers.findHeartbeat(member.id());
       if (heartbeat != null) {
         heartbeat.warnings().forEach(warning -> addWarning(member, warning));
+        heartbeat.databases().forEach(report -> addDatabase(member, report));
       }
     }
   }
@@ -50,7 +52,8 @@ final class StatusBuilder {
         namesById.get(leaders.getLiveLeaderNodeId(shard)),
         getNames(placement.replicas()),
         moving ? getNames(placement.desired()) : List.of(),
-        warningsByShard.getOrDefault(shard, List.of()));
+        warningsByShard.getOrDefault(shard, List.of()),
+        databasesByShard.get(shard));
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {
@@ -71,6 +74,12 @@ final class StatusBuilder {
     warningsByShard
         .computeIfAbsent(warning.shard(), _ -> new ArrayList<>())
         .add(reporter.node().name() + ": " + warning.text());
+  }
+
+  private void addDatabase(Member reporter, DatabaseReports.Report report) {
+    if (leaders.getLiveLeaderNodeId(report.shard()) == reporter.id()) {
+      databasesByShard.put(report.shard(), report.state());
+    }
   }
 
   private List<String> getNames(List<Integer> nodeIds) {

@@ -10,6 +10,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardRouter;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
@@ -62,6 +63,7 @@ public final class Topology {
   private final Set<Heartbeat.Leadership> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final PeerDirectory peers = new PeerDirectory();
+  private final DatabaseReports databaseReports;
   private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
@@ -86,6 +88,7 @@ public final class Topology {
     this.config = config;
     loop = runtime.loops().getFirst();
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
+    databaseReports = new DatabaseReports(runtime.meters());
     rebalancer =
         new Rebalancer(
             peers,
@@ -224,6 +227,10 @@ public final class Topology {
     return isShortOfSpace;
   }
 
+  public DatabaseMonitor getDatabaseMonitor() {
+    return databaseReports;
+  }
+
   /** Sets or clears what this node reports about a shard in every node's status. */
   public void setWarning(ShardId shard, @Nullable String text) {
     if (text == null) {
@@ -321,7 +328,8 @@ public final class Topology {
             isStopping || isShortOfSpace,
             isWarmingUp,
             List.copyOf(localLeaderships),
-            List.copyOf(localWarnings.values()));
+            List.copyOf(localWarnings.values()),
+            databaseReports.listReports());
     for (Member member : metadata.members()) {
       // A removed node that still runs must learn that it was removed.
       boolean listening = member.state() != NodeState.REMOVED || peers.isReachable(member.id());

@@ -10,12 +10,13 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
-import io.twofold.storage.Page;
-import io.twofold.storage.state.StoreView;
+import io.twofold.storage.KeyValue;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -48,7 +49,7 @@ public final class ShardViews implements LeaderService {
 
     final long viewToken;
     Cancellable leaseTimer = () -> {};
-    @Nullable StoreView view;
+    @Nullable ShardView view;
     @Nullable DecisionGate heldGate;
 
     Session(ReplicatedStore store, long viewToken) {
@@ -119,7 +120,11 @@ public final class ShardViews implements LeaderService {
         } else {
           renewLease(backupId, session);
           session.view.scan(
-              request.range(), PAGE_BYTES, page -> responder.accept(toResponse(page)));
+              request.range().from(),
+              request.range().to(),
+              PAGE_BYTES,
+              page -> responder.accept(toResponse(page)),
+              failure -> responder.accept(ShardResponse.ofFailure(failure)));
         }
       }
       case RENEW -> {
@@ -209,7 +214,9 @@ public final class ShardViews implements LeaderService {
     }
   }
 
-  private static ShardResponse toResponse(Page page) {
-    return new ShardResponse(null, 0, page.getEntries(), page.isFull());
+  private static ShardResponse toResponse(ShardView.Page page) {
+    List<KeyValue> entries =
+        page.entries().stream().map(entry -> new KeyValue(entry.key(), entry.value())).toList();
+    return new ShardResponse(null, 0, entries, page.hasMore());
   }
 }

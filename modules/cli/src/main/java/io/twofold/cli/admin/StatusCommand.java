@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 /** {@code twofold status}. */
 @Command(
     name = "status",
-    description = "Show the nodes and shards. Exits with 1 if a shard has no leader.")
+    description = "Show the nodes, shards and databases. Exits with 1 if a shard does not serve.")
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "List every shard, not only the unsettled ones.")
@@ -31,6 +31,9 @@ public final class StatusCommand implements Callable<Integer> {
     String text =
         "%d of %d shards have a leader.\n\n%s"
             .formatted(servingCount, status.shards().size(), formatNodes(status));
+    if (!status.listDatabases().isEmpty()) {
+      text += "\n\n" + formatDatabases(status.listDatabases());
+    }
     if (listsAllShards || !status.isSettled()) {
       text +=
           "\n\n"
@@ -52,6 +55,19 @@ public final class StatusCommand implements Callable<Integer> {
                 shard.leader(),
                 String.join(", ", shard.replicas()),
                 formatNotes(shard)));
+    return text.format();
+  }
+
+  private static String formatDatabases(List<ClusterStatus.DatabaseState> databases) {
+    TextTable text = new TextTable("DATABASE", "STATE", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
+    for (ClusterStatus.DatabaseState database : databases) {
+      text.addRow(
+          database.name(),
+          database.isServing() ? "up" : "UNAVAILABLE",
+          database.unflushedCount(),
+          database.flushLagMs() + " ms",
+          database.problem());
+    }
     return text.format();
   }
 

@@ -15,6 +15,8 @@ public final class StatusJson {
           json.writeBooleanField("settled", status.isSettled());
           JsonOutput.writeArrayField(json, "nodes", status.nodes(), StatusJson::encodeNode);
           JsonOutput.writeArrayField(json, "shards", status.shards(), StatusJson::encodeShard);
+          JsonOutput.writeArrayField(
+              json, "databases", status.listDatabases(), StatusJson::encodeDatabase);
         });
   }
 
@@ -26,7 +28,7 @@ public final class StatusJson {
             .toList();
     return JsonOutput.ofObject(
         json -> {
-          json.writeBooleanField("healthy", leaderlessShards.isEmpty());
+          json.writeBooleanField("healthy", status.isHealthy());
           JsonOutput.writeStringsField(json, "shards_without_leader", leaderlessShards);
         });
   }
@@ -39,6 +41,20 @@ public final class StatusJson {
           JsonOutput.writeStringsField(json, "replicas", status.replicas());
           JsonOutput.writeStringsField(json, "moving_to", status.movingTo());
           JsonOutput.writeStringsField(json, "warnings", status.warnings());
+          if (status.database() != null) {
+            json.writeStringField("database", status.database().name());
+          }
+        });
+  }
+
+  private static JsonOutput encodeDatabase(ClusterStatus.DatabaseState database) {
+    return JsonOutput.ofObject(
+        json -> {
+          json.writeStringField("name", database.name());
+          json.writeBooleanField("serving", database.isServing());
+          json.writeStringField("problem", database.problem());
+          json.writeNumberField("unflushed_count", database.unflushedCount());
+          json.writeNumberField("flush_lag_ms", database.flushLagMs());
         });
   }
 

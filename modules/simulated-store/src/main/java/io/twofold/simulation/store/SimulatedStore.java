@@ -2,10 +2,11 @@ package io.twofold.simulation.store;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.ValueCache;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.storage.state.StoreView;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -163,7 +164,20 @@ public final class SimulatedStore implements ReplicatedStore {
   }
 
   @Override
-  public StoreView openView() {
+  public ValueCache getCache() {
+    return new ValueCache() {
+      @Override
+      public byte @Nullable [] find(byte[] key) {
+        return null;
+      }
+
+      @Override
+      public void put(byte[] key, byte[] value) {}
+    };
+  }
+
+  @Override
+  public ShardView openView() {
     throw new UnsupportedOperationException("only a backup opens a view");
   }
 

@@ -1,0 +1,11 @@
+package io.twofold.replication.external;
+
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.ShardId;
+import org.jspecify.annotations.Nullable;
+
+/** Publishes what shard leaders know of their external databases. Thread-safe. */
+public interface DatabaseMonitor {
+  /** Replaces the report of {@code shard}. Null withdraws it, at the end of a leadership. */
+  void report(ShardId shard, ClusterStatus.@Nullable DatabaseState state);
+}

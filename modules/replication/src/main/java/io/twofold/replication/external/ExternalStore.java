@@ -1,0 +1,31 @@
+package io.twofold.replication.external;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The database servers that hold all rows or all documents of a cluster, as schema changes see
+ * them. Thread-safe. Futures fail with an INVALID or RETRY {@link
+ * io.twofold.model.TwofoldException}.
+ */
+public interface ExternalStore extends AutoCloseable {
+  /** Fails unless every server can go from {@code current} to {@code next}. Changes no data. */
+  CompletableFuture<?> checkCatalog(Catalog current, Catalog next);
+
+  /**
+   * Brings every server to a committed catalog, unless it has a newer one. The caller may die
+   * first, so shard leaders must do the same before they use a server.
+   */
+  CompletableFuture<?> applyCatalog(Catalog catalog);
+
+  /**
+   * Takes over an existing table or collection, and returns the change that enters it in the
+   * catalog. Can be repeated.
+   */
+  CompletableFuture<SchemaChange> attach(String name);
+
+  /** Closes the connections. */
+  @Override
+  void close();
+}

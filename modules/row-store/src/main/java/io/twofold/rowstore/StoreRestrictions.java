@@ -1,0 +1,27 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.TransactionError;
+import io.twofold.rowstore.format.TableLayout;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What an external database can refuse and the built-in storage cannot: reads, and some values. */
+public interface StoreRestrictions {
+  StoreRestrictions NONE = new StoreRestrictions() {};
+
+  /** Returns the error for new requests while the rows cannot be read, and otherwise null. */
+  default @Nullable TransactionError findOutage() {
+    return null;
+  }
+
+  /**
+   * Until this call a failed read is repeated. After it, a failure drops the callbacks of all
+   * pending reads of rows, and {@code handler} must refuse the attempts that wait for them.
+   */
+  default void setReadFailureHandler(Consumer<TransactionError> handler) {}
+
+  /** Returns why a row cannot be stored exactly, or null. Asked before the vote (R9). */
+  default @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {
+    return null;
+  }
+}

@@ -20,6 +20,7 @@
     <module>modules/model</module>
     <module>modules/runtime</module>
     <module>modules/simulated-runtime</module>
+    <module>modules/local-databases</module>
     <module>modules/raft</module>
     <module>modules/storage</module>
     <module>modules/replication</module>
@@ -109,6 +110,11 @@
         <groupId>org.bouncycastle</groupId>
         <artifactId>bcpkix-jdk18on</artifactId>
         <version>1.87</version>
+      </dependency>
+      <dependency>
+        <groupId>org.mongodb</groupId>
+        <artifactId>mongodb-driver-sync</artifactId>
+        <version>5.15.0</version>
       </dependency>
       <dependency>
         <groupId>org.jctools</groupId>

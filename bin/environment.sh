@@ -1,7 +1,12 @@
-# Shared by the scripts in this directory, which source it. Sets TWOFOLD_ROOT and JAVA_HOME.
+# Shared by the scripts in this directory, which source it. Sets TWOFOLD_ROOT, PATH and JAVA_HOME.
 
 TWOFOLD_ROOT=$(cd "$(dirname "${BASH_SOURCE[0]}")/.." && pwd -P)
 readonly REQUIRED_JAVA_VERSION=25
+
+# All checkouts share one installation of each database server.
+readonly DATABASE_PACKAGES=${XDG_CACHE_HOME:-${HOME:-$TWOFOLD_ROOT/.build}/.cache}/twofold
+readonly POSTGRESQL_PACKAGE=postgresql-18.6 MONGODB_PACKAGE=mongodb-8.3.7
+PATH=$PATH:$DATABASE_PACKAGES/$POSTGRESQL_PACKAGE/bin:$DATABASE_PACKAGES/$MONGODB_PACKAGE/bin
 
 exit_with_error() {
   echo "twofold: $*" >&2
@@ -34,4 +39,27 @@ select_jdk() {
 run_maven() {
   command -v mvn >/dev/null || exit_with_error "building needs Apache Maven 3.8 or later on PATH."
   (cd "$TWOFOLD_ROOT" && mvn --batch-mode --no-transfer-progress "$@")
+}
+
+# Installs the database servers that the PATH lacks, if micromamba is present.
+install_databases() {
+  command -v micromamba >/dev/null || return 0
+  mkdir -p "$DATABASE_PACKAGES"
+  (
+    flock 9
+    command -v initdb >/dev/null || install_package "$POSTGRESQL_PACKAGE"
+    command -v mongod >/dev/null || install_package "$MONGODB_PACKAGE"
+  ) 9>"$DATABASE_PACKAGES/lock"
+}
+
+install_package() {
+  echo "twofold: installing $1 from conda-forge in $DATABASE_PACKAGES" >&2
+  micromamba create -qy -p "$DATABASE_PACKAGES/$1" --override-channels -c conda-forge "${1/-/=}" >&2
+}
+
+list_missing_databases() {
+  local missing=
+  command -v initdb >/dev/null || missing="PostgreSQL (initdb, postgres)"
+  command -v mongod >/dev/null || missing="${missing:+$missing and }MongoDB (mongod)"
+  echo "$missing"
 }

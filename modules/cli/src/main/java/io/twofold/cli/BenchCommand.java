@@ -6,10 +6,9 @@ import io.twofold.bench.BenchmarkTarget;
 import io.twofold.bench.Reports;
 import io.twofold.bench.workload.Workloads;
 import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.LocalLayout;
-import io.twofold.cli.local.Ports;
 import io.twofold.cli.local.TemporaryCluster;
 import io.twofold.client.TwofoldClient;
+import io.twofold.runtime.process.Ports;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.Map;
@@ -122,7 +121,7 @@ final class BenchCommand implements Callable<Integer> {
         report = runBenchmark(options, client, clusterOption.findLocalCluster().orElse(null));
       }
     } else {
-      report = runOnTemporaryCluster(options, layout.createLayout(Ports::findRandomFreeRange));
+      report = runOnTemporaryCluster(options, layout);
     }
     if (!output.isJson()) {
       report.remove(Reports.HISTOGRAM);
@@ -155,8 +154,11 @@ final class BenchCommand implements Callable<Integer> {
   }
 
   /** Runs a benchmark on a new cluster, which is deleted unless the run fails. */
-  static Map<String, Object> runOnTemporaryCluster(BenchmarkOptions options, LocalLayout layout) {
-    try (TemporaryCluster temporary = TemporaryCluster.start(layout.createConfig());
+  static Map<String, Object> runOnTemporaryCluster(BenchmarkOptions options, LayoutOptions layout) {
+    try (TemporaryCluster temporary =
+            TemporaryCluster.start(
+                layout.createLayout(Ports::findRandomFreeRange).createConfig(),
+                layout.getDatabases().getUrls());
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);
       Map<String, Object> report = runBenchmark(options, client, temporary.getCluster());

@@ -3,7 +3,6 @@ package io.twofold.cli;
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.Reports;
 import io.twofold.cli.local.MachineSize;
-import io.twofold.cli.local.Ports;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -39,7 +38,7 @@ final class DemoCommand implements Callable<Integer> {
                 WARM_UP_SECONDS,
                 rate * VEHICLES_PER_CHECK_IN_PER_SECOND,
                 System.nanoTime()),
-            layout.createLayout(Ports::findRandomFreeRange));
+            layout);
     boolean passed = Reports.hasPassedAudit(report);
     if (output.isJson() || !passed) {
       output.print(report);

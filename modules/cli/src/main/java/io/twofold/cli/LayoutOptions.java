@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.cli.local.LocalLayout;
 import io.twofold.cli.local.MachineSize;
+import io.twofold.cli.security.DatabaseOptions;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options that shape a local cluster. Each is null unless the user gave it. */
@@ -55,6 +57,12 @@ public final class LayoutOptions {
       description = "Override a setting, such as outcome_retention=60s.")
   private Map<String, String> settings = new LinkedHashMap<>();
 
+  @Mixin private DatabaseOptions databases = new DatabaseOptions();
+
+  public DatabaseOptions getDatabases() {
+    return databases;
+  }
+
   /** Returns the layout of a new cluster, asking {@code findBasePort} unless one was given. */
   public LocalLayout createLayout(IntSupplier findBasePort) {
     int coordinators = Objects.requireNonNullElse(coordinatorNodes, 3);
@@ -74,7 +82,7 @@ public final class LayoutOptions {
         documents,
         shardCounts,
         Objects.requireNonNullElse(replicas, canReplicate ? 3 : 1),
-        new Settings(settings));
+        databases.getUrls().addServerCounts(new Settings(settings)));
   }
 
   /** Returns an existing cluster's configuration with the given settings; its shape is fixed. */

@@ -1,11 +1,13 @@
 package io.twofold.cli;
 
 import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.Ports;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Role;
+import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,11 +31,17 @@ final class LocalCommand {
   void start(
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
           Path directory,
-      @Mixin LayoutOptions layout) {
+      @Mixin LayoutOptions layout)
+      throws IOException {
     LocalCluster cluster;
+    DatabaseUrls urls = layout.getDatabases().getUrls();
     if (LocalCluster.exists(directory)) {
       LocalCluster existing = LocalCluster.open(directory);
       ClusterConfig stored = existing.getConfig();
+      urls =
+          layout
+              .getDatabases()
+              .applyTo(DatabaseUrls.readBeside(existing.getConfigFile(), stored.settings()));
       cluster =
           existing.reconfigure(
               layout.applyTo(existing.isFreshlyRestored() ? layout.applyBasePort(stored) : stored));
@@ -41,6 +49,7 @@ final class LocalCommand {
       cluster =
           LocalCluster.create(directory, layout.createLayout(Ports::findFreeRange).createConfig());
     }
+    urls.writeBeside(cluster.getConfigFile());
     cluster.startAll();
     ClusterConfig config = cluster.getConfig();
     System.err.printf(

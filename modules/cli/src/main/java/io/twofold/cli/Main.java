@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       LocalCommand.class,
+      DatabasesCommand.class,
       InitCommand.class,
       IssueCommand.class,
       NodeCommand.class,

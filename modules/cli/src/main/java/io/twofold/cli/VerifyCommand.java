@@ -4,11 +4,11 @@ import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.local.LocalLayout;
 import io.twofold.cli.local.MachineSize;
-import io.twofold.cli.local.Ports;
 import io.twofold.cli.local.TemporaryCluster;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
 import io.twofold.cli.verify.Verification;
+import io.twofold.runtime.process.Ports;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -63,7 +63,8 @@ final class VerifyCommand implements Callable<Integer> {
       throw new CommandException("verify needs a positive --duration and --rate, and 3 replicas");
     }
     System.err.println("seed " + seed);
-    try (TemporaryCluster temporary = TemporaryCluster.start(layout.createConfig())) {
+    try (TemporaryCluster temporary =
+        TemporaryCluster.start(layout.createConfig(), layoutOptions.getDatabases().getUrls())) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =

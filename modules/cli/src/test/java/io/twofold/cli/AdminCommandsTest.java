@@ -4,13 +4,13 @@ import static io.twofold.client.Operations.columns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.twofold.cli.local.Waiting;
 import io.twofold.client.Operations;
 import io.twofold.client.Transaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.runtime.process.Waiting;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

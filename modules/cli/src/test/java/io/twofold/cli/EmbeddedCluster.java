@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.Ports;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Operation;
@@ -14,6 +13,7 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;

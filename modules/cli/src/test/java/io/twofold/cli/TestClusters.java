@@ -1,10 +1,10 @@
 package io.twofold.cli;
 
 import io.twofold.cli.local.LocalLayout;
-import io.twofold.cli.local.Ports;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.util.List;

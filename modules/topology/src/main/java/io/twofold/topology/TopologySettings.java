@@ -3,7 +3,7 @@ package io.twofold.topology;
 import io.twofold.runtime.Setting;
 import java.util.List;
 
-/** The settings of replica placement. */
+/** The settings of where replicas and their data are placed. */
 public final class TopologySettings {
   public static final Setting<Long> DEAD_NODE_TIMEOUT =
       Setting.ofDuration(
@@ -15,8 +15,19 @@ public final class TopologySettings {
           "moves_per_node",
           2,
           "Replica moves that a node takes part in at once. 0 suspends rebalancing.");
+  public static final Setting<Integer> ROW_STORE_SERVERS =
+      Setting.ofCount(
+          "row_store_servers",
+          0,
+          "PostgreSQL URLs in database-urls, or 0 for the built-in store. Fixed by --row-store.");
+  public static final Setting<Integer> DOCUMENT_STORE_SERVERS =
+      Setting.ofCount(
+          "document_store_servers",
+          0,
+          "MongoDB URLs in database-urls, or 0 for the built-in store. Fixed by --document-store.");
 
-  public static final List<Setting<?>> ALL = List.of(DEAD_NODE_TIMEOUT, MOVES_PER_NODE);
+  public static final List<Setting<?>> ALL =
+      List.of(DEAD_NODE_TIMEOUT, MOVES_PER_NODE, ROW_STORE_SERVERS, DOCUMENT_STORE_SERVERS);
 
   private TopologySettings() {}
 }

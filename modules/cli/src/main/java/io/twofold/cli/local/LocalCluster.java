@@ -6,6 +6,8 @@ import io.twofold.cli.config.ConfigFile;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
+import io.twofold.runtime.process.Signal;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
@@ -119,6 +121,10 @@ public final class LocalCluster implements NodeProcesses {
     return config;
   }
 
+  public Path getConfigFile() {
+    return configFile;
+  }
+
   public List<String> listNodeNames() {
     return config.nodes().stream().map(NodeConfig::name).toList();
   }
@@ -176,7 +182,7 @@ public final class LocalCluster implements NodeProcesses {
   public void stopAll() {
     for (LocalNode node : listNodes()) {
       node.findProcess().ifPresent(ProcessHandle::destroy);
-      node.sendSignal("CONT");
+      node.sendSignal(Signal.CONT);
     }
     listNodes().forEach(LocalNode::awaitExit);
   }
@@ -226,12 +232,12 @@ public final class LocalCluster implements NodeProcesses {
 
   @Override
   public void pause(String nodeName) {
-    getNode(nodeName).sendSignal("STOP");
+    getNode(nodeName).sendSignal(Signal.STOP);
   }
 
   @Override
   public void resume(String nodeName) {
-    getNode(nodeName).sendSignal("CONT");
+    getNode(nodeName).sendSignal(Signal.CONT);
   }
 
   /** Drops what a node sends to the given nodes, in place of what was dropped before. */

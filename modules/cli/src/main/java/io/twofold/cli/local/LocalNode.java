@@ -3,6 +3,9 @@ package io.twofold.cli.local;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.Main;
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.runtime.process.Ports;
+import io.twofold.runtime.process.Signal;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.NodeConfig;
 import java.io.File;
 import java.io.IOException;
@@ -84,20 +87,9 @@ record LocalNode(Path configFile, NodeConfig config) {
     }
   }
 
-  /** Sends a signal, by a name such as {@code STOP}, unless the node is stopped. */
-  void sendSignal(String signalName) {
-    Optional<ProcessHandle> process = findProcess();
-    if (process.isEmpty()) {
-      return;
-    }
-    try {
-      new ProcessBuilder("sh", "-c", "kill -" + signalName + " " + process.get().pid())
-          .start()
-          .onExit()
-          .join();
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot signal " + config.name(), e);
-    }
+  /** Sends a signal, unless the node is stopped. */
+  void sendSignal(Signal signal) {
+    signal.sendTo(findProcess().stream().toList());
   }
 
   /** Waits for the process to exit, and kills it if it does not. */

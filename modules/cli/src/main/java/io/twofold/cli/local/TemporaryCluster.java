@@ -1,6 +1,7 @@
 package io.twofold.cli.local;
 
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.storage.Directories;
 import io.twofold.topology.ClusterConfig;
@@ -22,7 +23,7 @@ public final class TemporaryCluster implements AutoCloseable {
   }
 
   /** Returns once every shard serves. */
-  public static TemporaryCluster start(ClusterConfig config) {
+  public static TemporaryCluster start(ClusterConfig config, DatabaseUrls urls) {
     ConfigFile.validate(config);
     TemporaryCluster temporary;
     try {
@@ -33,6 +34,7 @@ public final class TemporaryCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(temporary::close, "remove-cluster"));
     System.err.printf(
         "starting %d nodes in %s%n", temporary.cluster.listNodeNames().size(), temporary.directory);
+    urls.writeBeside(temporary.cluster.getConfigFile());
     temporary.cluster.startAll();
     temporary.setKeepsLogs(false);
     return temporary;
@@ -63,6 +65,7 @@ public final class TemporaryCluster implements AutoCloseable {
           cluster.getConfig().clusterId(), cluster.getConfig().settings());
       if (keepsLogs) {
         Directories.deleteRecursively(directory.resolve("data"));
+        Files.deleteIfExists(directory.resolve(DatabaseUrls.FILE_NAME));
         System.err.println("the nodes' logs remain in " + directory.resolve("logs"));
       } else {
         Directories.deleteRecursively(directory);

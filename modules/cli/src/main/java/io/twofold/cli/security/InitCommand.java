@@ -24,6 +24,7 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -41,7 +42,7 @@ public final class InitCommand implements Callable<Integer> {
   private static final String NEXT_STEPS =
       """
       Wrote the configuration of %d nodes to %s.
-      1. Copy cluster.yaml, ca.pem, token-hashes and nodes/HOST.pem to each host. Keep secrets/ here.
+      1. Copy cluster.yaml, %sca.pem, token-hashes and nodes/HOST.pem to each host. Keep secrets/ here.
       2. On each host, run: twofold node --config cluster.yaml --name HOST
       3. Give each application ca.pem and a token from secrets/.
       """;
@@ -102,6 +103,8 @@ public final class InitCommand implements Callable<Integer> {
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Override a setting.")
   private Map<String, String> overrides = new TreeMap<>();
 
+  @Mixin private DatabaseOptions databases;
+
   @Override
   public Integer call() throws IOException, GeneralSecurityException {
     Path configFile = directory.resolve("cluster.yaml");
@@ -111,8 +114,16 @@ public final class InitCommand implements Callable<Integer> {
     ClusterConfig config = createConfig();
     ConfigFile.validate(config);
     CredentialDirectory.locateBeside(configFile).create(config);
+    DatabaseUrls urls = databases.getUrls();
+    urls.writeBeside(configFile);
     ConfigFile.write(configFile, config);
-    spec.commandLine().getErr().print(NEXT_STEPS.formatted(config.nodes().size(), configFile));
+    spec.commandLine()
+        .getErr()
+        .print(
+            NEXT_STEPS.formatted(
+                config.nodes().size(),
+                configFile,
+                urls.isEmpty() ? "" : DatabaseUrls.FILE_NAME + ", "));
     spec.commandLine().getErr().flush();
     return 0;
   }
@@ -137,7 +148,11 @@ public final class InitCommand implements Callable<Integer> {
             documentShards);
     overrides.putIfAbsent(RuntimeSettings.SECURITY.key(), "tls");
     return new ClusterConfig(
-        UUID.randomUUID().toString(), shardCounts, replicas, nodes, new Settings(overrides));
+        UUID.randomUUID().toString(),
+        shardCounts,
+        replicas,
+        nodes,
+        databases.getUrls().addServerCounts(new Settings(overrides)));
   }
 
   private static void addRoles(

@@ -9,7 +9,7 @@ import io.twofold.cli.OutputOption;
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.LocalCluster;
-import io.twofold.cli.local.Ports;
+import io.twofold.runtime.process.Ports;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageEngine;

@@ -6,6 +6,7 @@ import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.cli.TestClusters;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.local.TemporaryCluster;
+import io.twofold.cli.security.DatabaseUrls;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
@@ -45,7 +46,8 @@ class CrashRecoveryTest {
   }
 
   private static void assertNoViolation(BiConsumer<LocalCluster, FaultInjector> injectFaults) {
-    try (TemporaryCluster temporary = TemporaryCluster.start(TestClusters.createCombinedConfig())) {
+    try (TemporaryCluster temporary =
+        TemporaryCluster.start(TestClusters.createCombinedConfig(), DatabaseUrls.NONE)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =

@@ -1,17 +1,17 @@
-package io.twofold.cli.local;
+package io.twofold.runtime.process;
 
-import io.twofold.cli.CommandException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** Finds free loopback ports, by binding them briefly. */
 public final class Ports {
-  static final String LOOPBACK = "127.0.0.1";
-  static final int RANGE_LENGTH = 200;
+  public static final String LOOPBACK = "127.0.0.1";
+  public static final int RANGE_LENGTH = 200;
 
   private static final int FIRST_BASE_PORT = 7400;
 
@@ -47,10 +47,21 @@ public final class Ports {
         return basePort;
       }
     }
-    throw new CommandException("found no 200 consecutive free ports; pass --base-port");
+    throw new IllegalArgumentException("found no 200 consecutive free ports; pass --base-port");
   }
 
-  static boolean isFree(int port) {
+  /**
+   * Connects to a port. Unlike {@link #isFree}, this cannot make a starting server fail to bind.
+   */
+  public static boolean isListening(int port) {
+    try (Socket _ = new Socket(InetAddress.ofLiteral(LOOPBACK), port)) {
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  public static boolean isFree(int port) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
       socket.bind(new InetSocketAddress(InetAddress.ofLiteral(LOOPBACK), port));

@@ -1,4 +1,4 @@
-package io.twofold.cli.local;
+package io.twofold.runtime.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

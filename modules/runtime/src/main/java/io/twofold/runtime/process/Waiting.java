@@ -1,4 +1,4 @@
-package io.twofold.cli.local;
+package io.twofold.runtime.process;
 
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;

@@ -7,6 +7,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.AttemptId;
@@ -27,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class Attempt {
   /** Learns how a step or the attempt ended. */
   interface Listener {
+    /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
+    default boolean isPreemptible() {
+      return false;
+    }
+
     /** A participant is asked to prepare. This is called once for each such participant. */
     void onPreparing();
 
@@ -59,6 +65,7 @@ final class Attempt {
     boolean hasRead;
     List<Command> commands = List.of();
     List<byte[]> results = List.of();
+    boolean hasWithheldResults;
 
     Branch(ShardId participant) {
       this.participant = participant;
@@ -70,6 +77,7 @@ final class Attempt {
   private final long startTimeMs;
   private final EventLoop loop;
   private final ParticipantLinks links;
+  private final ByteBudget.Account resultMemory;
   private final Listener listener;
   private final List<Branch> branches = new ArrayList<>(4);
 
@@ -81,21 +89,39 @@ final class Attempt {
   private int requestNumber;
   private @Nullable Round round;
   private boolean isStepConfirmed;
+
+  /**
+   * The size of the results that the step has received. If less is reserved, they were discarded.
+   */
+  private long resultBytes;
+
+  private long reservedResultBytes;
+
+  /** The size of the further results that participants hold until they are fetched. */
+  private long withheldBytes;
+
   private @Nullable TransactionError rejection;
 
   Attempt(
-      AttemptId id, long startTimeMs, EventLoop loop, ParticipantLinks links, Listener listener) {
+      AttemptId id,
+      long startTimeMs,
+      EventLoop loop,
+      ParticipantLinks links,
+      ByteBudget.Account resultMemory,
+      Listener listener) {
     this.id = id;
     this.createdAtMs = loop.nowMs();
     this.startTimeMs = startTimeMs;
     this.loop = loop;
     this.links = links;
+    this.resultMemory = resultMemory;
     this.listener = listener;
   }
 
   /** Runs a step. The last step also prepares every participant that the attempt has written to. */
   void runStep(Work work, boolean isLastStep, long deadlineMs) {
     Invariants.check(phase == Phase.IDLE, "an attempt runs one step at a time");
+    releaseResults();
     this.work = work;
     this.isLastStep = isLastStep;
     this.deadlineMs = deadlineMs;
@@ -114,7 +140,11 @@ final class Attempt {
         }
       }
       case ParticipantResponse.Confirmed confirmed -> {
-        if (markAnswered(confirmed.participant(), confirmed.requestNumber()) != Round.NOT_AWAITED) {
+        int index = markAnswered(confirmed.participant(), confirmed.requestNumber());
+        if (index != Round.NOT_AWAITED) {
+          if (branches.get(index).hasWithheldResults) {
+            branches.get(index).results = confirmed.results();
+          }
           advanceIfAnswered();
         }
       }
@@ -170,6 +200,14 @@ final class Attempt {
     }
   }
 
+  /** Returns the memory of the latest step's results to the node's budget. */
+  void releaseResults() {
+    resultMemory.release(reservedResultBytes);
+    reservedResultBytes = 0;
+    resultBytes = 0;
+    withheldBytes = 0;
+  }
+
   /** Ends the attempt without effect, unless it has ended already. */
   void abort() {
     if (phase != Phase.ENDED) {
@@ -220,7 +258,7 @@ final class Attempt {
       Branch branch = branches.get(index);
       boolean takesPart =
           phase == Phase.CONFIRMING
-              ? branch.hasRead
+              ? branch.hasRead || branch.hasWithheldResults
               : !branch.commands.isEmpty() || getMode(branch) == Mode.PREPARE;
       if (takesPart) {
         if (phase == Phase.EXECUTING && getMode(branch) == Mode.PREPARE) {
@@ -235,7 +273,8 @@ final class Attempt {
   private ParticipantRequest createRequest(int branchIndex) {
     Branch branch = branches.get(branchIndex);
     if (phase == Phase.CONFIRMING) {
-      return new ParticipantRequest.Confirm(id, requestNumber, branch.lockToken);
+      return new ParticipantRequest.Confirm(
+          id, requestNumber, branch.lockToken, branch.hasWithheldResults && rejection == null);
     }
     int timeoutMs = (int) Math.max(1, deadlineMs - loop.nowMs());
     return new ParticipantRequest.Execute(
@@ -246,7 +285,8 @@ final class Attempt {
         startTimeMs,
         catalogVersion,
         timeoutMs,
-        branch.commands);
+        branch.commands,
+        listener.isPreemptible());
   }
 
   private Mode getMode(Branch branch) {
@@ -259,7 +299,7 @@ final class Attempt {
   private void onExecuted(Branch branch, ParticipantResponse.Executed executed) {
     branch.lockToken = executed.lockToken();
     branch.voteToken = executed.voteToken();
-    branch.results = executed.results();
+    receiveResults(branch, executed);
     Mode mode = getMode(branch);
     TransactionError error = executed.rejection();
     boolean hasVoted = mode == Mode.PREPARE && error == null;
@@ -274,11 +314,47 @@ final class Attempt {
     }
   }
 
+  private void receiveResults(Branch branch, ParticipantResponse.Executed executed) {
+    long byteCount = 0;
+    for (byte[] result : executed.results()) {
+      byteCount += result.length;
+    }
+    branch.results = reserveResults(byteCount) ? executed.results() : List.of();
+    branch.hasWithheldResults = executed.withheldBytes() > 0;
+    withheldBytes += executed.withheldBytes();
+  }
+
+  /**
+   * Counts further results, and returns whether all of the step's results fit the node's budget.
+   */
+  private boolean reserveResults(long byteCount) {
+    boolean isReserved =
+        reservedResultBytes == resultBytes
+            && resultMemory.tryReserve(
+                byteCount, ByteBudget.Priority.ofSize(resultBytes + byteCount));
+    resultBytes += byteCount;
+    reservedResultBytes += isReserved ? byteCount : 0;
+    return isReserved;
+  }
+
   private void advanceIfAnswered() {
     if (!requireNonNull(round).isAnswered()) {
       return;
     }
-    if (phase == Phase.EXECUTING && !isStepConfirmed && hasReadAnywhere()) {
+    if (phase == Phase.CONFIRMING) {
+      finishStep();
+      return;
+    }
+    if (rejection == null && resultBytes + withheldBytes > Limits.MAX_RESULT_BYTES) {
+      rejection =
+          new TransactionError(
+              ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
+    }
+    if (rejection == null && !reserveResults(withheldBytes)) {
+      listener.onRefused(
+          new TransactionError(
+              ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node"));
+    } else if (withheldBytes > 0 || (!isStepConfirmed && hasReadAnywhere())) {
       startRound(Phase.CONFIRMING);
     } else {
       finishStep();
@@ -298,11 +374,7 @@ final class Attempt {
     phase = Phase.IDLE;
     round = null;
     List<ShardResult> results = takeResults();
-    if (rejection == null && ShardResult.countBytes(results) > Limits.MAX_RESULT_BYTES) {
-      rejection =
-          new TransactionError(
-              ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
-    }
+    work = Work.NONE;
     if (rejection != null) {
       listener.onRejected(rejection);
     } else {
@@ -321,6 +393,7 @@ final class Attempt {
       }
       branch.commands = List.of();
       branch.results = List.of();
+      branch.hasWithheldResults = false;
     }
     return results;
   }

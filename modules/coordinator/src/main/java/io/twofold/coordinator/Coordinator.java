@@ -10,6 +10,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
@@ -43,6 +44,7 @@ public final class Coordinator {
   final CommitDelivery commitDelivery;
   final DecisionGate decisionGate = new DecisionGate();
   final Admission admission;
+  final ByteBudget.Account resultMemory;
   final Counter retryCounter;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
@@ -66,6 +68,8 @@ public final class Coordinator {
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
     store.onClose(preparedGauge::close);
+    resultMemory = context.budgets().replies().openAccount();
+    store.onClose(resultMemory::close);
     commitDelivery = new CommitDelivery(decisionLog, links, preparedGauge);
     admission =
         new Admission(
@@ -211,7 +215,9 @@ public final class Coordinator {
           new TransactionError(
               ErrorCode.LOCK_LOST, "a later request with the same id superseded this attempt"));
     }
-    if (table.size() + admission.getQueueLength() >= maxRunningTransactions) {
+    int limit =
+        call.request().isPreemptible() ? maxRunningTransactions / 2 : maxRunningTransactions;
+    if (table.size() + admission.getQueueLength() >= limit) {
       call.replyWithError(
           Status.RETRY,
           ErrorCode.OVERLOADED,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeoutMs the request's timeout, or for BEGIN the lease
  * @param fingerprint compared with that of the id's outcome; empty matches any
  * @param isBatched whether the reply may lose its results, so that a commit must store them
+ * @param isPreemptible see {@link Request.Begin}
  */
 public record CoordinatorRequest(
     Kind kind,
@@ -22,7 +23,8 @@ public record CoordinatorRequest(
     int timeoutMs,
     byte[] fingerprint,
     Work work,
-    boolean isBatched)
+    boolean isBatched,
+    boolean isPreemptible)
     implements Message {
   private static final Kind[] KINDS = Kind.values();
 
@@ -53,12 +55,12 @@ public record CoordinatorRequest(
       int timeoutMs,
       byte[] fingerprint,
       Work work) {
-    this(kind, id, attempt, step, timeoutMs, fingerprint, work, false);
+    this(kind, id, attempt, step, timeoutMs, fingerprint, work, false, false);
   }
 
   public CoordinatorRequest withTimeoutMs(int newTimeoutMs) {
     return new CoordinatorRequest(
-        kind, id, attempt, step, newTimeoutMs, fingerprint, work, isBatched);
+        kind, id, attempt, step, newTimeoutMs, fingerprint, work, isBatched, isPreemptible);
   }
 
   /** Returns whether running the request, or the step that it stands for, can decide its id. */
@@ -80,7 +82,7 @@ public record CoordinatorRequest(
         .writeVarint(timeoutMs)
         .writeBytes(fingerprint);
     work.encode(writer);
-    writer.writeBoolean(isBatched);
+    writer.writeBoolean(isBatched).writeBoolean(isPreemptible);
   }
 
   public static CoordinatorRequest decode(ByteReader reader) {
@@ -92,6 +94,7 @@ public record CoordinatorRequest(
         reader.readVarintAsInt(),
         reader.readBytes(),
         Work.decode(reader),
+        reader.readBoolean(),
         reader.readBoolean());
   }
 }

@@ -22,13 +22,18 @@ final class InteractiveTransaction extends Transaction {
 
   private static final int MAX_RETAINED_STEPS = 1_000;
 
+  /** How long a reply with large results can be repeated, however long the lease is. */
+  private static final int LARGE_RESULT_RETENTION_MS = 10_000;
+
   private record CompletedStep(int number, byte[] workFingerprint, List<ShardResult> results) {}
 
   private final int leaseMs;
+  private final boolean isPreemptible;
   private final ArrayDeque<CompletedStep> completedSteps = new ArrayDeque<>();
   private long retainedResultBytes;
   private long commandBytes;
   private int lastStep;
+  private long lastStepEndMs;
   private long leaseEndMs;
 
   InteractiveTransaction(Coordinator coordinator, Call begin) {
@@ -37,6 +42,7 @@ final class InteractiveTransaction extends Transaction {
         begin.key,
         begin.request().fingerprint().length == 0 ? NO_DESCRIPTION : begin.request().fingerprint());
     leaseMs = begin.request().timeoutMs();
+    isPreemptible = begin.request().isPreemptible();
     renewLease();
   }
 
@@ -78,7 +84,19 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
+  public boolean isPreemptible() {
+    return isPreemptible;
+  }
+
+  @Override
   void onTick() {
+    if (activeCall == null
+        && retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES
+        && coordinator.loop.nowMs() - lastStepEndMs >= LARGE_RESULT_RETENTION_MS) {
+      completedSteps.clear();
+      retainedResultBytes = 0;
+      attempt.releaseResults();
+    }
     if (activeCall == null && coordinator.loop.nowMs() >= leaseEndMs) {
       refuse(
           new TransactionError(
@@ -161,6 +179,7 @@ final class InteractiveTransaction extends Transaction {
       retainedResultBytes -= ShardResult.countBytes(completedSteps.removeFirst().results);
     }
     completedSteps.addLast(step);
+    lastStepEndMs = coordinator.loop.nowMs();
     retainedResultBytes += ShardResult.countBytes(step.results);
   }
 

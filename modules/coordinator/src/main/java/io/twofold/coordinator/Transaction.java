@@ -57,7 +57,12 @@ abstract sealed class Transaction implements Attempt.Listener
 
   final Attempt createAttempt() {
     return new Attempt(
-        coordinator.table.addAttempt(this), startTimeMs, coordinator.loop, coordinator.links, this);
+        coordinator.table.addAttempt(this),
+        startTimeMs,
+        coordinator.loop,
+        coordinator.links,
+        coordinator.resultMemory,
+        this);
   }
 
   final void discardAttempt() {
@@ -75,6 +80,7 @@ abstract sealed class Transaction implements Attempt.Listener
 
   private void removeAttempt() {
     coordinator.table.removeAttempt(attempt.id);
+    attempt.releaseResults();
     if (isPreparing) {
       isPreparing = false;
       coordinator.preparedGauge.add(-1);

@@ -30,9 +30,7 @@ public record Work(long catalogVersion, byte[] fingerprint, List<Part> parts) im
   public long getByteCount() {
     long byteCount = 0;
     for (Part part : parts) {
-      for (Command command : part.commands) {
-        byteCount += command.bytes().length;
-      }
+      byteCount += Command.countBytes(part.commands);
     }
     return byteCount;
   }

@@ -24,8 +24,16 @@ public sealed interface Request {
    * @param id optional if the transaction will not write
    * @param leaseMs the longest pause between calls, or 0 for the default
    * @param fingerprint the caller's description of the work, compared when the id is reused
+   * @param isPreemptible whether the transaction loses its locks once it keeps a writer waiting.
+   *     The node sets this for callers that may not write.
    */
-  record Begin(@Nullable String id, int leaseMs, @Nullable String fingerprint) implements Request {}
+  record Begin(
+      @Nullable String id, int leaseMs, @Nullable String fingerprint, boolean isPreemptible)
+      implements Request {
+    public Begin(@Nullable String id, int leaseMs, @Nullable String fingerprint) {
+      this(id, leaseMs, fingerprint, false);
+    }
+  }
 
   /** Runs a step of an interactive transaction. Steps count from 1. */
   record Execute(String handle, int step, List<Operation> operations, int timeoutMs)

@@ -23,6 +23,7 @@ import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ReplicationSettings;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
+import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Setting;
@@ -136,6 +137,10 @@ public final class Node implements AutoCloseable {
 
   public TransactionService transactions() {
     return gateway;
+  }
+
+  public BufferBudgets budgets() {
+    return context.budgets();
   }
 
   public ClusterService cluster() {

@@ -3,6 +3,7 @@ package io.twofold.replication;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
+import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.Settings;
 import java.util.function.Supplier;
 
@@ -16,4 +17,14 @@ public record ClusterContext(
     ShardRouter router,
     Supplier<Catalog> catalog,
     Settings settings,
-    MeterRegistry meters) {}
+    MeterRegistry meters,
+    BufferBudgets budgets) {
+  public ClusterContext(
+      ShardCounts shardCounts,
+      ShardRouter router,
+      Supplier<Catalog> catalog,
+      Settings settings,
+      MeterRegistry meters) {
+    this(shardCounts, router, catalog, settings, meters, BufferBudgets.create(settings, meters));
+  }
+}

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockedRow {
   private static final Value[] NO_DEFAULTS = {};
+  private static final int MAX_RETAINED_BYTES = 2 << 10;
 
   private boolean isLoaded;
   private byte @Nullable [] encodedRow;
@@ -43,6 +44,19 @@ final class LockedRow {
     if (!isLoaded) {
       replace(storedRow);
     }
+  }
+
+  /** Drops a large row that no add depends on, and returns the bytes freed. */
+  int unloadIfLarge() {
+    if (encodedRow == null
+        || encodedRow.length <= MAX_RETAINED_BYTES
+        || firstEscrowColumn != null) {
+      return 0;
+    }
+    int byteCount = encodedRow.length;
+    isLoaded = false;
+    encodedRow = null;
+    return byteCount;
   }
 
   /** Replaces the committed row, or deletes it. No add may be pending. */

@@ -89,7 +89,8 @@ final class PrepareRecord {
                 token,
                 false,
                 stored.results(),
-                null);
+                null,
+                0);
     RowAttempt attempt = server.adoptPrepared(stored.id(), vote);
     attempt.voteToken = token;
     for (StoredHold storedHold : stored.holds()) {

@@ -46,7 +46,6 @@ final class RequestExecution implements Runnable {
   private final List<byte[]> results;
   private final Consumer<Participant.Execution> onExecuted;
   private final ExecutionBudget budget = new ExecutionBudget();
-  private long resultBytes;
   private boolean isWaitingForRead;
   private @Nullable ScanExecution runningScan;
 
@@ -84,14 +83,16 @@ final class RequestExecution implements Runnable {
         if (result == null) {
           return;
         }
-        resultBytes += result.length;
-        requireWithinLimit(resultBytes, Limits.MAX_RESULT_BYTES, "results");
+        boolean isKept = attempt.addResult(result.length);
+        requireWithinLimit(attempt.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
         requireWithinLimit(attempt.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-        requireWithinLimit(
-            attempt.lockedBytes + (long) BYTES_PER_LOCK * attempt.getHolds().size(),
-            MAX_LOCKED_BYTES,
-            "locked rows");
-        results.add(result);
+        long lockedBytes = attempt.lockedBytes + (long) BYTES_PER_LOCK * attempt.getHolds().size();
+        requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
+        if (lockedBytes > attempt.getDataBytes()
+            && !attempt.reserveData(lockedBytes - attempt.getDataBytes())) {
+          return;
+        }
+        results.add(isKept ? result : NO_RESULT);
       }
     } catch (Rejection rejection) {
       int operationIndex = encodedCommands.get(results.size()).operationIndex();
@@ -144,6 +145,7 @@ final class RequestExecution implements Runnable {
                   layout, hold, RowEvaluator.applyAdd(layout, add, PendingWrite.readOwnRow(hold)));
       case RowCommand.Get get -> {
         byte[] row = PendingWrite.readOwnRow(hold);
+        unloadAfterRead(hold);
         yield row == null ? NO_RESULT : new RowResult(get.columnCount(), row).toBytes();
       }
       case RowCommand.Write write ->
@@ -152,10 +154,21 @@ final class RequestExecution implements Runnable {
       case RowCommand.Delete _ -> writeRow(layout, hold, null);
       case RowCommand.Check check -> {
         RowEvaluator.evaluateCheck(layout, check, PendingWrite.readOwnRow(hold));
+        unloadAfterRead(hold);
         yield NO_RESULT;
       }
       case RowCommand.Scan _ -> throw new IllegalArgumentException("a scan has no row");
     };
+  }
+
+  private void unloadAfterRead(Hold hold) {
+    int nextIndex = results.size() + 1;
+    boolean isUsedNext =
+        nextIndex < commands.length
+            && Arrays.equals(commands[nextIndex].key(), hold.getLock().getKey().bytes());
+    if (hold.getAttachment() == null && !isUsedNext) {
+      attempt.lockedBytes -= LockedRow.getOrAttach(hold).unloadIfLarge();
+    }
   }
 
   /** Locks the command's key. A write first takes the intention locks that scans conflict with. */

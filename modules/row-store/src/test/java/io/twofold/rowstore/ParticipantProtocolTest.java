@@ -186,7 +186,8 @@ class ParticipantProtocolTest {
             0,
             newCatalog.version(),
             1000,
-            List.of());
+            List.of(),
+            false);
 
     shard.send(request);
     assertThat(transaction.isWaiting()).isTrue();

@@ -265,8 +265,9 @@ class RowScanTest {
   private Result.Rows scan(Operation.RowScan operation) {
     Transaction transaction = shard.begin().execute(operation);
     shard.world.runUntil("the scan is answered", 1000, () -> !transaction.isWaiting());
+    Result.Rows page = (Result.Rows) transaction.getResults().getFirst();
     transaction.abort();
-    return (Result.Rows) transaction.getResults().getFirst();
+    return page;
   }
 
   private static List<Long> listSequences(Result.Rows page) {

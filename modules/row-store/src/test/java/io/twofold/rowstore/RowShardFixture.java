@@ -144,7 +144,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     Transaction confirm() {
-      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken()));
+      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), false));
       return this;
     }
 
@@ -183,12 +183,16 @@ final class RowShardFixture implements ShardRouter {
     List<Result> getResults() {
       Executed reply = getReply();
       assertThat(reply.rejection()).isNull();
+      List<byte[]> results = reply.withheldBytes() == 0 ? reply.results() : fetchResults();
       return IntStream.range(0, operations.length)
           .mapToObj(
-              index ->
-                  binder.decodeResult(
-                      operations[index], catalog, List.of(reply.results().get(index))))
+              index -> binder.decodeResult(operations[index], catalog, List.of(results.get(index))))
           .toList();
+    }
+
+    private List<byte[]> fetchResults() {
+      send(new ParticipantRequest.Confirm(id, ++requestNumber, getLockToken(), true));
+      return listResponses(ParticipantResponse.Confirmed.class).getLast().results();
     }
 
     private Transaction sendExecute(Mode mode, Operation.RowOperation[] stepOperations) {
@@ -207,7 +211,8 @@ final class RowShardFixture implements ShardRouter {
               id.sequence(),
               catalog.version(),
               60_000,
-              commands);
+              commands,
+              false);
       send(lastRequest);
       return this;
     }

@@ -27,7 +27,7 @@ public record Setting<T>(
 
   /** Declares a size such as {@code 64MiB}, read as bytes. */
   public static Setting<Long> ofSize(String key, String defaultValue, String description) {
-    return new Setting<>(key, defaultValue, description, text -> parseQuantity(text, SIZE_UNITS));
+    return new Setting<>(key, defaultValue, description, Setting::parseSize);
   }
 
   /** Declares a non-negative integer. */
@@ -53,6 +53,10 @@ public record Setting<T>(
           }
           return constant;
         });
+  }
+
+  public static long parseSize(String text) {
+    return parseQuantity(text, SIZE_UNITS);
   }
 
   private static int parseCount(String text) {

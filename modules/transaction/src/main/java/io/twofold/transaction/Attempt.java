@@ -3,8 +3,10 @@ package io.twofold.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.Cancellable;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.LockOwner;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What every participant keeps for an attempt. A store extends it with its pending writes. */
@@ -20,6 +22,7 @@ public abstract class Attempt extends LockOwner {
   State state = State.ACTIVE;
   boolean isPrepared;
   boolean isDistributed = true;
+  boolean isPreemptible;
   long startTimeMs;
   long arrivalTimeMs;
   long lockDeadlineMs;
@@ -37,6 +40,19 @@ public abstract class Attempt extends LockOwner {
 
   /** The reply to the latest request, once it has one. */
   @Nullable ParticipantResponse reply;
+
+  /** The reserved size of the attempt's commands and loaded data. */
+  long dataBytes;
+
+  /** The size of the latest Execute's results. If less is reserved, some were discarded. */
+  long resultBytes;
+
+  long reservedResultBytes;
+
+  /** The results that the coordinator has yet to fetch. */
+  @Nullable List<byte[]> withheldResults;
+
+  @Nullable Cancellable resultExpiry;
 
   private @Nullable ParticipantServer<?> server;
   private @Nullable AttemptId id;
@@ -84,6 +100,44 @@ public abstract class Attempt extends LockOwner {
   @Override
   protected final boolean isDistributed() {
     return isDistributed;
+  }
+
+  @Override
+  protected final boolean isPreemptible() {
+    return isPreemptible;
+  }
+
+  /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */
+  public final boolean reserveData(long byteCount) {
+    return requireNonNull(server).memory.reserveData(this, byteCount);
+  }
+
+  /** Returns the memory that is reserved for the attempt's commands and loaded data. */
+  public final long getDataBytes() {
+    return dataBytes;
+  }
+
+  /** Returns memory from {@link #reserveData} early. */
+  public final void releaseData(long byteCount) {
+    requireNonNull(server).memory.releaseData(this, byteCount);
+  }
+
+  /**
+   * Counts a result of the running request, and returns whether the node has memory for it. If not,
+   * the store continues with an empty placeholder, and only the size of the results is reported.
+   */
+  public final boolean addResult(long byteCount) {
+    return byteCount == 0 || requireNonNull(server).memory.addResult(this, byteCount);
+  }
+
+  /** Returns the size of the running request's results so far. */
+  public final long getResultBytes() {
+    return resultBytes;
+  }
+
+  /** Returns whether {@link #addResult} has returned false in the running request. */
+  public final boolean hasDiscardedResults() {
+    return reservedResultBytes < resultBytes;
   }
 
   /** Fails the running request with a retryable error, and aborts the attempt unless prepared. */

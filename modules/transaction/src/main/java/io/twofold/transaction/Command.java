@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
+import java.util.List;
 
 /**
  * An operation in the encoding of its store, which the coordinator does not interpret.
@@ -12,6 +13,14 @@ import io.twofold.runtime.Message;
 public record Command(int operationIndex, byte[] bytes) implements Message {
   public static Command decode(ByteReader reader) {
     return new Command(reader.readVarintAsInt(), reader.readBytes());
+  }
+
+  public static long countBytes(List<Command> commands) {
+    long byteCount = 0;
+    for (int index = 0; index < commands.size(); index++) {
+      byteCount += commands.get(index).bytes.length;
+    }
+    return byteCount;
   }
 
   @Override

@@ -38,6 +38,7 @@ public sealed interface ParticipantRequest extends Message {
    * @param startTimeMs the transaction's age for deadlock resolution, kept across its retries
    * @param catalogVersion a participant with an older catalog ignores the request, which is resent
    * @param timeoutMs the longest wait for locks
+   * @param isPreemptible whether the attempt loses its locks once it keeps a writer waiting
    */
   record Execute(
       AttemptId attempt,
@@ -47,7 +48,8 @@ public sealed interface ParticipantRequest extends Message {
       long startTimeMs,
       long catalogVersion,
       int timeoutMs,
-      List<Command> commands)
+      List<Command> commands,
+      boolean isPreemptible)
       implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
@@ -59,19 +61,22 @@ public sealed interface ParticipantRequest extends Message {
           .writeVarint(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
-          .writeList(commands, Command::encode);
+          .writeList(commands, Command::encode)
+          .writeBoolean(isPreemptible);
     }
   }
 
   /**
    * Asks whether everything read so far still holds (R12, R13). Answered by Confirmed or Refused.
+   *
+   * @param fetchesResults whether the reply is to carry the results that Executed has withheld
    */
-  record Confirm(AttemptId attempt, int requestNumber, byte[] lockToken)
+  record Confirm(AttemptId attempt, int requestNumber, byte[] lockToken, boolean fetchesResults)
       implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writer.writeByte(1));
-      writer.writeVarint(requestNumber).writeBytes(lockToken);
+      writer.writeVarint(requestNumber).writeBytes(lockToken).writeBoolean(fetchesResults);
     }
   }
 
@@ -110,8 +115,10 @@ public sealed interface ParticipantRequest extends Message {
               reader.readVarint(),
               reader.readVarint(),
               reader.readVarintAsInt(),
-              reader.readList(Command::decode));
-      case 1 -> new Confirm(attempt, reader.readVarintAsInt(), reader.readBytes());
+              reader.readList(Command::decode),
+              reader.readBoolean());
+      case 1 ->
+          new Confirm(attempt, reader.readVarintAsInt(), reader.readBytes(), reader.readBoolean());
       case 2 -> new Commit(attempt, reader.readBytes());
       case 3 -> new Abort(attempt);
       default -> throw new DecodingException("unknown participant request type " + type);

@@ -26,6 +26,8 @@ public sealed interface ParticipantResponse extends Message {
    * @param results one for each command, empty for a command without a result; none on rejection
    * @param rejection the first command whose condition failed. Its lock stays held, nothing is
    *     prepared, and the transaction aborts once that is confirmed.
+   * @param withheldBytes if not 0, the size of the results, which are too large to send unasked.
+   *     The coordinator fetches them with a Confirm once it has the memory.
    */
   record Executed(
       AttemptId attempt,
@@ -35,7 +37,8 @@ public sealed interface ParticipantResponse extends Message {
       byte[] voteToken,
       boolean needsConfirmation,
       List<byte[]> results,
-      @Nullable TransactionError rejection)
+      @Nullable TransactionError rejection,
+      long withheldBytes)
       implements ParticipantResponse {
     @Override
     public void encode(ByteWriter writer) {
@@ -45,15 +48,19 @@ public sealed interface ParticipantResponse extends Message {
           .writeBytes(voteToken)
           .writeBoolean(needsConfirmation)
           .writeList(results, (result, output) -> output.writeBytes(result))
-          .writeOptional(rejection, ErrorCodec::encode);
+          .writeOptional(rejection, ErrorCodec::encode)
+          .writeVarint(withheldBytes);
     }
   }
 
-  record Confirmed(AttemptId attempt, ShardId participant, int requestNumber)
+  /** The reads still hold. {@code results} is empty unless the request fetched them. */
+  record Confirmed(AttemptId attempt, ShardId participant, int requestNumber, List<byte[]> results)
       implements ParticipantResponse {
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 1, attempt, participant).writeVarint(requestNumber);
+      writeHeader(writer, 1, attempt, participant)
+          .writeVarint(requestNumber)
+          .writeList(results, (result, output) -> output.writeBytes(result));
     }
   }
 
@@ -108,8 +115,14 @@ public sealed interface ParticipantResponse extends Message {
               reader.readBytes(),
               reader.readBoolean(),
               reader.readList(ByteReader::readBytes),
-              reader.readOptional(ErrorCodec::decode));
-      case 1 -> new Confirmed(attempt, participant, reader.readVarintAsInt());
+              reader.readOptional(ErrorCodec::decode),
+              reader.readVarint());
+      case 1 ->
+          new Confirmed(
+              attempt,
+              participant,
+              reader.readVarintAsInt(),
+              reader.readList(ByteReader::readBytes));
       case 2 ->
           new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
       case 3 -> new Committed(attempt, participant);

@@ -26,6 +26,7 @@ import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.lock.LockTable;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,15 @@ import org.jspecify.annotations.Nullable;
  * limits admission and refuses the work of replaced coordinators (R5).
  */
 public final class ParticipantServer<A extends Attempt> {
+  /**
+   * The largest results that are sent unasked by one of several participants, and by the only one.
+   */
+  private static final int MAX_UNASKED_RESULT_BYTES = 256 << 10;
+
+  private static final int MAX_UNASKED_SOLE_RESULT_BYTES = 2 << 20;
+
+  final AttemptMemory memory;
+
   private final EventLoop loop;
   private final ShardId shard;
   private final long hostTerm;
@@ -80,6 +90,7 @@ public final class ParticipantServer<A extends Attempt> {
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.maxAttemptCount = context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT);
     this.attempts = new AttemptTable<>(loop, shard, context);
+    this.memory = new AttemptMemory(loop, shard, context.budgets().participants());
     this.preparedGauge = new PreparedAttemptGauge(meters, shard);
     this.refusalCounter = meters.counter("twofold.participant.refusals");
   }
@@ -95,9 +106,10 @@ public final class ParticipantServer<A extends Attempt> {
         () -> loop.register(Endpoint.PARTICIPANT.getAddress(shard), this::onMessage));
   }
 
-  /** Removes the server's gauge. To be called when the host's term ends. */
+  /** Frees the server's gauge and memory. To be called when the host's term ends. */
   public void close() {
     preparedGauge.close();
+    memory.close();
   }
 
   public LockTable getLockTable() {
@@ -183,11 +195,15 @@ public final class ParticipantServer<A extends Attempt> {
     }
     A attempt = known != null ? known : addAttempt(id);
     attempt.isDistributed = request.mode() != ParticipantRequest.Mode.CONFIRM;
+    attempt.isPreemptible = request.isPreemptible();
     attempt.startTimeMs = request.startTimeMs();
     attempt.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
     beginRequest(attempt, senderNodeId, request.requestNumber());
-    participant.execute(
-        attempt, request.commands(), execution -> onExecuted(attempt, request.mode(), execution));
+    memory.releaseResults(attempt);
+    if (memory.reserveData(attempt, Command.countBytes(request.commands()))) {
+      participant.execute(
+          attempt, request.commands(), execution -> onExecuted(attempt, request.mode(), execution));
+    }
   }
 
   private void onExecuted(
@@ -199,7 +215,9 @@ public final class ParticipantServer<A extends Attempt> {
     if (mode == ParticipantRequest.Mode.CONFIRM) {
       participant.confirm(
           attempt, () -> replyExecuted(attempt, execution, ParticipantRequest.NO_TOKEN, false));
-    } else if (mode == ParticipantRequest.Mode.PREPARE && execution.rejection() == null) {
+    } else if (mode == ParticipantRequest.Mode.PREPARE
+        && execution.rejection() == null
+        && !attempt.hasDiscardedResults()) {
       markPrepared(attempt);
       participant.prepare(
           attempt,
@@ -226,8 +244,14 @@ public final class ParticipantServer<A extends Attempt> {
       return;
     }
     beginRequest(attempt, senderNodeId, request.requestNumber());
+    List<byte[]> results = request.fetchesResults() ? attempt.withheldResults : List.of();
+    if (results == null) {
+      attempt.refuse(memory.createError());
+      return;
+    }
     participant.confirm(
-        attempt, () -> finishRequest(attempt, new Confirmed(id, shard, request.requestNumber())));
+        attempt,
+        () -> finishRequest(attempt, new Confirmed(id, shard, request.requestNumber(), results)));
   }
 
   private void onCommit(int senderNodeId, Commit request) {
@@ -269,7 +293,8 @@ public final class ParticipantServer<A extends Attempt> {
       return new TransactionError(
           ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
     }
-    if (attempt == null && attempts.size() >= maxAttemptCount) {
+    int attemptLimit = request.isPreemptible() ? maxAttemptCount / 2 : maxAttemptCount;
+    if (attempt == null && attempts.size() >= attemptLimit) {
       return new TransactionError(
           ErrorCode.OVERLOADED,
           "shard " + shard + " has " + attempts.size() + " open transactions");
@@ -314,6 +339,16 @@ public final class ParticipantServer<A extends Attempt> {
 
   private void replyExecuted(
       A attempt, Participant.Execution execution, byte[] voteToken, boolean needsConfirmation) {
+    int maxUnaskedBytes =
+        attempt.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES;
+    boolean isWithheld = attempt.hasDiscardedResults() || attempt.resultBytes > maxUnaskedBytes;
+    long withheldBytes = isWithheld ? attempt.resultBytes : 0;
+    if (attempt.hasDiscardedResults() || execution.rejection() != null) {
+      memory.releaseResults(attempt);
+    } else if (isWithheld) {
+      attempt.withheldResults = execution.results();
+    }
+    memory.scheduleExpiry(attempt);
     Invariants.check(
         voteToken.length == 0 || (attempt.isPrepared && execution.rejection() == null),
         "only a prepared attempt without a rejection votes");
@@ -326,8 +361,9 @@ public final class ParticipantServer<A extends Attempt> {
             attempt.lockToken,
             voteToken,
             needsConfirmation,
-            execution.results(),
-            execution.rejection()));
+            isWithheld ? List.of() : execution.results(),
+            execution.rejection(),
+            withheldBytes));
   }
 
   private void finishRequest(Attempt attempt, ParticipantResponse reply) {
@@ -361,6 +397,7 @@ public final class ParticipantServer<A extends Attempt> {
     Invariants.check(attempt.state == Attempt.State.ENDING, "only a commit or abort ends attempts");
     attempt.state = Attempt.State.ENDED;
     attempts.remove(attempt);
+    memory.releaseAll(attempt);
     inspector.onAttemptEnded(attempt);
     lockTable.releaseAll(attempt);
     if (attempt.isPrepared) {

@@ -12,6 +12,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
@@ -185,7 +186,23 @@ final class CoordinatorRouter {
       responder.accept(Coordinator.NOT_LEADER);
       return;
     }
+    int byteCount = reader.remaining();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
-    leader.submit(request, reply -> serverLoop.execute(() -> responder.accept(reply)));
+    ByteBudget budget = context.budgets().requests();
+    if (!budget.tryReserve(byteCount, ByteBudget.Priority.ofSize(byteCount))) {
+      // To a request with a handle, RETRY would say that its attempt has ended (R14).
+      responder.accept(
+          CoordinatorReply.ofError(
+              request.attempt() == null ? Status.RETRY : Status.UNKNOWN,
+              ErrorCode.OVERLOADED,
+              "requests fill buffer_budget on the coordinator shard's leader"));
+      return;
+    }
+    leader.submit(
+        request,
+        reply -> {
+          budget.release(byteCount);
+          serverLoop.execute(() -> responder.accept(reply));
+        });
   }
 }

@@ -121,7 +121,15 @@ final class RequestBinder {
         request.id(),
         request.operations(),
         new CoordinatorRequest(
-            Kind.ONE_SHOT, loggedId, null, 0, timeoutMs, work.fingerprint(), work, isBatched));
+            Kind.ONE_SHOT,
+            loggedId,
+            null,
+            0,
+            timeoutMs,
+            work.fingerprint(),
+            work,
+            isBatched,
+            false));
   }
 
   private static BoundRequest bindBegin(Request.Begin request) {
@@ -136,7 +144,16 @@ final class RequestBinder {
     return new BoundRequest(
         request.id(),
         List.of(),
-        new CoordinatorRequest(Kind.BEGIN, request.id(), null, 0, leaseMs, fingerprint, Work.NONE));
+        new CoordinatorRequest(
+            Kind.BEGIN,
+            request.id(),
+            null,
+            0,
+            leaseMs,
+            fingerprint,
+            Work.NONE,
+            false,
+            request.isPreemptible()));
   }
 
   private BoundRequest bindStep(

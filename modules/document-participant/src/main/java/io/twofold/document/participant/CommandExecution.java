@@ -36,7 +36,7 @@ final class CommandExecution {
   private static final byte[] NO_RESULT = {};
 
   /** Above this, drafts release their bodies before another is loaded. */
-  private static final long MAX_LOADED_BYTES = 2L * Limits.MAX_DOCUMENT_BYTES;
+  private static final long MAX_LOADED_BYTES = 4 << 20;
 
   /** Above this, drafts release their bodies at the end of a request. */
   private static final long MAX_RETAINED_BYTES = 16 << 10;
@@ -53,7 +53,6 @@ final class CommandExecution {
   private final List<byte[]> results;
   private final Runnable resumeTask = this::resume;
   private final ExecutionBudget budget = new ExecutionBudget();
-  private long resultBytes;
   private boolean isRunning;
   private boolean isResumed;
 
@@ -126,8 +125,16 @@ final class CommandExecution {
       runOnDraft(command, access);
       return;
     }
-    String projection = command instanceof DocumentCommand.Read read ? read.path() : null;
+    String projection =
+        command instanceof DocumentCommand.Read read && !isOnlyMeasured(read) ? read.path() : null;
     readDocument(key, projection, document -> onFirstRead(command, hold, document));
+  }
+
+  /** Returns whether the outline shows all that is still needed of a read: its result's size. */
+  private boolean isOnlyMeasured(DocumentCommand command) {
+    return attempt.hasDiscardedResults()
+        && command instanceof DocumentCommand.Get
+        && command.path().isEmpty();
   }
 
   private void onFirstRead(DocumentCommand command, Hold hold, Document document) {
@@ -143,7 +150,9 @@ final class CommandExecution {
     Access access = new Access(command.key(), document);
     hold.setAttachment(access);
     attempt.accesses.add(access);
-    if (command instanceof DocumentCommand.Read read) {
+    if (isOnlyMeasured(command)) {
+      completeGet(command.key(), NO_RESULT, document.outline().size());
+    } else if (command instanceof DocumentCommand.Read read) {
       completeRead(read, document.value());
     } else {
       runOnDraft(command, access);
@@ -179,6 +188,10 @@ final class CommandExecution {
   private void runOnDraft(DocumentCommand command, Access access) {
     switch (command) {
       case DocumentCommand.Write write -> runWrite(write, access);
+      case DocumentCommand.Read _ when isOnlyMeasured(command) ->
+          completeGet(access.key, NO_RESULT, access.draft.getSize());
+      case DocumentCommand.Get get when get.path().isEmpty() && access.draft.getEdits().isEmpty() ->
+          rereadDocument(access, document -> completeRead(get, document.value()));
       case DocumentCommand.Read read when access.draft.hasBody() ->
           completeRead(read, access.draft.read(read.path()));
       case DocumentCommand.Read _ -> loadBody(access);
@@ -222,12 +235,10 @@ final class CommandExecution {
     if (attempt.loadedBytes > MAX_LOADED_BYTES) {
       attempt.unloadBodies();
     }
-    readDocument(
-        access.key,
-        "",
+    rereadDocument(
+        access,
         document -> {
-          if (document.version() != access.version) {
-            attempt.refuse(participant.createConflictError(access.key));
+          if (!attempt.reserveData(document.outline().size())) {
             return;
           }
           attempt.loadedBytes += document.outline().size();
@@ -246,6 +257,19 @@ final class CommandExecution {
                 access.draft.loadBody(body);
                 resume();
               });
+        });
+  }
+
+  private void rereadDocument(Access access, Consumer<Document> callback) {
+    readDocument(
+        access.key,
+        "",
+        document -> {
+          if (document.version() == access.version) {
+            callback.accept(document);
+          } else {
+            attempt.refuse(participant.createConflictError(access.key));
+          }
         });
   }
 
@@ -293,14 +317,17 @@ final class CommandExecution {
           violation -> completeCheck(check, violation));
       return;
     }
-    resultBytes += value == null ? 0 : value.length;
-    if (resultBytes > Limits.MAX_RESULT_BYTES) {
+    byte[] result = value == null ? NO_RESULT : value;
+    completeGet(read.key(), result, result.length);
+  }
+
+  private void completeGet(ByteKey key, byte[] result, long byteCount) {
+    boolean isKept = attempt.addResult(byteCount);
+    if (attempt.getResultBytes() > Limits.MAX_RESULT_BYTES) {
       reject(
-          ErrorCode.TOO_LARGE,
-          read.key(),
-          "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes");
+          ErrorCode.TOO_LARGE, key, "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes");
     } else {
-      completeCommand(value == null ? NO_RESULT : value);
+      completeCommand(isKept ? result : NO_RESULT);
     }
   }
 

@@ -66,6 +66,7 @@ final class DocumentAttempt extends Attempt {
 
   void unloadBodies() {
     accesses.forEach(access -> access.draft.unloadBody());
+    releaseData(loadedBytes);
     loadedBytes = 0;
   }
 

@@ -180,11 +180,16 @@ final class IntentRecoveryTest extends ParticipantFixture {
   void readBesideAPreparedWriteIsConfirmedByItsOwnVersion() {
     Executed vote = prepare(get("a", ""), put("b", "1"));
     assertThat(vote.needsConfirmation()).isTrue();
-    call(new Confirm(vote.attempt(), 2, vote.lockToken()), ParticipantResponse.Confirmed.class);
+    call(
+        new Confirm(vote.attempt(), 2, vote.lockToken(), false),
+        ParticipantResponse.Confirmed.class);
     startParticipant();
     runTransaction(put("a", "1"));
     participantNodeId = 1;
-    assertThat(call(new Confirm(vote.attempt(), 3, vote.lockToken()), Refused.class).error().code())
+    assertThat(
+            call(new Confirm(vote.attempt(), 3, vote.lockToken(), false), Refused.class)
+                .error()
+                .code())
         .isEqualTo(ErrorCode.LOCK_LOST);
   }
 

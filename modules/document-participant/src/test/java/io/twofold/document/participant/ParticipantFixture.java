@@ -108,7 +108,7 @@ abstract class ParticipantFixture {
       commands.add(new Command(commands.size(), binder.bind(operation, catalog).command()));
     }
     return new ParticipantRequest.Execute(
-        attempt, requestNumber, lockToken, mode, 0, catalog.version(), 5_000, commands);
+        attempt, requestNumber, lockToken, mode, 0, catalog.version(), 5_000, commands, false);
   }
 
   final void send(ParticipantRequest request) {

@@ -42,9 +42,35 @@ public final class RuntimeSettings {
               + " absent, a restarted node must hear from all other replicas.",
           Path::of);
 
+  public static final Setting<Long> BUFFER_BUDGET =
+      new Setting<>(
+          "buffer_budget",
+          "auto",
+          "Memory for each of a node's requests, open transactions and unsent replies: at least 96MiB, or auto for an eighth of the heap.",
+          RuntimeSettings::parseBufferBudget);
+
   public static final List<Setting<?>> ALL =
       List.of(
-          SECURITY, BATCH_INTERVAL_US, NETWORK_INTERVAL_US, FRAMES_PER_SECOND, WITNESS_DIRECTORY);
+          SECURITY,
+          BATCH_INTERVAL_US,
+          NETWORK_INTERVAL_US,
+          FRAMES_PER_SECOND,
+          WITNESS_DIRECTORY,
+          BUFFER_BUDGET);
+
+  /** The largest request or result must fit the half that large buffers may use. */
+  private static final long MIN_BUFFER_BUDGET_BYTES = 96 << 20;
 
   private RuntimeSettings() {}
+
+  private static long parseBufferBudget(String text) {
+    if (text.equals("auto")) {
+      return Math.max(MIN_BUFFER_BUDGET_BYTES, Runtime.getRuntime().maxMemory() / 8);
+    }
+    long byteCount = Setting.parseSize(text);
+    if (byteCount < MIN_BUFFER_BUDGET_BYTES) {
+      throw new IllegalArgumentException("expected auto or at least 96MiB");
+    }
+    return byteCount;
+  }
 }

@@ -40,6 +40,9 @@ public final class Session {
       Request request = decoder.get();
       if (grantedRight == Right.READ) {
         requireRight(Right.findRequired(request));
+        if (request instanceof Request.Begin begin) {
+          request = new Request.Begin(null, begin.leaseMs(), begin.fingerprint(), true);
+        }
       }
       return services.transactions().submit(request);
     } catch (RuntimeException e) {

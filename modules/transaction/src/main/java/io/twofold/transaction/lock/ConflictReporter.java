@@ -39,6 +39,7 @@ final class ConflictReporter {
 
   private void reportConflicts() {
     isReportScheduled = false;
+    table.preemptHolders();
     List<Conflict> conflicts = table.listConflicts(deadlockPolicy.getGracePeriodMs());
     deadlockPolicy.onConflicts(conflicts);
     int lockCount = table.getContendedLocks().size();

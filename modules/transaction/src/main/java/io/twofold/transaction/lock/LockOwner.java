@@ -24,6 +24,11 @@ public abstract class LockOwner {
   /** Returns whether the owner may hold or be granted locks in other tables while it waits here. */
   protected abstract boolean isDistributed();
 
+  /** Returns whether the owner, which only reads, is refused once it keeps a writer waiting. */
+  protected boolean isPreemptible() {
+    return false;
+  }
+
   /** Reports that a lock will not be granted. The error is retryable. */
   public abstract void refuse(TransactionError error);
 

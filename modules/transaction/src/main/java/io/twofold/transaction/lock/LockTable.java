@@ -44,6 +44,9 @@ public final class LockTable {
   /** A queue may hold this many waiters for each that the table still has room for. */
   private static final int QUEUE_LENGTH_PER_FREE_SLOT = 8;
 
+  /** How long a writer waits for a preemptible reader. */
+  private static final long PREEMPTION_DELAY_MS = 100;
+
   private final EventLoop loop;
   private final ConflictReporter reporter;
   private final Function<ByteKey, String> keyDescriber;
@@ -170,6 +173,26 @@ public final class LockTable {
       requireNonNull(lock.queue).collectConflicts(lock, loop.nowMs() - minWaitMs, conflicts);
     }
     return conflicts;
+  }
+
+  /** Refuses the preemptible holders for which a request has waited too long. */
+  void preemptHolders() {
+    List<LockOwner> victims = new ArrayList<>();
+    for (Lock lock : contendedLocks) {
+      Waiter blocked = requireNonNull(lock.queue).findConflictingWaiter(lock.mode);
+      if (lock.mode == LockMode.SHARED
+          && blocked != null
+          && loop.nowMs() - blocked.startTimeMs >= PREEMPTION_DELAY_MS) {
+        for (Hold hold = lock.oldestHold; hold != null; hold = hold.next) {
+          if (hold.owner.isPreemptible()) {
+            victims.add(hold.owner);
+          }
+        }
+      }
+    }
+    for (LockOwner victim : victims) {
+      refuse(victim, ErrorCode.LOCK_LOST, "a writer needed a key that the transaction has read");
+    }
   }
 
   /** Returns whether a request that joins the holders now gets ahead of a waiter. */

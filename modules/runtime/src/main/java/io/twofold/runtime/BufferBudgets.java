@@ -1,0 +1,30 @@
+package io.twofold.runtime;
+
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.runtime.system.RuntimeSettings;
+
+/**
+ * A node's limits on the memory that clients can make it hold. Each stage of a request has its own,
+ * so that a full stage cannot keep a later one from draining it.
+ *
+ * @param requests requests, from their arrival at the node until their reply
+ * @param participants the commands, loaded data and results of the attempts on the node's shards
+ * @param replies results, from their arrival at a coordinator until the client has read them
+ */
+public record BufferBudgets(ByteBudget requests, ByteBudget participants, ByteBudget replies) {
+  public static BufferBudgets create(Settings settings, MeterRegistry meters) {
+    return new BufferBudgets(
+        createBudget("requests", settings, meters),
+        createBudget("participants", settings, meters),
+        createBudget("replies", settings, meters));
+  }
+
+  private static ByteBudget createBudget(String kind, Settings settings, MeterRegistry meters) {
+    ByteBudget budget = new ByteBudget(settings.get(RuntimeSettings.BUFFER_BUDGET));
+    Gauge.builder("twofold.buffer.bytes", budget, ByteBudget::getUsedBytes)
+        .tag("kind", kind)
+        .register(meters);
+    return budget;
+  }
+}

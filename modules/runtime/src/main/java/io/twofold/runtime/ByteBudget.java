@@ -1,0 +1,111 @@
+package io.twofold.runtime;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A limit on the bytes in one kind of buffer, for a whole node. Thread-safe.
+ *
+ * <p>Large buffers may fill only a part of it, so that they cannot get small ones refused.
+ */
+public final class ByteBudget {
+  /** The size of the largest buffer that has {@link Priority#HIGH} by default. */
+  public static final int SMALL_BUFFER_BYTES = 64 << 10;
+
+  /** What an {@link Account} reserves ahead of its need. */
+  private static final int SLACK_BYTES = 16 << 10;
+
+  /** How much of the capacity may be in use after a reservation. */
+  public enum Priority {
+    LOW(50),
+    MEDIUM(75),
+    HIGH(100);
+
+    private final int percent;
+
+    Priority(int percent) {
+      this.percent = percent;
+    }
+
+    /** Returns the priority of a buffer that will have {@code totalBytes}. */
+    public static Priority ofSize(long totalBytes) {
+      return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : LOW;
+    }
+  }
+
+  private final long capacityBytes;
+  private final AtomicLong usedBytes = new AtomicLong();
+
+  public ByteBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
+  }
+
+  /** Counts {@code byteCount} as used and returns true, if {@code priority} allows that. */
+  public boolean tryReserve(long byteCount, Priority priority) {
+    long limitBytes = capacityBytes / 100 * priority.percent;
+    long used;
+    do {
+      used = usedBytes.get();
+      if (used + byteCount > limitBytes) {
+        return false;
+      }
+    } while (!usedBytes.compareAndSet(used, used + byteCount));
+    return true;
+  }
+
+  public void release(long byteCount) {
+    Invariants.check(usedBytes.addAndGet(-byteCount) >= 0, "only reserved bytes are released");
+  }
+
+  public Account openAccount() {
+    return new Account();
+  }
+
+  /** One thread's use of the budget. Most small changes touch no shared memory. */
+  public final class Account {
+    private long accountBytes;
+    private long reservedBytes;
+    private boolean isClosed;
+
+    private Account() {}
+
+    /** As {@link ByteBudget#tryReserve}. Returns false after {@link #close}. */
+    public boolean tryReserve(long byteCount, Priority priority) {
+      long missingBytes = accountBytes + byteCount - reservedBytes;
+      if (missingBytes > 0) {
+        if (isClosed || !ByteBudget.this.tryReserve(missingBytes + SLACK_BYTES, priority)) {
+          return false;
+        }
+        reservedBytes += missingBytes + SLACK_BYTES;
+      }
+      accountBytes += byteCount;
+      return true;
+    }
+
+    /** As {@link ByteBudget#release}. Does nothing after {@link #close}. */
+    public void release(long byteCount) {
+      if (isClosed || byteCount == 0) {
+        return;
+      }
+      accountBytes -= byteCount;
+      Invariants.check(accountBytes >= 0, "only reserved bytes are released");
+      if (accountBytes == 0 || reservedBytes - accountBytes > 2 * SLACK_BYTES) {
+        ByteBudget.this.release(reservedBytes - accountBytes);
+        reservedBytes = accountBytes;
+      }
+    }
+
+    /** Releases everything that the account holds. */
+    public void close() {
+      release(accountBytes);
+      isClosed = true;
+    }
+  }
+}

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -109,6 +111,14 @@ public final class ByteReader {
 
   public byte[] readBytes() {
     return readRaw(readVarintAsInt());
+  }
+
+  public Map<String, String> readStringMap() {
+    Map<String, String> map = new TreeMap<>();
+    for (int count = readVarintAsInt(); count > 0; count--) {
+      map.put(readString(), readString());
+    }
+    return map;
   }
 
   public String readString() {

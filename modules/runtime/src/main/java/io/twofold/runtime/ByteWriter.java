@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +136,12 @@ public final class ByteWriter {
       encoder.accept(value, this);
     }
     return this;
+  }
+
+  public ByteWriter writeStringMap(Map<String, String> map) {
+    return writeList(
+        map.entrySet(),
+        (entry, output) -> output.writeString(entry.getKey()).writeString(entry.getValue()));
   }
 
   private void reserve(int byteCount) {

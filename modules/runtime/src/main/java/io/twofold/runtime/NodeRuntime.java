@@ -2,6 +2,8 @@ package io.twofold.runtime;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 
 /** Everything that one node uses from its machine. Thread-safe. */
@@ -38,6 +40,17 @@ public interface NodeRuntime {
 
   /** Sets or replaces the network address of a peer. Messages to unknown peers are dropped. */
   void setPeerAddress(int nodeId, String host, int port);
+
+  /** Sets what this node presents to its peers, and disconnects those that no longer match. */
+  void setIdentity(PeerIdentity identity);
+
+  /**
+   * Returns what each peer last presented to this process, matching or not, by ascending node id.
+   */
+  Map<Integer, PeerIdentity> getPeerIdentities();
+
+  /** Refuses peers that present the certificate of one of {@code nodeNames}, connected ones too. */
+  void setRevokedCertificates(Set<String> nodeNames);
 
   /** Stops the node at once, because continuing could lose data or give a wrong answer. */
   void halt(Throwable cause);

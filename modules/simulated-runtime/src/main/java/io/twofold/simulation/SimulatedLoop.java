@@ -87,7 +87,8 @@ final class SimulatedLoop implements EventLoop {
   public void send(int nodeId, int address, Message message) {
     writer.truncate(0);
     message.encode(writer);
-    outbox.add(new Envelope(nodeId(), nodeId, address, writer.toByteArray()));
+    outbox.add(
+        new Envelope(nodeId(), nodeId, address, writer.toByteArray(), process.getIdentity()));
     scheduleIterationEnd();
   }
 

@@ -11,14 +11,18 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Witness;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +39,8 @@ final class SimulatedProcess implements NodeRuntime {
   private final Int2ObjectOpenHashMap<Registration> registrations = new Int2ObjectOpenHashMap<>();
   private final ArrayDeque<EventQueue.Event> deferredEvents = new ArrayDeque<>();
   private final ByteWriter receiveBuffer = new ByteWriter();
+  private final Map<Integer, PeerIdentity> peerIdentities = new TreeMap<>();
+  private PeerIdentity identity = PeerIdentity.UNSET;
   private @Nullable List<Runnable> workerResults;
   private boolean stopped;
   private boolean paused;
@@ -85,6 +91,24 @@ final class SimulatedProcess implements NodeRuntime {
   /** Does nothing, because the simulated network routes by node id. */
   @Override
   public void setPeerAddress(int nodeId, String host, int port) {}
+
+  @Override
+  public void setIdentity(PeerIdentity newIdentity) {
+    identity = world.intern(newIdentity);
+  }
+
+  PeerIdentity getIdentity() {
+    return identity;
+  }
+
+  @Override
+  public Map<Integer, PeerIdentity> getPeerIdentities() {
+    return Collections.unmodifiableMap(peerIdentities);
+  }
+
+  /** Does nothing, because the simulated network has no certificates. */
+  @Override
+  public void setRevokedCertificates(Set<String> nodeNames) {}
 
   @Override
   public void halt(Throwable cause) {
@@ -158,7 +182,26 @@ final class SimulatedProcess implements NodeRuntime {
     }
   }
 
+  /** Models the handshake, which two live processes exchange and no delayed message can replay. */
+  private void exchangeIdentities(int peerNodeId) {
+    SimulatedNode peerNode = world.getNode(peerNodeId);
+    if (peerNodeId != nodeId()
+        && peerNode.isRunning()
+        && peerNode.runtime() instanceof SimulatedProcess peer) {
+      peerIdentities.put(peerNodeId, peer.identity);
+      peer.peerIdentities.put(nodeId(), identity);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Identities are interned.
   private void dispatch(Envelope envelope) {
+    PeerIdentity senderIdentity = envelope.senderIdentity();
+    if (senderIdentity != null) {
+      exchangeIdentities(envelope.senderNodeId());
+      if (senderIdentity != identity && !senderIdentity.matches(identity)) {
+        return;
+      }
+    }
     Registration registration = registrations.get(envelope.address());
     if (registration != null) {
       // Reusing one buffer, at an offset, exposes a handler that keeps or misreads the array.

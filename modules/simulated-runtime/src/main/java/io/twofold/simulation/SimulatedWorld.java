@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -39,6 +41,7 @@ public final class SimulatedWorld {
   private final SplittableRandom random;
   private final SimulatedNetwork network;
   private final NavigableMap<Integer, SimulatedNode> nodes = new TreeMap<>();
+  private final Map<PeerIdentity, PeerIdentity> identities = new HashMap<>();
   private BiConsumer<SimulatedNode, Throwable> haltHandler = this::failOnHalt;
   private @Nullable AssertionError failure;
 
@@ -145,6 +148,11 @@ public final class SimulatedWorld {
 
   EventQueue events() {
     return events;
+  }
+
+  /** Returns one instance for equal identities, which spares most messages a comparison. */
+  PeerIdentity intern(PeerIdentity identity) {
+    return identities.computeIfAbsent(identity, _ -> identity);
   }
 
   void onHalt(SimulatedNode node, Throwable cause) {

@@ -4,33 +4,101 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 
-/**
- * A node's TLS identity. Its contexts use BoringSSL and TLS 1.3.
- *
- * @param caFile the PEM certificate of the cluster's authority, the only one that nodes trust
- * @param nodeFile the node's PEM certificate and private key
- */
-public record NodeCertificate(Path caFile, Path nodeFile) {
+/** A node's TLS identity. Its contexts use BoringSSL and TLS 1.3. Thread-safe. */
+public final class NodeCertificate {
+  private record Contents(
+      SslContext apiServer, SslContext peerServer, SslContext peerClient, Instant expiryTime) {}
+
+  private final Path caFile;
+  private final Path nodeFile;
+  private volatile Contents contents;
+
+  /**
+   * Reads a node's certificate.
+   *
+   * @param caFile the PEM certificate of the cluster's authority, the only one that nodes trust
+   * @param nodeFile the node's PEM certificate and private key
+   */
+  public NodeCertificate(Path caFile, Path nodeFile) throws IOException {
+    this.caFile = caFile;
+    this.nodeFile = nodeFile;
+    this.contents = readFiles();
+  }
+
+  /**
+   * Reads the files again, for new connections. After an exception the old contents stay in use.
+   */
+  public void reload() throws IOException {
+    contents = readFiles();
+  }
+
+  public Path nodeFile() {
+    return nodeFile;
+  }
+
+  public Instant getExpiryTime() {
+    return contents.expiryTime;
+  }
+
   /** Returns the context of a port for clients, which prove themselves with tokens. */
-  public SslContext createApiServerContext() throws SSLException {
-    return build(SslContextBuilder.forServer(nodeFile.toFile(), nodeFile.toFile()));
+  public SslContext createApiServerContext() {
+    return contents.apiServer;
   }
 
-  SslContext createPeerServerContext() throws SSLException {
-    return build(
-        SslContextBuilder.forServer(nodeFile.toFile(), nodeFile.toFile())
-            .clientAuth(ClientAuth.REQUIRE));
+  SslContext getPeerServerContext() {
+    return contents.peerServer;
   }
 
-  /** All members are trusted alike, and the {@link Handshake} names the node, not its host. */
-  SslContext createPeerClientContext() throws SSLException {
-    return build(
-        SslContextBuilder.forClient()
-            .keyManager(nodeFile.toFile(), nodeFile.toFile())
-            .endpointIdentificationAlgorithm(null));
+  SslContext getPeerClientContext() {
+    return contents.peerClient;
+  }
+
+  /** Returns the name of the node to which the peer's certificate was issued. */
+  static String getPeerName(SSLSession session) {
+    try {
+      return new LdapName(session.getPeerPrincipal().getName())
+          .getRdns().stream()
+              .filter(part -> part.getType().equals("CN"))
+              .map(part -> part.getValue().toString())
+              .findFirst()
+              .orElse("");
+    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
+      throw new IllegalStateException("the peer's certificate has no valid subject", e);
+    }
+  }
+
+  private Contents readFiles() throws IOException {
+    File pem = nodeFile.toFile();
+    try (InputStream input = Files.newInputStream(nodeFile)) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      return new Contents(
+          build(SslContextBuilder.forServer(pem, pem)),
+          build(SslContextBuilder.forServer(pem, pem).clientAuth(ClientAuth.REQUIRE)),
+          // All members are trusted alike, and the handshake names the node, not its host.
+          build(
+              SslContextBuilder.forClient()
+                  .keyManager(pem, pem)
+                  .endpointIdentificationAlgorithm(null)),
+          certificate.getNotAfter().toInstant());
+    } catch (CertificateException | IllegalArgumentException e) {
+      throw new IOException("cannot load " + nodeFile + ": " + e.getMessage(), e);
+    }
   }
 
   private SslContext build(SslContextBuilder builder) throws SSLException {

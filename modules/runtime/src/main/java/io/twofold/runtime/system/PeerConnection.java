@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
@@ -16,7 +17,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One end of a connection between two nodes. The dialer sends a {@link Handshake}, the other end
- * answers with its own, and then both send batches. An empty frame is a heartbeat.
+ * answers with its own, and then both send batches if {@link PeerAdmission} allows it. An empty
+ * frame is a heartbeat.
  */
 final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
@@ -25,10 +27,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   /** TCP's own retransmission timer can grow to minutes during a partition. */
   private static final long SILENCE_TIMEOUT_MS = 4_000;
 
+  /** The channel event after which a connection repeats its admission check. */
+  static final Object ADMISSION_CHANGED = new Object();
+
   private final PeerTransport transport;
   private final Channel channel;
   private final @Nullable PeerLink dialingLink;
   private @Nullable PeerLink link;
+  private @Nullable Handshake peerHandshake;
 
   /** Installs the handlers of a connection that {@code dialingLink} opened, or else the peer. */
   static void install(PeerTransport transport, Channel channel, @Nullable PeerLink dialingLink) {
@@ -63,7 +69,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (dialingLink != null) {
-      sendHandshake(dialingLink);
+      sendHandshake(dialingLink.getPeerNodeId());
     }
   }
 
@@ -76,11 +82,18 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       transport.onFrameReceived(link.getPeerNodeId(), frame);
       return;
     }
-    link = transport.acceptHandshake(frame);
+    peerHandshake = transport.readHandshake(frame);
+    transport.getAdmission().onHandshake(peerHandshake);
     if (dialingLink == null) {
-      sendHandshake(link);
+      // A refused peer gets the answer too, from which it learns what differs.
+      sendHandshake(peerHandshake.senderNodeId());
     }
-    link.addConnection(this);
+    if (isAdmitted(peerHandshake)) {
+      link = transport.getOrCreateLink(peerHandshake.senderNodeId());
+      link.addConnection(this);
+    } else {
+      context.close();
+    }
   }
 
   @Override
@@ -99,7 +112,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent idle) {
+    if (event == ADMISSION_CHANGED && peerHandshake != null && !isAdmitted(peerHandshake)) {
+      context.close();
+    } else if (event instanceof IdleStateEvent idle) {
       if (idle.state() == IdleState.READER_IDLE) {
         exceptionCaught(context, new IOException("silent for " + SILENCE_TIMEOUT_MS + " ms"));
       } else if (link != null && channel.isWritable()) {
@@ -123,7 +138,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     context.close();
   }
 
-  private void sendHandshake(PeerLink peer) {
-    send(Frames.begin(0).writeBytes(peer.getHandshake().toBytes()));
+  private boolean isAdmitted(Handshake handshake) {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    String nodeName = tls == null ? null : NodeCertificate.getPeerName(tls.engine().getSession());
+    return transport.getAdmission().admits(handshake, nodeName);
+  }
+
+  private void sendHandshake(int peerNodeId) {
+    send(
+        Frames.begin(0).writeBytes(transport.getAdmission().createHandshake(peerNodeId).toBytes()));
   }
 }

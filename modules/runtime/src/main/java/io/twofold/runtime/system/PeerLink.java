@@ -21,7 +21,8 @@ final class PeerLink implements FlushScheduler.Link {
   private static final int MAX_INITIAL_FRAME_SIZE = 1 << 20;
 
   private final PeerTransport transport;
-  private final Handshake handshake;
+  private final int localNodeId;
+  private final int peerNodeId;
   private volatile @Nullable InetSocketAddress address;
   private volatile int queuedBytes;
   private @Nullable ByteBuf frame;
@@ -34,17 +35,14 @@ final class PeerLink implements FlushScheduler.Link {
   private long backoffNs;
   private long failureTimeNs;
 
-  PeerLink(PeerTransport transport, Handshake handshake) {
+  PeerLink(PeerTransport transport, int localNodeId, int peerNodeId) {
     this.transport = transport;
-    this.handshake = handshake;
-  }
-
-  Handshake getHandshake() {
-    return handshake;
+    this.localNodeId = localNodeId;
+    this.peerNodeId = peerNodeId;
   }
 
   int getPeerNodeId() {
-    return handshake.targetNodeId();
+    return peerNodeId;
   }
 
   /** Sets the unresolved address to dial. */
@@ -87,7 +85,7 @@ final class PeerLink implements FlushScheduler.Link {
   }
 
   void addConnection(PeerConnection connection) {
-    if (connection.isDialedLocally() == (handshake.senderNodeId() < getPeerNodeId())) {
+    if (connection.isDialedLocally() == (localNodeId < peerNodeId)) {
       connections.addFirst(connection);
     } else {
       connections.addLast(connection);

@@ -12,13 +12,14 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.group.ChannelGroup;
+import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -53,8 +54,8 @@ final class PeerTransport {
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final Queue<PeerLink> pendingLinks = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean idle = new AtomicBoolean();
-  private final @Nullable SslContext serverTls;
-  private final @Nullable SslContext clientTls;
+  private final PeerAdmission admission;
+  private final ChannelGroup channels;
   private final FlushScheduler scheduler;
   private final long batchIntervalNs;
   private final Pacer pacer;
@@ -70,15 +71,12 @@ final class PeerTransport {
       SystemRuntime.Options options,
       Dispatcher dispatcher,
       Executor resolver,
-      ThreadFactory threads)
-      throws IOException {
+      ThreadFactory threads) {
     Settings settings = options.settings();
     this.options = options;
     this.dispatcher = dispatcher;
     this.resolver = resolver;
-    NodeCertificate certificate = options.certificate();
-    this.serverTls = certificate == null ? null : certificate.createPeerServerContext();
-    this.clientTls = certificate == null ? null : certificate.createPeerClientContext();
+    this.admission = new PeerAdmission(options.clusterId(), options.nodeId());
     this.scheduler =
         new FlushScheduler(settings.get(RuntimeSettings.FRAMES_PER_SECOND), System.nanoTime());
     this.batchIntervalNs = options.settings().get(RuntimeSettings.NETWORK_INTERVAL_US) * 1_000L;
@@ -89,6 +87,7 @@ final class PeerTransport {
     this.rejectionCounter = options.meters().counter("twofold.network.rejections");
     this.thread = threads.newThread(this::run);
     this.ioLoop = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
+    this.channels = new DefaultChannelGroup(ioLoop);
   }
 
   /** Starts the thread, listens, and returns the bound port. */
@@ -99,7 +98,7 @@ final class PeerTransport {
             .group(ioLoop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(serverTls, null))
+            .childHandler(createInitializer(null))
             .bind(options.bindHost(), options.peerPort())
             .awaitUninterruptibly();
     if (!binding.isSuccess()) {
@@ -152,7 +151,7 @@ final class PeerTransport {
             .channel(NioSocketChannel.class)
             .disableResolver()
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
-            .handler(createInitializer(clientTls, link));
+            .handler(createInitializer(link));
     resolver.execute(
         () ->
             bootstrap
@@ -169,18 +168,18 @@ final class PeerTransport {
     }
   }
 
-  /** Returns the sender's link, or throws unless it means this node of this cluster. */
-  PeerLink acceptHandshake(ByteBuf frame) {
-    Handshake handshake = Handshake.decode(Frames.readBody(frame, scratch));
-    if (!handshake.clusterId().equals(options.clusterId())) {
-      throw new DecodingException("the peer belongs to another cluster");
-    }
-    if (handshake.targetNodeId() != options.nodeId()) {
-      throw new DecodingException(
-          "the peer expects node %d here, but this is node %d"
-              .formatted(handshake.targetNodeId(), options.nodeId()));
-    }
-    return getOrCreateLink(handshake.senderNodeId());
+  PeerAdmission getAdmission() {
+    return admission;
+  }
+
+  /** Closes the connections that {@link #getAdmission} no longer admits. */
+  void closeRefusedConnections() {
+    channels.forEach(
+        channel -> channel.pipeline().fireUserEventTriggered(PeerConnection.ADMISSION_CHANGED));
+  }
+
+  Handshake readHandshake(ByteBuf frame) {
+    return Handshake.decode(Frames.readBody(frame, scratch));
   }
 
   void onFrameReceived(int senderNodeId, ByteBuf frame) {
@@ -196,19 +195,22 @@ final class PeerTransport {
     rejectionCounter.increment();
   }
 
-  private PeerLink getOrCreateLink(int nodeId) {
-    return links.computeIfAbsent(
-        nodeId,
-        _ -> new PeerLink(this, new Handshake(options.clusterId(), options.nodeId(), nodeId)));
+  PeerLink getOrCreateLink(int nodeId) {
+    return links.computeIfAbsent(nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId));
   }
 
-  private ChannelInitializer<Channel> createInitializer(
-      @Nullable SslContext tls, @Nullable PeerLink dialingLink) {
+  private ChannelInitializer<Channel> createInitializer(@Nullable PeerLink dialingLink) {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
         channel.config().setWriteBufferWaterMark(WATER_MARK).setRecvByteBufAllocator(READ_BUFFERS);
-        if (tls != null) {
+        channels.add(channel);
+        NodeCertificate certificate = options.certificate();
+        if (certificate != null) {
+          SslContext tls =
+              dialingLink == null
+                  ? certificate.getPeerServerContext()
+                  : certificate.getPeerClientContext();
           SslHandler handler = tls.newHandler(channel.alloc());
           // A silent peer never takes the closing alert, and the link must move on without it.
           handler.setCloseNotifyFlushTimeoutMillis(1);

@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.Witness;
 import java.io.IOException;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
@@ -203,6 +205,23 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public void setPeerAddress(int nodeId, String host, int port) {
     transport.setPeerAddress(nodeId, host, port);
+  }
+
+  @Override
+  public void setIdentity(PeerIdentity identity) {
+    transport.getAdmission().setIdentity(identity);
+    transport.closeRefusedConnections();
+  }
+
+  @Override
+  public Map<Integer, PeerIdentity> getPeerIdentities() {
+    return transport.getAdmission().getPeerIdentities();
+  }
+
+  @Override
+  public void setRevokedCertificates(Set<String> nodeNames) {
+    transport.getAdmission().setRevokedCertificates(nodeNames);
+    transport.closeRefusedConnections();
   }
 
   @Override

@@ -8,12 +8,14 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -125,6 +127,36 @@ class SystemRuntimeTest {
     connect(otherClusterNode, 2, startNode(2));
 
     assertNothingArrives(otherClusterNode, 2);
+  }
+
+  @Test
+  void peersWithDifferentRequirementsLearnEachOthersIdentityAndExchangeNothing() throws Exception {
+    SystemRuntime dialer = startNode(1);
+    SystemRuntime listener = startNode(2);
+    dialer.setIdentity(createIdentity("a", "1"));
+    listener.setIdentity(createIdentity("b", "1"));
+    connect(dialer, 2, listener);
+
+    sendUntilPeerIdentityIs(dialer, 2, createIdentity("b", "1"));
+
+    assertThat(listener.getPeerIdentities()).containsEntry(1, createIdentity("a", "1"));
+    assertThat(received).isEmpty();
+  }
+
+  @Test
+  void changedRequirementsCloseAnEstablishedConnection() throws Exception {
+    SystemRuntime dialer = startNode(1);
+    SystemRuntime listener = startNode(2);
+    dialer.setIdentity(createIdentity("a", "1"));
+    listener.setIdentity(createIdentity("a", "2"));
+    connect(dialer, 2, listener);
+    send(dialer, 2, new byte[] {1});
+    assertThat(received.take().payload).containsExactly(1);
+
+    listener.setIdentity(createIdentity("b", "2"));
+
+    // Only the handshake of a new connection shows the change.
+    sendUntilPeerIdentityIs(dialer, 2, createIdentity("b", "2"));
   }
 
   @Test
@@ -240,6 +272,18 @@ class SystemRuntimeTest {
     while (rejections.count() < 2) {
       send(sender, nodeId, new byte[] {1});
       assertThat(received.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    }
+  }
+
+  private static PeerIdentity createIdentity(String foundingId, String release) {
+    return new PeerIdentity(Map.of("founding_id", foundingId), Map.of("release", release));
+  }
+
+  private static void sendUntilPeerIdentityIs(
+      SystemRuntime sender, int nodeId, PeerIdentity expected) throws InterruptedException {
+    while (!expected.equals(sender.getPeerIdentities().get(nodeId))) {
+      send(sender, nodeId, new byte[] {2});
+      Thread.sleep(10);
     }
   }
 

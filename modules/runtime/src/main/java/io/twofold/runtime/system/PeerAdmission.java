@@ -1,0 +1,64 @@
+package io.twofold.runtime.system;
+
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.PeerIdentity;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides with which peers this node exchanges messages. Thread-safe. */
+final class PeerAdmission {
+  private final String clusterId;
+  private final int nodeId;
+  private final Map<Integer, PeerIdentity> peerIdentities = new ConcurrentSkipListMap<>();
+  private volatile PeerIdentity identity = PeerIdentity.UNSET;
+  private volatile Set<String> revokedNodeNames = Set.of();
+
+  PeerAdmission(String clusterId, int nodeId) {
+    this.clusterId = clusterId;
+    this.nodeId = nodeId;
+  }
+
+  void setIdentity(PeerIdentity newIdentity) {
+    identity = newIdentity;
+  }
+
+  void setRevokedCertificates(Set<String> nodeNames) {
+    revokedNodeNames = Set.copyOf(nodeNames);
+  }
+
+  Map<Integer, PeerIdentity> getPeerIdentities() {
+    return Collections.unmodifiableMap(peerIdentities);
+  }
+
+  Handshake createHandshake(int targetNodeId) {
+    return new Handshake(clusterId, nodeId, targetNodeId, identity);
+  }
+
+  /** Records the sender's identity, or throws unless it means this node of this cluster. */
+  void onHandshake(Handshake handshake) {
+    if (handshake.targetNodeId() != nodeId) {
+      throw new DecodingException(
+          "the peer expects node %d here, but this is node %d"
+              .formatted(handshake.targetNodeId(), nodeId));
+    }
+    if (!handshake.identity().equals(PeerIdentity.UNSET)) {
+      peerIdentities.put(handshake.senderNodeId(), handshake.identity());
+    }
+    if (!handshake.clusterId().equals(clusterId)) {
+      throw new DecodingException("the peer belongs to another cluster");
+    }
+  }
+
+  /**
+   * Returns whether a connection may carry messages.
+   *
+   * @param certifiedNodeName the subject of the peer's certificate, or null without TLS
+   */
+  boolean admits(Handshake handshake, @Nullable String certifiedNodeName) {
+    return identity.matches(handshake.identity())
+        && (certifiedNodeName == null || !revokedNodeNames.contains(certifiedNodeName));
+  }
+}

@@ -66,6 +66,25 @@ So the replica restarts at once without its checkpoint, but its hard state keeps
 floor. That position may be an uncommitted entry, which stalls nothing, because the next term passes it. The files are renamed, and
 deleted only after recovery. The simulator's supervisor no longer accepts a halt for a damaged checkpoint.
 
+## A node that returns to its former host
+
+Release 0.1.0 lost an acknowledged write when a node ran on a second host from a copy of its directory and then returned to the first,
+whose witness still matched the old disk. `IncarnationTest` reproduces it, and R22 is the answer. Choices within the rule:
+
+| Question | Choice |
+|---|---|
+| One number for a node, or for a replica? | For a replica, in its hard state. Replicas reach their floors at different times and have different peers |
+| Ask for the numbers, then propose? | One round: the probe proposes, and repeats if that was too low. A random step of up to 2^32 makes a repeated probe recognizable without a stored nonce. The wall clock is a lower bound, so an empty disk rarely needs the repeat |
+| Refuse a *higher* number too? | No. A learner or a lagging new voter would force a healthy leader to probe. Numbers that a witness can resume increase in real time, so a higher one is never the stale one |
+| Learners | Only one leader records a learner's number, so two starts could each hold one that is unknown to the next leader. A learner therefore never trusts its witness, which costs one answer from the leader |
+| New voters | A voter that joined after the move never saw the probe. Configuration entries carry the leader's numbers |
+
+The cost is one sync before a probe is answered, and eight bytes in each message.
+
+The new random draws moved all seeds, which exposed two older defects. In 4 of 300 seeds a group of two voters stalled: one had lost its checkpoint, and its floor was an
+uncommitted entry that the other lacked. And with equally slow disks everywhere, a leader that happened to trail by 250 ms handed over; the threshold now grows
+with the others' own delay.
+
 ## What went wrong
 
 `RandomFaultTest` found the first three. Each had survived an argument on paper.

@@ -1,5 +1,6 @@
 package io.twofold.raft;
 
+import java.util.random.RandomGenerator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.raft.RaftMessage.Probe;
@@ -19,34 +20,43 @@ import org.jspecify.annotations.Nullable;
  * reach the floor. It has recovered once its own log does.
  *
  * <p>A learner needs only its leader's answer. Otherwise a dead voter could never be replaced.
+ *
+ * <p>A witness waives the probe, but proves only that this host wrote nothing newer. So each probe has the voters accept a higher incarnation, and a replica whose incarnation they refuse probes after all (R22).
  */
 final class DiskRecovery {
   private static final long STALL_WARNING_DELAY_MS = 5_000;
+private static final int INCARNATIONS_PER_MS_LOG2 = 20;
+private static final long MAX_INCARNATION_STEP = 1L << 32;
 
-  private enum Phase {
+private enum Phase {
     PROBING,
     BELOW_FLOOR,
     RECOVERED
   }
 
   private final ReplicaState state;
-  private final Probe probe;
+  private final Runnable onProbingResumed;
 
   /** The latest answer of each peer. All were given after this start, so any mix is valid. */
   private final TreeMap<Integer, ProbeReply> answers = new TreeMap<>();
 
   private final Set<Integer> contactNodeIds = new TreeSet<>();
   private Phase phase;
+private Probe probe;
   private LogPosition floor = LogPosition.ORIGIN;
+private long tickCount;
 
-  private long tickCount;
+DiskRecovery(ReplicaState state, Runnable onProbingResumed) {
+this.state = state;
+this.onProbingResumed = onProbingResumed;
+this.probe = createProbe();
+this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
+}
 
-  DiskRecovery(ReplicaState state) {
-    this.state = state;
-    this.probe = new Probe(state.loop.random().nextLong());
-    boolean intact = state.log.isProvenIntact() && !state.isCheckpointLost();
-    this.phase = intact ? Phase.RECOVERED : Phase.PROBING;
-  }
+/** Only a voter's incarnation is known to all voters, who can refuse it if it is superseded. */
+private boolean isProbeWaived() {
+return state.log.isProvenIntact() && !state.isCheckpointLost() && state.getIncarnation() != Incarnations.NONE && state.isCommittedVoter();
+}
 
   void start() {
     if (isProbing()) {
@@ -93,9 +103,9 @@ final class DiskRecovery {
   }
 
   void onProbeReply(int senderNodeId, ProbeReply reply) {
-    if (phase == Phase.RECOVERED || reply.incarnation() != probe.incarnation()) {
-      return;
-    }
+    if (phase == Phase.RECOVERED || reply.nonce() != probe.nonce()) { return; }
+state.acceptIncarnations(reply.incarnations());
+if (reply.incarnations().get(state.nodeId) != probe.incarnation()) { resumeProbing(); return; }
     answers.put(senderNodeId, reply);
     if (reply.admitsLearner()) {
       setFloor(reply.last());
@@ -104,7 +114,17 @@ final class DiskRecovery {
     }
   }
 
-  /** Ends the recovery if the log has reached the floor. */
+  /** Probes again if a peer knows a later incarnation of this replica than the running one. */
+void onSuperseded(long incarnation) {
+if (!isProbing() && incarnation > state.getIncarnation()) {
+state.logWarning("this node has run on another copy of its data; recovering from peers");
+state.counters.supersededStarts().increment();
+state.acceptIncarnation(state.nodeId, incarnation);
+resumeProbing();
+}
+}
+
+/** Ends the recovery if the log has reached the floor. */
   void checkFloor() {
     if (phase == Phase.BELOW_FLOOR && state.getLastPosition().reaches(floor)) {
       finish();
@@ -113,15 +133,14 @@ final class DiskRecovery {
 
   void vouchForDisk() {
     if (phase != Phase.RECOVERED) {
-      state.logWarning("an operator vouched for the disk; it was " + getStallReason());
-      finish();
+      state.logWarning("an operator vouched for the disk; it was " + getStallReason()); state.setIncarnation(probe.incarnation()); finish();
     }
   }
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */
   ProbeReply createReply(Probe peerProbe, boolean admitsLearner) {
     return new ProbeReply(
-        peerProbe.incarnation(),
+        peerProbe.nonce(), state.getIncarnations(),
         state.getTerm(),
         state.getLastPosition(),
         state.getCommitIndex(),
@@ -143,7 +162,24 @@ final class DiskRecovery {
     };
   }
 
-  private void sendProbes(boolean repeatAnswered) {
+  /**
+ * Proposes a number above all known ones. The random step keeps two starts from proposing the same. The clock only makes it likely that the first proposal of an old disk is accepted.
+ */
+private Probe createProbe() {
+long lowerBound = Math.max(state.getIncarnations().get(state.nodeId), state.loop.wallClockMs() << INCARNATIONS_PER_MS_LOG2);
+RandomGenerator random = state.loop.random();
+return new Probe(random.nextLong(), lowerBound + random.nextLong(1, MAX_INCARNATION_STEP));
+}
+
+private void resumeProbing() {
+phase = Phase.PROBING;
+probe = createProbe();
+answers.clear();
+tickCount = 0;
+onProbingResumed.run();
+}
+
+private void sendProbes(boolean repeatAnswered) {
     if (phase == Phase.RECOVERED) {
       return;
     }
@@ -160,13 +196,18 @@ final class DiskRecovery {
     if (hasNoSource() || !findSilentVoters().isEmpty()) {
       return;
     }
-    // If the peers have lost their checkpoints too, only this shows what the shard once held.
-    LogPosition highest = state.getDiscardedPosition();
-    for (int nodeId : findOtherVoters()) {
-      highest = LogPosition.max(highest, requireNonNull(answers.get(nodeId)).last());
-    }
-    setFloor(highest);
-  }
+LogPosition highest = LogPosition.ORIGIN;
+boolean allRecovered = true;
+for (int nodeId : findOtherVoters()) {
+ProbeReply answer = requireNonNull(answers.get(nodeId));
+highest = LogPosition.max(highest, answer.last());
+allRecovered &= answer.probedVoters().isEmpty();
+}
+// If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
+// must not count: it may end in uncommitted entries, which one remaining voter never passes.
+boolean peersIntact = allRecovered && highest.index() > 0;
+setFloor(peersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition()));
+}
 
   private void setFloor(LogPosition position) {
     if (isProbing()) {
@@ -175,7 +216,8 @@ final class DiskRecovery {
         highestTerm = Math.max(highestTerm, answer.term());
       }
       state.saveVote(highestTerm, HardState.VOTE_FORFEITED);
-      phase = Phase.BELOW_FLOOR;
+      state.setIncarnation(probe.incarnation());
+phase = Phase.BELOW_FLOOR;
     }
     floor = position;
     checkFloor();

@@ -4,21 +4,8 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a replica must have on disk before it answers a vote request.
- *
- * @param votedFor a node id, {@link #NO_VOTE} or {@link #VOTE_FORFEITED}
- * @param committedConfiguration the last configuration entry known to be committed. Without it a
- *     restarted replica would wait for probe answers from voters that were removed and deleted.
- * @param discardedPosition where the log ended when it was discarded with a lost checkpoint, until
- *     the replica has recovered
- */
-record HardState(
-    long term,
-    int votedFor,
-    Provenance provenance,
-    LogPosition committedConfiguration,
-    LogPosition discardedPosition) {
+/** What a replica must have on disk before it answers. {@link ReplicaState} alone changes it. */
+final class HardState {
   /** How the replica came by its log. Ordinals are stored. */
   enum Provenance {
     /** It has not yet caught up with its group for the first time. */
@@ -33,49 +20,54 @@ record HardState(
   /** The replica may have voted in this term and forgotten it (R18). */
   static final int VOTE_FORFEITED = -2;
 
+  long term;
+
+  /** A node id, {@link #NO_VOTE} or {@link #VOTE_FORFEITED}. */
+  int votedFor = NO_VOTE;
+
+  Provenance provenance = Provenance.NEW;
+
+  /**
+   * The last configuration entry known to be committed. Without it a restarted replica would wait
+   * for probe answers from voters that were removed and deleted.
+   */
+  LogPosition committedConfiguration = LogPosition.ORIGIN;
+
+  /** Where the log ended when it was discarded with a lost checkpoint, until it has recovered. */
+  LogPosition discardedPosition = LogPosition.ORIGIN;
+
+  /** The last incarnation that reached its floor on this disk, which a witness resumes (R22). */
+  long recoveredIncarnation = Incarnations.NONE;
+
+  /** Never decrease, and are durable before a probe is answered. */
+  Incarnations acceptedIncarnations = Incarnations.EMPTY;
+
   static HardState fromBytes(byte @Nullable [] bytes) {
+    HardState state = new HardState();
     if (bytes == null) {
-      return new HardState(0, NO_VOTE, Provenance.NEW, LogPosition.ORIGIN, LogPosition.ORIGIN);
+      return state;
     }
     ByteReader reader = StoredFormat.createReader(bytes, "the Raft hard state");
-    return new HardState(
-        reader.readVarint(),
-        reader.readInt(),
-        reader.readEnum(Provenance.values()),
-        LogPosition.decode(reader),
-        reader.hasRemaining() ? LogPosition.decode(reader) : LogPosition.ORIGIN);
-  }
-
-  HardState withVote(long newTerm, int newVotedFor) {
-    return new HardState(
-        newTerm, newVotedFor, provenance, committedConfiguration, discardedPosition);
-  }
-
-  HardState withCheckpointLost(LogPosition last) {
-    return new HardState(
-        term,
-        votedFor,
-        Provenance.CHECKPOINT_LOST,
-        committedConfiguration,
-        LogPosition.max(last, discardedPosition));
-  }
-
-  HardState withRecoveryComplete() {
-    return new HardState(
-        term, votedFor, Provenance.RECOVERED, committedConfiguration, LogPosition.ORIGIN);
-  }
-
-  HardState withCommittedConfiguration(LogPosition position) {
-    return new HardState(term, votedFor, provenance, position, discardedPosition);
+    state.term = reader.readVarint();
+    state.votedFor = reader.readInt();
+    state.provenance = reader.readEnum(Provenance.values());
+    state.committedConfiguration = LogPosition.decode(reader);
+    if (reader.hasRemaining()) {
+      state.discardedPosition = LogPosition.decode(reader);
+    }
+    if (StoredFormat.hasIncarnations(bytes)) {
+      state.recoveredIncarnation = reader.readLong();
+      state.acceptedIncarnations = Incarnations.decode(reader);
+    }
+    return state;
   }
 
   byte[] toBytes() {
     ByteWriter writer = StoredFormat.createWriter();
-    committedConfiguration.encode(
-        writer.writeVarint(term).writeInt(votedFor).writeEnum(provenance));
-    if (provenance == Provenance.CHECKPOINT_LOST) {
-      discardedPosition.encode(writer);
-    }
+    writer.writeVarint(term).writeInt(votedFor).writeEnum(provenance);
+    committedConfiguration.encode(writer);
+    discardedPosition.encode(writer);
+    acceptedIncarnations.encode(writer.writeLong(recoveredIncarnation));
     return writer.toByteArray();
   }
 }

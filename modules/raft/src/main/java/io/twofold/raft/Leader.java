@@ -32,7 +32,8 @@ final class Leader implements RaftRole {
   private final ReadIndexQueue reads = new ReadIndexQueue();
   private final PeerSet peers;
   private final MembershipChange membership;
-  private final long firstIndex;
+  private final SlowDiskDetector slowDisk;
+private final long firstIndex;
   private final Runnable flushTask = this::flush;
 
   private Phase phase = Phase.STARTING;
@@ -42,11 +43,6 @@ final class Leader implements RaftRole {
   private int successorNodeId = ReplicaState.NO_NODE;
   private int transferTicks;
 
-  /** An index that a quorum of the other voters had synced {@link #diskLagTicks} ago. */
-  private long peerSyncedIndex;
-
-  private int diskLagTicks;
-
   Leader(ReplicaState state, StateMachine stateMachine, Applier applier, Runnable onStepDown) {
     this.state = state;
     this.stateMachine = stateMachine;
@@ -54,7 +50,8 @@ final class Leader implements RaftRole {
     this.onStepDown = onStepDown;
     this.peers = new PeerSet(state, nodeId -> new Replicator(state, stateMachine, reads, nodeId));
     this.membership = new MembershipChange(state);
-    this.firstIndex = state.log.getLastIndex() + 1;
+    this.slowDisk = new SlowDiskDetector(state.timing);
+this.firstIndex = state.log.getLastIndex() + 1;
   }
 
   @Override
@@ -71,13 +68,13 @@ final class Leader implements RaftRole {
   public void onTick() {
     peers.onTick();
     evictCache();
-    measureDiskLag();
+    slowDisk.onTick(state.log.getLastIndex(), syncedIndex, peers.getQuorumMatchIndex(0));
     if (!state.getConfiguration().hasQuorum(peers::isReachable)) {
       state.counters.quorumLosses().increment();
       stepDown("a quorum of " + state.getConfiguration() + " is silent");
     } else if (successorNodeId != ReplicaState.NO_NODE) {
       continueTransfer();
-    } else if (diskLagTicks >= state.timing.diskLagTicks()) {
+    } else if (slowDisk.isLocalDiskSlow()) {
       if (handOverToBestVoter("the local disk is slower than the others")) {
         state.counters.slowDiskTransfers().increment();
       }
@@ -238,15 +235,6 @@ final class Leader implements RaftRole {
       }
     }
     state.log.evictCache(index);
-  }
-
-  private void measureDiskLag() {
-    if (syncedIndex < peerSyncedIndex) {
-      diskLagTicks++;
-    } else {
-      diskLagTicks = 0;
-      peerSyncedIndex = peers.getQuorumMatchIndex(0);
-    }
   }
 
   private void advanceMembership() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that asks for a vote or an acknowledgement carries a random {@code session}, which
  * the reply repeats. The requester draws a new one when it learns that the peer has restarted, and
- * so discards the replies that are still in flight from before the restart (R18).
+ * so discards the replies that are still in flight from before the restart (R18). Every message is followed by the incarnation of its sender (R22).
  */
 sealed interface RaftMessage extends Message {
   /** The first byte of a message. New kinds go last. */
@@ -27,8 +27,7 @@ sealed interface RaftMessage extends Message {
     TIMEOUT_NOW(reader -> new TimeoutNow(reader.readVarint())),
     SNAPSHOT_CHUNK(SnapshotChunk::decode),
     SNAPSHOT_REPLY(SnapshotReply::decode),
-    PROBE(reader -> new Probe(reader.readLong())),
-    PROBE_REPLY(ProbeReply::decode);
+    PROBE(reader -> new Probe(reader.readLong(), reader.readLong())), PROBE_REPLY(ProbeReply::decode), SUPERSEDED(reader -> new Superseded(reader.readLong()));
 
     private static final Kind[] VALUES = values();
 
@@ -218,25 +217,30 @@ sealed interface RaftMessage extends Message {
     }
   }
 
-  /** Announces a start. {@code incarnation} is random, and proves a reply to be fresh. */
-  record Probe(long incarnation) implements RaftMessage {
+  /** Refuses a message because the sender's node has since had the higher {@code incarnation}. */
+record Superseded(long incarnation) implements RaftMessage {
+@Override public void encode(ByteWriter writer) { writer.writeEnum(Kind.SUPERSEDED).writeLong(incarnation); }
+}
+
+/** Announces a start and proposes its incarnation. {@code nonce} proves a reply to be fresh. */
+record Probe(long nonce, long incarnation) implements RaftMessage {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeEnum(Kind.PROBE).writeLong(incarnation);
+      writer.writeEnum(Kind.PROBE).writeLong(nonce).writeLong(incarnation);
     }
   }
 
   /**
    * A replica's state after it has discarded the prober's earlier votes and acknowledgements.
    *
-   * @param voters the voters of the last committed configuration and of all later ones
+   * @param incarnations the prober's is durable, and is the proposed one unless that was too low
+ * @param voters the voters of the last committed configuration and of all later ones
    * @param probedVoters while the sender is itself recovering, the newest voters that it has heard
    *     of
    * @param admitsLearner whether the sender is a leader, confirmed by a quorum since the probe
    *     arrived, and the prober is not among {@code voters}
    */
-  record ProbeReply(
-      long incarnation,
+  record ProbeReply( long nonce, Incarnations incarnations,
       long term,
       LogPosition last,
       long commitIndex,
@@ -246,7 +250,7 @@ sealed interface RaftMessage extends Message {
       implements RaftMessage {
     static ProbeReply decode(ByteReader reader) {
       return new ProbeReply(
-          reader.readLong(),
+          reader.readLong(), Incarnations.decode(reader),
           reader.readVarint(),
           LogPosition.decode(reader),
           reader.readVarint(),
@@ -257,7 +261,7 @@ sealed interface RaftMessage extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      last.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(incarnation).writeVarint(term));
+      incarnations.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce)); last.encode(writer.writeVarint(term));
       Configuration.encodeNodeIds(voters, writer.writeVarint(commitIndex));
       Configuration.encodeNodeIds(probedVoters, writer);
       writer.writeBoolean(admitsLearner);

@@ -1,5 +1,6 @@
 package io.twofold.raft;
 
+import io.twofold.raft.RaftMessage.Superseded;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
@@ -32,7 +33,7 @@ import java.util.Map;
  * candidate           -> leader               on a quorum of votes
  * candidate           -> follower             on a message from this term's leader
  * leader              -> follower             on a silent quorum or a failed handover
- * any                 -> follower             on a message with a higher term
+ * any                 -> follower             on a higher term, or when its incarnation is refused
  * </pre>
  */
 public final class RaftReplica implements RaftGroup {
@@ -47,7 +48,7 @@ public final class RaftReplica implements RaftGroup {
   private final Checkpointer checkpointer;
   private final SnapshotReceiver snapshotReceiver;
   private final DiskRecovery recovery;
-  private final Map<Integer, Long> peerIncarnations = new HashMap<>();
+  private final ProbeResponder probeResponder;
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
@@ -64,7 +65,8 @@ public final class RaftReplica implements RaftGroup {
     this.applier = new Applier(state, stateMachine, checkpointIndex, this::onApplied);
     this.checkpointer = new Checkpointer(state, stateMachine, applier);
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
-    this.recovery = new DiskRecovery(state);
+    this.recovery = new DiskRecovery(state, this::becomeFollower);
+this.probeResponder = new ProbeResponder(state, recovery, this::confirmLeadership);
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
   }
@@ -143,8 +145,7 @@ public final class RaftReplica implements RaftGroup {
 
   @Override
   public RaftStatus getStatus() {
-
-    return new RaftStatus(
+return new RaftStatus(
         state.getTerm(),
         role.getLeaderNodeId(),
         state.getCommitIndex(),
@@ -195,19 +196,27 @@ public final class RaftReplica implements RaftGroup {
 
   private void onMessage(int senderNodeId, ByteReader reader) {
     recovery.onContact(senderNodeId);
-    switch (RaftMessage.decode(reader)) {
+    RaftMessage received = RaftMessage.decode(reader); long senderIncarnation = reader.readLong(); switch (received) {
       case Probe probe -> onProbe(senderNodeId, probe);
       case ProbeReply reply -> onProbeReply(senderNodeId, reply);
-
-      case TermMessage message -> {
-        if (!recovery.isProbing() && checkTerm(senderNodeId, message)) {
+case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
+case TermMessage message -> { if (checkIncarnation(senderNodeId, senderIncarnation) && !recovery.isProbing() && checkTerm(senderNodeId, message)) {
           dispatch(senderNodeId, message);
         }
       }
     }
   }
 
-  /** Adopts a higher term, and returns whether the message belongs to the current one. */
+  /**
+ * Refuses an earlier incarnation (R22). A later one is accepted: it has completed its probe, which a learner or a removed voter may have missed.
+ */
+private boolean checkIncarnation(int senderNodeId, long incarnation) {
+boolean current = state.acceptIncarnation(senderNodeId, incarnation);
+if (!current) { state.counters.discardedReplies().increment(); state.send(senderNodeId, new Superseded(state.getIncarnations().get(senderNodeId))); }
+return current;
+}
+
+/** Adopts a higher term, and returns whether the message belongs to the current one. */
   private boolean checkTerm(int senderNodeId, TermMessage message) {
     if (message.term() > state.getTerm()) {
       if (role instanceof Leader) {
@@ -254,25 +263,12 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void onProbe(int senderNodeId, Probe probe) {
-    Long previousIncarnation = peerIncarnations.put(senderNodeId, probe.incarnation());
-    if (previousIncarnation == null || previousIncarnation != probe.incarnation()) {
-      role.onPeerRestart(senderNodeId);
-      recovery.onPeerProbe(senderNodeId);
-    }
-    ProbeReply reply = recovery.createReply(probe, false);
-    state.send(senderNodeId, reply);
-    if (!reply.voters().contains(senderNodeId)) {
-      // A current leader's committed configuration holds all committed entries and decides all
-      // later elections, so nothing that a node outside it once promised still matters.
-      confirmLeadership(
-          () -> {
-            ProbeReply admission = recovery.createReply(probe, true);
-            if (!admission.voters().contains(senderNodeId)) {
-              state.send(senderNodeId, admission);
-            }
-          });
-    }
-  }
+if (probeResponder.recordProbe(senderNodeId, probe)) {
+role.onPeerRestart(senderNodeId);
+recovery.onPeerProbe(senderNodeId);
+}
+probeResponder.answerProbe(senderNodeId, probe);
+}
 
   private void onProbeReply(int senderNodeId, ProbeReply reply) {
     boolean wasProbing = recovery.isProbing();
@@ -362,10 +358,12 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void becomePreVoteCandidate() {
+Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
     changeRole(new Candidate(state, true, 1, this::becomeCandidate, this::onElectionTimeout));
   }
 
   private void becomeCandidate() {
+Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
     state.saveVote(state.getTerm() + 1, state.nodeId);
     state.counters.elections().increment();
     snapshotReceiver.abort();
@@ -376,6 +374,9 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void becomeLeader() {
+Invariants.check(role instanceof Candidate && state.getVotedFor() == state.nodeId, "only a candidate that voted for itself leads");
+Invariants.check(state.getLastPosition().term() < state.getTerm(), "a term has no entry before its leader");
+Invariants.check(recovery.permitsVoteFor(state.getLastPosition()), "a leader's log reaches its floor");
     electionCount = 0;
     state.counters.electionsWon().increment();
     state.logInfo("elected leader of " + state.getConfiguration());
@@ -384,7 +385,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   private void changeRole(RaftRole next) {
-    RaftRole previous = role;
+    Invariants.check(!state.isClosed() || next instanceof Follower, "a closed replica only follows");
+RaftRole previous = role;
     role = next;
     previous.stop();
     next.start();

@@ -32,9 +32,14 @@ final class ReplicaState {
   final ConfigurationHistory configurations;
 
   private final RaftOptions options;
-  private KnownPlacement placement;
-  private HardState hardState;
-  private long commitIndex;
+  private final HardState hardState;
+private KnownPlacement placement;
+
+/** The number that this replica's messages carry (R22). */
+private long incarnation;
+
+
+private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
   private long membershipVersion;
@@ -53,6 +58,7 @@ final class ReplicaState {
     this.counters = RaftCounters.register(meters);
     this.configurations = new ConfigurationHistory(Configuration.of(options.initialVoters()));
     this.hardState = HardState.fromBytes(log.getHardState());
+this.incarnation = hardState.recoveredIncarnation;
   }
 
   /**
@@ -69,19 +75,20 @@ final class ReplicaState {
       logWarning(
           "the checkpoint ends at index %d but the log begins after %d; recovering from peers"
               .formatted(checkpointIndex, log.getBaseIndex()));
-      saveHardState(hardState.withCheckpointLost(getLastPosition()));
+      hardState.provenance = Provenance.CHECKPOINT_LOST;
+hardState.discardedPosition = LogPosition.max(getLastPosition(), getDiscardedPosition());
+saveHardState();
     }
     if (checkpoint.position().term() > getTerm()) {
       saveVote(checkpoint.position().term(), HardState.VOTE_FORFEITED);
     }
     adoptCheckpoint(checkpoint);
     for (LogEntry entry : log.getControlEntries()) {
-      if (entry.index() > checkpointIndex) {
-        configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
+      if (entry.index() > checkpointIndex) { addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
       }
     }
-    if (containsEntry(hardState.committedConfiguration())) {
-      advanceCommitIndex(hardState.committedConfiguration().index());
+    if (containsEntry(hardState.committedConfiguration)) {
+      advanceCommitIndex(hardState.committedConfiguration.index());
     }
     return checkpointIndex;
   }
@@ -93,14 +100,14 @@ final class ReplicaState {
       log.reset(position.index(), position.term());
       configurations.truncate(position.index() + 1);
     }
-    configurations.add(position.index(), checkpoint.configuration());
+    addConfiguration(position.index(), checkpoint.configuration());
     advanceCommitIndex(position.index());
   }
 
   /** Returns the voters that a learner was created for until it first catches up, or else none. */
   List<Integer> getVotersToJoin() {
     boolean joining =
-        hardState.provenance() != Provenance.RECOVERED && !options.initialVoters().contains(nodeId);
+        hardState.provenance != Provenance.RECOVERED && !options.initialVoters().contains(nodeId);
     return joining ? placement.voters() : List.of();
   }
 
@@ -123,39 +130,57 @@ final class ReplicaState {
   }
 
   long getTerm() {
-    return hardState.term();
+    return hardState.term;
   }
 
   int getVotedFor() {
-    return hardState.votedFor();
+    return hardState.votedFor;
   }
 
   void saveVote(long term, int votedFor) {
     Invariants.check(term >= getTerm(), "the term never decreases");
-    saveHardState(hardState.withVote(term, votedFor));
+    Invariants.check(term > getTerm() || getVotedFor() == HardState.NO_VOTE || votedFor == getVotedFor() || votedFor == HardState.VOTE_FORFEITED, "a replica votes once in a term");
+if (term != getTerm() || votedFor != getVotedFor()) { hardState.term = term; hardState.votedFor = votedFor; saveHardState(); }
   }
 
   boolean isCheckpointLost() {
-    return hardState.provenance() == Provenance.CHECKPOINT_LOST;
+    return hardState.provenance == Provenance.CHECKPOINT_LOST;
   }
 
   /** Returns the end of the log that was discarded with a lost checkpoint, or else the origin. */
   LogPosition getDiscardedPosition() {
-    return hardState.discardedPosition();
+    return hardState.discardedPosition;
   }
 
   /** Records that the log holds everything that the disk may have lost before this start. */
   void markRecovered() {
-    saveHardState(hardState.withRecoveryComplete());
+    hardState.provenance = Provenance.RECOVERED; hardState.discardedPosition = LogPosition.ORIGIN; hardState.recoveredIncarnation = incarnation; saveHardState();
     log.markRecovered();
   }
 
-  private void saveHardState(HardState changed) {
-    if (!changed.equals(hardState)) {
-      hardState = changed;
-      log.saveHardState(changed.toBytes());
-    }
-  }
+long getIncarnation() { return incarnation; }
+
+void setIncarnation(long number) {
+Invariants.check(number >= incarnation, "the incarnation never decreases");
+incarnation = number;
+acceptIncarnation(nodeId, number);
+}
+
+Incarnations getIncarnations() { return hardState.acceptedIncarnations; }
+
+/** Records a node's incarnation, unless a higher one is known. Returns whether it is current. */
+boolean acceptIncarnation(int replicaNodeId, long number) {
+long knownNumber = getIncarnations().get(replicaNodeId);
+if (number > knownNumber) { acceptIncarnations(Incarnations.EMPTY.raise(replicaNodeId, number)); }
+return number >= knownNumber;
+}
+
+void acceptIncarnations(Incarnations reported) {
+Incarnations merged = getIncarnations().merge(reported);
+if (!merged.equals(getIncarnations())) { hardState.acceptedIncarnations = merged; saveHardState(); }
+}
+
+private void saveHardState() { log.saveHardState(hardState.toBytes()); }
 
   long getCommitIndex() {
     return commitIndex;
@@ -179,8 +204,8 @@ final class ReplicaState {
       return;
     }
     recordedConfigurationIndex = index;
-    if (index > hardState.committedConfiguration().index()) {
-      saveHardState(hardState.withCommittedConfiguration(getPosition(index)));
+    if (index > hardState.committedConfiguration.index()) {
+      hardState.committedConfiguration = getPosition(index); saveHardState();
     }
     Configuration configuration = configurations.getAt(index);
     if (!configuration.isJoint()) {
@@ -192,7 +217,14 @@ final class ReplicaState {
     return configurations.getLatest();
   }
 
-  boolean isConfigurationCommitted() {
+  private void addConfiguration(long index, Configuration configuration) {
+configurations.add(index, configuration);
+acceptIncarnations(configuration.incarnations());
+}
+
+boolean isCommittedVoter() { return configurations.getAt(commitIndex).isVoter(nodeId); }
+
+boolean isConfigurationCommitted() {
     return configurations.getLatestIndex() <= commitIndex;
   }
 
@@ -247,8 +279,7 @@ final class ReplicaState {
     }
     log.append(entry);
     appendedByteCount += getSize(entry);
-    if (entry.type() == EntryType.CONFIGURATION) {
-      configurations.add(entry.index(), Configuration.fromBytes(entry.payload()));
+    if (entry.type() == EntryType.CONFIGURATION) { addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
     }
   }
 
@@ -276,8 +307,8 @@ final class ReplicaState {
     return ticksSinceSync;
   }
 
-  void send(int targetNodeId, RaftMessage message) {
-    loop.send(targetNodeId, options.address(), message);
+  /** Sends a message, followed by this replica's incarnation. */
+void send(int targetNodeId, RaftMessage message) { loop.send(targetNodeId, options.address(), writer -> { message.encode(writer); writer.writeLong(incarnation); });
   }
 
   boolean isClosed() {

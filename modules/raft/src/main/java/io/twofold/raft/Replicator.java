@@ -1,5 +1,6 @@
 package io.twofold.raft;
 
+import io.twofold.runtime.Invariants;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.Rejection;
@@ -30,23 +31,47 @@ final class Replicator {
   private final StateMachine stateMachine;
   private final ReadIndexQueue reads;
   private final int nodeId;
+
+  /** Random, and repeated by each reply, so that replies to an earlier replicator do not count. */
   private final long session;
+
   private final Throttle throttle;
+
+  /** The unacknowledged appends in index order. Empty unless the mode is PIPELINING. */
   private final ArrayDeque<InFlight> inFlight = new ArrayDeque<>();
 
-  private Mode mode = Mode.PIPELINING;
-  private @Nullable SnapshotSender snapshotSender;
-  private @Nullable CatchUp catchUp;
-  private long nextIndex;
-  private long matchIndex;
-  private long appliedIndex;
+  /** The sum over {@link #inFlight}. It exceeds its limit by at most one message. */
   private long inFlightBytes;
+
+  private Mode mode = Mode.PIPELINING;
+
+  /** Present exactly while the mode is SENDING_SNAPSHOT. */
+  private @Nullable SnapshotSender snapshotSender;
+
+  /** Present from the start of a snapshot until all entries are sent or the peer is unreachable. */
+  private @Nullable CatchUp catchUp;
+
+  /** The next entry to send: {@code matchIndex < nextIndex <= last index + 1}. */
+  private long nextIndex;
+
+  /** The peer has synced the leader's entries up to this index. Never decreases. */
+  private long matchIndex;
+
+  /** The highest index that the peer has reported as applied. Never decreases. */
+  private long appliedIndex;
+
+  /** ReadIndex rounds: {@code confirmedRound <= sentRound <= reads.getRound()}. */
   private long sentRound;
+
   private long confirmedRound;
+
+  /** The ticks since the last reply, up to {@link Timing#unreachableTicks}. */
   private int silentTicks;
 
+  /** At most one read of the log is pending, and no entry is sent meanwhile. */
   private boolean readingLog;
 
+  /** Once set, a pending read of the log sends nothing. */
   private boolean stopped;
 
   Replicator(ReplicaState state, StateMachine stateMachine, ReadIndexQueue reads, int nodeId) {
@@ -132,6 +157,7 @@ final class Replicator {
     if (reply.rejection() != null) {
       onRejection(reply.rejection());
     }
+Invariants.check(matchIndex < nextIndex && nextIndex <= state.log.getLastIndex() + 1, "the next index follows the match index and the log reaches it");
     sendEntries();
   }
 
@@ -149,8 +175,7 @@ final class Replicator {
   }
 
   private void acknowledge(long index) {
-
-    matchIndex = Math.max(matchIndex, index);
+matchIndex = Math.max(matchIndex, index);
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= matchIndex) {
       inFlightBytes -= inFlight.removeFirst().byteCount;
     }

@@ -6,7 +6,7 @@ import io.twofold.runtime.DecodingException;
 
 /** The version byte that begins each value that Raft stores. */
 final class StoredFormat {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
   private StoredFormat() {}
 
@@ -17,10 +17,13 @@ final class StoredFormat {
   static ByteReader createReader(byte[] bytes, String valueName) {
     ByteReader reader = new ByteReader(bytes);
     int version = reader.readByte();
-    if (version != VERSION) {
+    if (version < 1 || version > VERSION) {
       throw new DecodingException(
-          valueName + " has format version " + version + ", expected " + VERSION);
+          valueName + " has format version " + version + ", expected 1 to " + VERSION);
     }
     return reader;
   }
+
+/** Returns whether a stored value ends with the fields of R22, which version 1 lacks. */
+static boolean hasIncarnations(byte[] bytes) { return bytes[0] >= 2; }
 }

@@ -73,10 +73,10 @@ class DiskRecoveryTest {
     RaftCluster cluster = RaftCluster.startWithLeader(3);
     cluster.eraseDisk(2, POWER_LOSS);
     Cancellable lostAppends = cluster.network.drop(matchMessages(Append.class));
-    cluster.getNode(1).setMaxWorkerDelayMs(10_000_000);
-    cluster.propose(1);
-    cluster.startNode(2);
-    cluster.world.runFor(100);
+    // Node 1 must sync the new incarnation before its disk stalls.
+Cancellable lostReplies = cluster.network.drop(matchMessages(ProbeReply.class));
+cluster.startNode(2); cluster.world.runFor(20);
+cluster.getNode(1).setMaxWorkerDelayMs(10_000_000); cluster.propose(1); lostReplies.cancel(); cluster.world.runFor(100);
     assertThat(cluster.getStatus(2).stallReason()).contains("to index 7 of term 1");
 
     cluster.getNode(1).setMaxWorkerDelayMs(1);
@@ -243,4 +243,18 @@ class DiskRecoveryTest {
     assertThat(cluster.findLeaders()).isEmpty();
     assertThat(cluster.getStatus(1).stallReason()).contains("the checkpoint is lost");
   }
+
+@Test void leaderOfTwoVotersThatLostItsCheckpointDoesNotWaitForItsUncommittedEntries() {
+RaftCluster cluster = new RaftCluster(11, 2);
+cluster.commit(1_500);
+cluster.world.runFor(3_000);
+cluster.network.isolate(1);
+cluster.propose(1);
+cluster.world.runFor(20);
+cluster.eraseCheckpoint(1, PROCESS_KILL);
+cluster.network.heal();
+cluster.startNode(1);
+cluster.awaitConvergence();
+assertThat(cluster.getStateMachine(1).getCommands()).hasSize(1_500);
+}
 }

@@ -41,7 +41,10 @@ final class RaftCluster {
 
   record DiskImage(SimulatedDisk.Image log, Checkpoint checkpoint) {}
 
-  private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
+  /** A host that a node has left, with the data directory and the witness that stayed there. */
+record FormerHost(int nodeId, DiskImage image, Runnable restoreWitness) {}
+
+private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
 
   final SimulatedWorld world;
   final SimulatedNetwork network;
@@ -237,7 +240,21 @@ final class RaftCluster {
     checkpoints.put(nodeId, image.checkpoint);
   }
 
-  /** Stops a node and empties its disk. */
+  /** Restarts a node on a host without a witness, from a copy of its data directory. */
+FormerHost moveToNewHost(int nodeId) {
+Runnable restoreWitness = getNode(nodeId).moveToNewHost();
+FormerHost formerHost = new FormerHost(nodeId, takeImage(nodeId), restoreWitness);
+startNode(nodeId);
+return formerHost;
+}
+
+void returnToHost(FormerHost host) {
+host.restoreWitness.run();
+restoreImage(host.nodeId, host.image, CrashMode.PROCESS_KILL);
+startNode(host.nodeId);
+}
+
+/** Stops a node and empties its disk. */
   void eraseDisk(int nodeId, CrashMode mode) {
     eraseCheckpoint(nodeId, mode);
     getNode(nodeId).disk().erase();

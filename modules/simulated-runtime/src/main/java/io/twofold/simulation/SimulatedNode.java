@@ -19,9 +19,10 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final Consumer<NodeRuntime> program;
   private final SimulatedDisk disk;
-  private final SimulatedWitness witness = new SimulatedWitness();
+  
   private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
-  private @Nullable SimulatedProcess process;
+  private SimulatedWitness witness = new SimulatedWitness();
+private @Nullable SimulatedProcess process;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
 
@@ -90,7 +91,22 @@ public final class SimulatedNode {
     }
   }
 
-  public void restart(CrashMode mode) {
+  /**
+   * Kills the process and gives the node the empty shared memory of another host. Returns the task
+   * that kills it again and gives it back this host's. The caller copies the disk.
+   */
+  public Runnable moveToNewHost() {
+    SimulatedWitness formerWitness = witness;
+    replaceWitness(new SimulatedWitness());
+    return () -> replaceWitness(formerWitness);
+  }
+
+  private void replaceWitness(SimulatedWitness newWitness) {
+    crash(CrashMode.PROCESS_KILL);
+    witness = newWitness;
+  }
+
+public void restart(CrashMode mode) {
     crash(mode);
     start();
   }

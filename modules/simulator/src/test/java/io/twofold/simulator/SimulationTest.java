@@ -48,7 +48,8 @@ class SimulationTest {
             "twofold.document.inherited.intents",
             "twofold.log.disk.reads",
             "twofold.raft.snapshots.installed",
-            "twofold.raft.truncations",
+            "twofold.raft.starts.superseded",
+"twofold.raft.truncations",
             "twofold.storage.disk.reads");
   }
 

@@ -39,7 +39,7 @@ public final class RuntimeSettings {
           "witness_directory",
           "/dev/shm",
           "A directory in memory, for the proof that a restarted node's disk is intact. If it is"
-              + " absent, a restarted node must hear from all other replicas.",
+              + " absent or on a disk, a restarted node must hear from all other replicas.",
           Path::of);
 
   public static final Setting<Long> BUFFER_BUDGET =

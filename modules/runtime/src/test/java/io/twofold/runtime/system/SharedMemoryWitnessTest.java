@@ -1,0 +1,37 @@
+package io.twofold.runtime.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+class SharedMemoryWitnessTest {
+  private static final String CLUSTER_ID = "witness-test-" + ProcessHandle.current().pid();
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void valueInAMemoryFileSystemOutlivesItsWriter() throws IOException {
+    assertThat(writeAndReopen(Settings.DEFAULTS)).containsExactly(7);
+  }
+
+  @Test
+  void directoryOnADiskProvesNothing() throws IOException {
+    Settings settings =
+        Settings.DEFAULTS.with(
+            RuntimeSettings.WITNESS_DIRECTORY.key(), Path.of("target").toAbsolutePath().toString());
+    assertThat(writeAndReopen(settings)).isNull();
+  }
+
+  private static byte[] writeAndReopen(Settings settings) throws IOException {
+    try {
+      SharedMemoryWitness.open(CLUSTER_ID, 1, settings).write(new byte[] {7});
+      return SharedMemoryWitness.open(CLUSTER_ID, 1, settings).read();
+    } finally {
+      SharedMemoryWitness.deleteAll(CLUSTER_ID, settings);
+    }
+  }
+}

@@ -113,6 +113,7 @@ final class LocalReplicas implements Topology.Listener {
                   shard,
                   loop,
                   () -> topology.getMetadata().getReplicas(shard),
+                  () -> true,
                   services.apply(shard, loop),
                   agent::attach));
     }

@@ -71,7 +71,9 @@ final class Checkpointer {
               state.timing.toTicks(MAX_STAGGER_MS));
       ticksUntilCheckpoint = state.loop.random().nextInt(staggerTicks);
     }
-    return ticksUntilCheckpoint-- == 0 || state.log.isCongested();
+    return ticksUntilCheckpoint-- == 0
+        || state.log.isCongested()
+        || state.log.isReclamationOverdue();
   }
 
   private void startCheckpoint(long index) {

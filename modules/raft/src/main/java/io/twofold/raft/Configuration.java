@@ -16,14 +16,19 @@ import java.util.function.IntToLongFunction;
  * @param version that of the change which produced this configuration, or 0 for the first
  * @param incarnations those that the leader knew, so that a new voter refuses the earlier ones
  */
-record Configuration(long version, List<Integer> voters, List<Integer> outgoingVoters, Incarnations incarnations) {
+record Configuration(
+    long version, List<Integer> voters, List<Integer> outgoingVoters, Incarnations incarnations) {
   static Configuration of(List<Integer> voters) {
     return new Configuration(0, List.copyOf(voters), List.of(), Incarnations.EMPTY);
   }
 
   static Configuration fromBytes(byte[] bytes) {
     ByteReader reader = StoredFormat.createReader(bytes, "a Raft configuration");
-    return new Configuration(reader.readVarint(), decodeNodeIds(reader), decodeNodeIds(reader), StoredFormat.hasIncarnations(bytes) ? Incarnations.decode(reader) : Incarnations.EMPTY);
+    return new Configuration(
+        reader.readVarint(),
+        decodeNodeIds(reader),
+        decodeNodeIds(reader),
+        StoredFormat.hasIncarnations(bytes) ? Incarnations.decode(reader) : Incarnations.EMPTY);
   }
 
   static List<Integer> decodeNodeIds(ByteReader reader) {
@@ -38,7 +43,7 @@ record Configuration(long version, List<Integer> voters, List<Integer> outgoingV
     ByteWriter writer = StoredFormat.createWriter().writeVarint(version);
     encodeNodeIds(voters, writer);
     encodeNodeIds(outgoingVoters, writer);
-incarnations.encode(writer);
+    incarnations.encode(writer);
     return writer.toByteArray();
   }
 

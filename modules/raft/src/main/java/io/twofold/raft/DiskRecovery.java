@@ -1,14 +1,12 @@
 package io.twofold.raft;
 
-import java.util.random.RandomGenerator;
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +19,19 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A learner needs only its leader's answer. Otherwise a dead voter could never be replaced.
  *
- * <p>A witness waives the probe, but proves only that this host wrote nothing newer. So each probe has the voters accept a higher incarnation, and a replica whose incarnation they refuse probes after all (R22).
+ * <p>A witness waives the probe, but proves only that this host wrote nothing newer. So each probe
+ * has the voters accept a higher incarnation, and a replica whose incarnation they refuse probes
+ * after all (R22).
+ *
+ * <p>A majority of empty replicas sets no floor unless the group is new: it is lost (R21).
  */
 final class DiskRecovery {
+  private static final long NEVER = Long.MAX_VALUE;
   private static final long STALL_WARNING_DELAY_MS = 5_000;
-private static final int INCARNATIONS_PER_MS_LOG2 = 20;
-private static final long MAX_INCARNATION_STEP = 1L << 32;
+  private static final int INCARNATIONS_PER_MS_LOG2 = 20;
+  private static final long MAX_INCARNATION_STEP = 1L << 32;
 
-private enum Phase {
+  private enum Phase {
     PROBING,
     BELOW_FLOOR,
     RECOVERED
@@ -42,21 +45,27 @@ private enum Phase {
 
   private final Set<Integer> contactNodeIds = new TreeSet<>();
   private Phase phase;
-private Probe probe;
+  private Probe probe;
   private LogPosition floor = LogPosition.ORIGIN;
-private long tickCount;
+  private long tickCount;
 
-DiskRecovery(ReplicaState state, Runnable onProbingResumed) {
-this.state = state;
-this.onProbingResumed = onProbingResumed;
-this.probe = createProbe();
-this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
-}
+  /** The tick from which an operator has accepted whatever the answering peers lack. */
+  private long lossAcceptedTick = NEVER;
 
-/** Only a voter's incarnation is known to all voters, who can refuse it if it is superseded. */
-private boolean isProbeWaived() {
-return state.log.isProvenIntact() && !state.isCheckpointLost() && state.getIncarnation() != Incarnations.NONE && state.isCommittedVoter();
-}
+  DiskRecovery(ReplicaState state, Runnable onProbingResumed) {
+    this.state = state;
+    this.onProbingResumed = onProbingResumed;
+    this.probe = createProbe();
+    this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
+  }
+
+  /** Only a voter's incarnation is known to all voters, who can refuse it if it is superseded. */
+  private boolean isProbeWaived() {
+    return state.log.isProvenIntact()
+        && !state.isCheckpointLost()
+        && state.getIncarnation() != Incarnations.NONE
+        && state.isCommittedVoter();
+  }
 
   void start() {
     if (isProbing()) {
@@ -94,6 +103,9 @@ return state.log.isProvenIntact() && !state.isCheckpointLost() && state.getIncar
       return;
     }
     tickCount++;
+    if (tickCount == lossAcceptedTick) {
+      evaluateAnswers();
+    }
     checkFloor();
     sendProbes(tickCount % state.timing.electionTicks() == 0);
     String stallReason = getStallReason();
@@ -103,9 +115,14 @@ return state.log.isProvenIntact() && !state.isCheckpointLost() && state.getIncar
   }
 
   void onProbeReply(int senderNodeId, ProbeReply reply) {
-    if (phase == Phase.RECOVERED || reply.nonce() != probe.nonce()) { return; }
-state.acceptIncarnations(reply.incarnations());
-if (reply.incarnations().get(state.nodeId) != probe.incarnation()) { resumeProbing(); return; }
+    if (phase == Phase.RECOVERED || reply.nonce() != probe.nonce()) {
+      return;
+    }
+    state.acceptIncarnations(reply.incarnations());
+    if (reply.incarnations().get(state.nodeId) != probe.incarnation()) {
+      resumeProbing();
+      return;
+    }
     answers.put(senderNodeId, reply);
     if (reply.admitsLearner()) {
       setFloor(reply.last());
@@ -115,41 +132,55 @@ if (reply.incarnations().get(state.nodeId) != probe.incarnation()) { resumeProbi
   }
 
   /** Probes again if a peer knows a later incarnation of this replica than the running one. */
-void onSuperseded(long incarnation) {
-if (!isProbing() && incarnation > state.getIncarnation()) {
-state.logWarning("this node has run on another copy of its data; recovering from peers");
-state.counters.supersededStarts().increment();
-state.acceptIncarnation(state.nodeId, incarnation);
-resumeProbing();
-}
-}
+  void onSuperseded(long incarnation) {
+    if (!isProbing() && incarnation > state.getIncarnation()) {
+      state.logWarning("this node has run on another copy of its data; recovering from peers");
+      state.counters.supersededStarts().increment();
+      state.acceptIncarnation(state.nodeId, incarnation);
+      resumeProbing();
+    }
+  }
 
-/** Ends the recovery if the log has reached the floor. */
+  /** Ends the recovery if the log has reached the floor. */
   void checkFloor() {
     if (phase == Phase.BELOW_FLOOR && state.getLastPosition().reaches(floor)) {
       finish();
     }
   }
 
+  /** An empty replica must not outvote a survivor, so it takes a floor from those that answer. */
   void vouchForDisk() {
-    if (phase != Phase.RECOVERED) {
-      state.logWarning("an operator vouched for the disk; it was " + getStallReason()); state.setIncarnation(probe.incarnation()); finish();
+    if (phase == Phase.RECOVERED) {
+      return;
+    }
+    state.logWarning("an operator vouched for the disk; it was " + getStallReason());
+    if (state.isEmpty()) {
+      answers.clear();
+      scheduleLossAcceptance();
+    } else {
+      state.setIncarnation(probe.incarnation());
+      finish();
     }
   }
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */
   ProbeReply createReply(Probe peerProbe, boolean admitsLearner) {
     return new ProbeReply(
-        peerProbe.nonce(), state.getIncarnations(),
+        peerProbe.nonce(),
+        state.getIncarnations(),
         state.getTerm(),
         state.getLastPosition(),
         state.getCommitIndex(),
         state.getVotersToProbe(),
         phase == Phase.RECOVERED ? List.of() : findNewestVoters(),
+        state.isEmpty(),
         admitsLearner);
   }
 
   @Nullable String getStallReason() {
+    if (phase != Phase.RECOVERED && !isLossAccepted() && isGroupLost()) {
+      return "the shard is lost: the replicas on nodes %s are empty".formatted(findEmptyVoters());
+    }
     return switch (phase) {
       case PROBING ->
           hasNoSource()
@@ -163,23 +194,30 @@ resumeProbing();
   }
 
   /**
- * Proposes a number above all known ones. The random step keeps two starts from proposing the same. The clock only makes it likely that the first proposal of an old disk is accepted.
- */
-private Probe createProbe() {
-long lowerBound = Math.max(state.getIncarnations().get(state.nodeId), state.loop.wallClockMs() << INCARNATIONS_PER_MS_LOG2);
-RandomGenerator random = state.loop.random();
-return new Probe(random.nextLong(), lowerBound + random.nextLong(1, MAX_INCARNATION_STEP));
-}
+   * Proposes a number above all known ones. The random step keeps two starts from proposing the
+   * same. The clock only makes it likely that the first proposal of an old disk is accepted.
+   */
+  private Probe createProbe() {
+    long lowerBound =
+        Math.max(
+            state.getIncarnations().get(state.nodeId),
+            state.loop.wallClockMs() << INCARNATIONS_PER_MS_LOG2);
+    RandomGenerator random = state.loop.random();
+    return new Probe(random.nextLong(), lowerBound + random.nextLong(1, MAX_INCARNATION_STEP));
+  }
 
-private void resumeProbing() {
-phase = Phase.PROBING;
-probe = createProbe();
-answers.clear();
-tickCount = 0;
-onProbingResumed.run();
-}
+  private void resumeProbing() {
+    phase = Phase.PROBING;
+    probe = createProbe();
+    answers.clear();
+    if (lossAcceptedTick != NEVER) {
+      scheduleLossAcceptance();
+    }
+    onProbingResumed.run();
+    sendProbes(false);
+  }
 
-private void sendProbes(boolean repeatAnswered) {
+  private void sendProbes(boolean repeatAnswered) {
     if (phase == Phase.RECOVERED) {
       return;
     }
@@ -193,21 +231,23 @@ private void sendProbes(boolean repeatAnswered) {
   }
 
   private void evaluateAnswers() {
-    if (hasNoSource() || !findSilentVoters().isEmpty()) {
+    if (!isLossAccepted() && (hasNoSource() || !findSilentVoters().isEmpty() || isGroupLost())) {
       return;
     }
-LogPosition highest = LogPosition.ORIGIN;
-boolean allRecovered = true;
-for (int nodeId : findOtherVoters()) {
-ProbeReply answer = requireNonNull(answers.get(nodeId));
-highest = LogPosition.max(highest, answer.last());
-allRecovered &= answer.probedVoters().isEmpty();
-}
-// If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
-// must not count: it may end in uncommitted entries, which one remaining voter never passes.
-boolean peersIntact = allRecovered && highest.index() > 0;
-setFloor(peersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition()));
-}
+    LogPosition highest = LogPosition.ORIGIN;
+    boolean allRecovered = true;
+    for (int nodeId : findOtherVoters()) {
+      ProbeReply answer = answers.get(nodeId);
+      if (answer != null) {
+        highest = LogPosition.max(highest, answer.last());
+        allRecovered &= answer.probedVoters().isEmpty();
+      }
+    }
+    // If peers are damaged too, only the discarded log shows what the shard once held. Otherwise it
+    // must not count: it may end in uncommitted entries, which one remaining voter never passes.
+    boolean peersIntact = allRecovered && highest.index() > 0;
+    setFloor(peersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosition()));
+  }
 
   private void setFloor(LogPosition position) {
     if (isProbing()) {
@@ -217,7 +257,7 @@ setFloor(peersIntact ? highest : LogPosition.max(highest, state.getDiscardedPosi
       }
       state.saveVote(highestTerm, HardState.VOTE_FORFEITED);
       state.setIncarnation(probe.incarnation());
-phase = Phase.BELOW_FLOOR;
+      phase = Phase.BELOW_FLOOR;
     }
     floor = position;
     checkFloor();
@@ -228,7 +268,32 @@ phase = Phase.BELOW_FLOOR;
     floor = LogPosition.ORIGIN;
     answers.clear();
     contactNodeIds.clear();
+    lossAcceptedTick = NEVER;
     state.markRecovered();
+  }
+
+  /** Leaves the reachable peers time to answer. */
+  private void scheduleLossAcceptance() {
+    lossAcceptedTick = tickCount + state.timing.unreachableTicks();
+  }
+
+  private boolean isLossAccepted() {
+    return tickCount >= lossAcceptedTick;
+  }
+
+  private boolean isGroupLost() {
+    return state.isEmpty()
+        && !state.mayGroupBeNew()
+        && 2 * findEmptyVoters().size() > findNewestVoters().size();
+  }
+
+  private List<Integer> findEmptyVoters() {
+    return findNewestVoters().stream().filter(this::isKnownToBeEmpty).toList();
+  }
+
+  private boolean isKnownToBeEmpty(int nodeId) {
+    ProbeReply answer = answers.get(nodeId);
+    return nodeId == state.nodeId ? state.isEmpty() : answer != null && answer.isEmpty();
   }
 
   private boolean hasNoSource() {

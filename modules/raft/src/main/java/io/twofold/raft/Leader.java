@@ -33,7 +33,7 @@ final class Leader implements RaftRole {
   private final PeerSet peers;
   private final MembershipChange membership;
   private final SlowDiskDetector slowDisk;
-private final long firstIndex;
+  private final long firstIndex;
   private final Runnable flushTask = this::flush;
 
   private Phase phase = Phase.STARTING;
@@ -51,7 +51,7 @@ private final long firstIndex;
     this.peers = new PeerSet(state, nodeId -> new Replicator(state, stateMachine, reads, nodeId));
     this.membership = new MembershipChange(state);
     this.slowDisk = new SlowDiskDetector(state.timing);
-this.firstIndex = state.log.getLastIndex() + 1;
+    this.firstIndex = state.log.getLastIndex() + 1;
   }
 
   @Override

@@ -30,7 +30,11 @@ final class ProbeResponder {
   void answerProbe(int senderNodeId, Probe probe) {
     Incarnations incarnations = state.getIncarnations();
     if (syncedIncarnations.get(senderNodeId) < incarnations.get(senderNodeId)) {
-      state.whenSynced(() -> { syncedIncarnations = incarnations; answerProbe(senderNodeId, probe); });
+      state.whenSynced(
+          () -> {
+            syncedIncarnations = incarnations;
+            answerProbe(senderNodeId, probe);
+          });
       return;
     }
     ProbeReply reply = recovery.createReply(probe, false);

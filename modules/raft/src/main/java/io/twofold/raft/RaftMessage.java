@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that asks for a vote or an acknowledgement carries a random {@code session}, which
  * the reply repeats. The requester draws a new one when it learns that the peer has restarted, and
- * so discards the replies that are still in flight from before the restart (R18). Every message is followed by the incarnation of its sender (R22).
+ * so discards the replies that are still in flight from before the restart (R18). Every message is
+ * followed by the incarnation of its sender (R22).
  */
 sealed interface RaftMessage extends Message {
   /** The first byte of a message. New kinds go last. */
@@ -27,7 +28,9 @@ sealed interface RaftMessage extends Message {
     TIMEOUT_NOW(reader -> new TimeoutNow(reader.readVarint())),
     SNAPSHOT_CHUNK(SnapshotChunk::decode),
     SNAPSHOT_REPLY(SnapshotReply::decode),
-    PROBE(reader -> new Probe(reader.readLong(), reader.readLong())), PROBE_REPLY(ProbeReply::decode), SUPERSEDED(reader -> new Superseded(reader.readLong()));
+    PROBE(reader -> new Probe(reader.readLong(), reader.readLong())),
+    PROBE_REPLY(ProbeReply::decode),
+    SUPERSEDED(reader -> new Superseded(reader.readLong()));
 
     private static final Kind[] VALUES = values();
 
@@ -218,12 +221,15 @@ sealed interface RaftMessage extends Message {
   }
 
   /** Refuses a message because the sender's node has since had the higher {@code incarnation}. */
-record Superseded(long incarnation) implements RaftMessage {
-@Override public void encode(ByteWriter writer) { writer.writeEnum(Kind.SUPERSEDED).writeLong(incarnation); }
-}
+  record Superseded(long incarnation) implements RaftMessage {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeEnum(Kind.SUPERSEDED).writeLong(incarnation);
+    }
+  }
 
-/** Announces a start and proposes its incarnation. {@code nonce} proves a reply to be fresh. */
-record Probe(long nonce, long incarnation) implements RaftMessage {
+  /** Announces a start and proposes its incarnation. {@code nonce} proves a reply to be fresh. */
+  record Probe(long nonce, long incarnation) implements RaftMessage {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeEnum(Kind.PROBE).writeLong(nonce).writeLong(incarnation);
@@ -234,37 +240,44 @@ record Probe(long nonce, long incarnation) implements RaftMessage {
    * A replica's state after it has discarded the prober's earlier votes and acknowledgements.
    *
    * @param incarnations the prober's is durable, and is the proposed one unless that was too low
- * @param voters the voters of the last committed configuration and of all later ones
+   * @param voters the voters of the last committed configuration and of all later ones
    * @param probedVoters while the sender is itself recovering, the newest voters that it has heard
    *     of
+   * @param isEmpty whether the sender's disk has never reached a floor
    * @param admitsLearner whether the sender is a leader, confirmed by a quorum since the probe
    *     arrived, and the prober is not among {@code voters}
    */
-  record ProbeReply( long nonce, Incarnations incarnations,
+  record ProbeReply(
+      long nonce,
+      Incarnations incarnations,
       long term,
       LogPosition last,
       long commitIndex,
       List<Integer> voters,
       List<Integer> probedVoters,
+      boolean isEmpty,
       boolean admitsLearner)
       implements RaftMessage {
     static ProbeReply decode(ByteReader reader) {
       return new ProbeReply(
-          reader.readLong(), Incarnations.decode(reader),
+          reader.readLong(),
+          Incarnations.decode(reader),
           reader.readVarint(),
           LogPosition.decode(reader),
           reader.readVarint(),
           Configuration.decodeNodeIds(reader),
           Configuration.decodeNodeIds(reader),
+          reader.readBoolean(),
           reader.readBoolean());
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      incarnations.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce)); last.encode(writer.writeVarint(term));
+      incarnations.encode(writer.writeEnum(Kind.PROBE_REPLY).writeLong(nonce));
+      last.encode(writer.writeVarint(term));
       Configuration.encodeNodeIds(voters, writer.writeVarint(commitIndex));
       Configuration.encodeNodeIds(probedVoters, writer);
-      writer.writeBoolean(admitsLearner);
+      writer.writeBoolean(isEmpty).writeBoolean(admitsLearner);
     }
   }
 }

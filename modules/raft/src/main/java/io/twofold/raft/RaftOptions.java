@@ -2,6 +2,7 @@ package io.twofold.raft;
 
 import io.twofold.runtime.Settings;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * What a replica needs to join its group.
@@ -11,12 +12,15 @@ import java.util.List;
  * @param initialVoters the bootstrap configuration, used only if neither the log nor the checkpoint
  *     has one. The first voter is the preferred leader. The list does not contain the local node if
  *     this replica is being added to an existing group.
+ * @param mayBeNew whether the creation of the group is not recorded yet. Once it is, a majority of
+ *     empty replicas means that the group is lost (R21).
  * @param catchUpBandwidth shared by all groups of the node
  */
 public record RaftOptions(
     String groupName,
     int address,
     List<Integer> initialVoters,
+    BooleanSupplier mayBeNew,
     Settings settings,
     CatchUpBandwidth catchUpBandwidth) {
   public RaftOptions {

@@ -1,6 +1,5 @@
 package io.twofold.raft;
 
-import io.twofold.raft.RaftMessage.Superseded;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
@@ -8,6 +7,7 @@ import io.twofold.raft.RaftMessage.Probe;
 import io.twofold.raft.RaftMessage.ProbeReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
+import io.twofold.raft.RaftMessage.Superseded;
 import io.twofold.raft.RaftMessage.TermMessage;
 import io.twofold.raft.RaftMessage.TermNotice;
 import io.twofold.raft.RaftMessage.TimeoutNow;
@@ -19,9 +19,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The local replica of one Raft group. It dispatches messages, votes, and alone changes the role:
@@ -66,7 +64,7 @@ public final class RaftReplica implements RaftGroup {
     this.checkpointer = new Checkpointer(state, stateMachine, applier);
     this.snapshotReceiver = new SnapshotReceiver(state, stateMachine, applier, checkpointer);
     this.recovery = new DiskRecovery(state, this::becomeFollower);
-this.probeResponder = new ProbeResponder(state, recovery, this::confirmLeadership);
+    this.probeResponder = new ProbeResponder(state, recovery, this::confirmLeadership);
     int timeoutMultiplier = state.getTerm() == 0 ? BOOTSTRAP_TIMEOUT_MULTIPLIER : 1;
     this.role = new Follower(state, applier, timeoutMultiplier, this::onElectionTimeout);
   }
@@ -145,7 +143,7 @@ this.probeResponder = new ProbeResponder(state, recovery, this::confirmLeadershi
 
   @Override
   public RaftStatus getStatus() {
-return new RaftStatus(
+    return new RaftStatus(
         state.getTerm(),
         role.getLeaderNodeId(),
         state.getCommitIndex(),
@@ -196,11 +194,16 @@ return new RaftStatus(
 
   private void onMessage(int senderNodeId, ByteReader reader) {
     recovery.onContact(senderNodeId);
-    RaftMessage received = RaftMessage.decode(reader); long senderIncarnation = reader.readLong(); switch (received) {
+    RaftMessage received = RaftMessage.decode(reader);
+    long senderIncarnation = reader.readLong();
+    switch (received) {
       case Probe probe -> onProbe(senderNodeId, probe);
       case ProbeReply reply -> onProbeReply(senderNodeId, reply);
-case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
-case TermMessage message -> { if (checkIncarnation(senderNodeId, senderIncarnation) && !recovery.isProbing() && checkTerm(senderNodeId, message)) {
+      case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
+      case TermMessage message -> {
+        if (checkIncarnation(senderNodeId, senderIncarnation)
+            && !recovery.isProbing()
+            && checkTerm(senderNodeId, message)) {
           dispatch(senderNodeId, message);
         }
       }
@@ -208,15 +211,19 @@ case TermMessage message -> { if (checkIncarnation(senderNodeId, senderIncarnati
   }
 
   /**
- * Refuses an earlier incarnation (R22). A later one is accepted: it has completed its probe, which a learner or a removed voter may have missed.
- */
-private boolean checkIncarnation(int senderNodeId, long incarnation) {
-boolean current = state.acceptIncarnation(senderNodeId, incarnation);
-if (!current) { state.counters.discardedReplies().increment(); state.send(senderNodeId, new Superseded(state.getIncarnations().get(senderNodeId))); }
-return current;
-}
+   * Refuses an earlier incarnation (R22). A later one is accepted: it has completed its probe,
+   * which a learner or a removed voter may have missed.
+   */
+  private boolean checkIncarnation(int senderNodeId, long incarnation) {
+    boolean current = state.acceptIncarnation(senderNodeId, incarnation);
+    if (!current) {
+      state.counters.discardedReplies().increment();
+      state.send(senderNodeId, new Superseded(state.getIncarnations().get(senderNodeId)));
+    }
+    return current;
+  }
 
-/** Adopts a higher term, and returns whether the message belongs to the current one. */
+  /** Adopts a higher term, and returns whether the message belongs to the current one. */
   private boolean checkTerm(int senderNodeId, TermMessage message) {
     if (message.term() > state.getTerm()) {
       if (role instanceof Leader) {
@@ -263,12 +270,12 @@ return current;
   }
 
   private void onProbe(int senderNodeId, Probe probe) {
-if (probeResponder.recordProbe(senderNodeId, probe)) {
-role.onPeerRestart(senderNodeId);
-recovery.onPeerProbe(senderNodeId);
-}
-probeResponder.answerProbe(senderNodeId, probe);
-}
+    if (probeResponder.recordProbe(senderNodeId, probe)) {
+      role.onPeerRestart(senderNodeId);
+      recovery.onPeerProbe(senderNodeId);
+    }
+    probeResponder.answerProbe(senderNodeId, probe);
+  }
 
   private void onProbeReply(int senderNodeId, ProbeReply reply) {
     boolean wasProbing = recovery.isProbing();
@@ -358,12 +365,12 @@ probeResponder.answerProbe(senderNodeId, probe);
   }
 
   private void becomePreVoteCandidate() {
-Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
+    Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
     changeRole(new Candidate(state, true, 1, this::becomeCandidate, this::onElectionTimeout));
   }
 
   private void becomeCandidate() {
-Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
+    Invariants.check(canCampaign(), "only a recovered voter that does not lead campaigns");
     state.saveVote(state.getTerm() + 1, state.nodeId);
     state.counters.elections().increment();
     snapshotReceiver.abort();
@@ -374,9 +381,13 @@ Invariants.check(canCampaign(), "only a recovered voter that does not lead campa
   }
 
   private void becomeLeader() {
-Invariants.check(role instanceof Candidate && state.getVotedFor() == state.nodeId, "only a candidate that voted for itself leads");
-Invariants.check(state.getLastPosition().term() < state.getTerm(), "a term has no entry before its leader");
-Invariants.check(recovery.permitsVoteFor(state.getLastPosition()), "a leader's log reaches its floor");
+    Invariants.check(
+        role instanceof Candidate && state.getVotedFor() == state.nodeId,
+        "only a candidate that voted for itself leads");
+    Invariants.check(
+        state.getLastPosition().term() < state.getTerm(), "a term has no entry before its leader");
+    Invariants.check(
+        recovery.permitsVoteFor(state.getLastPosition()), "a leader's log reaches its floor");
     electionCount = 0;
     state.counters.electionsWon().increment();
     state.logInfo("elected leader of " + state.getConfiguration());
@@ -385,8 +396,9 @@ Invariants.check(recovery.permitsVoteFor(state.getLastPosition()), "a leader's l
   }
 
   private void changeRole(RaftRole next) {
-    Invariants.check(!state.isClosed() || next instanceof Follower, "a closed replica only follows");
-RaftRole previous = role;
+    Invariants.check(
+        !state.isClosed() || next instanceof Follower, "a closed replica only follows");
+    RaftRole previous = role;
     role = next;
     previous.stop();
     next.start();

@@ -33,13 +33,12 @@ final class ReplicaState {
 
   private final RaftOptions options;
   private final HardState hardState;
-private KnownPlacement placement;
+  private KnownPlacement placement;
 
-/** The number that this replica's messages carry (R22). */
-private long incarnation;
+  /** The number that this replica's messages carry (R22). */
+  private long incarnation;
 
-
-private long commitIndex;
+  private long commitIndex;
   private long appendedByteCount;
   private long recordedConfigurationIndex;
   private long membershipVersion;
@@ -58,7 +57,7 @@ private long commitIndex;
     this.counters = RaftCounters.register(meters);
     this.configurations = new ConfigurationHistory(Configuration.of(options.initialVoters()));
     this.hardState = HardState.fromBytes(log.getHardState());
-this.incarnation = hardState.recoveredIncarnation;
+    this.incarnation = hardState.recoveredIncarnation;
   }
 
   /**
@@ -76,15 +75,16 @@ this.incarnation = hardState.recoveredIncarnation;
           "the checkpoint ends at index %d but the log begins after %d; recovering from peers"
               .formatted(checkpointIndex, log.getBaseIndex()));
       hardState.provenance = Provenance.CHECKPOINT_LOST;
-hardState.discardedPosition = LogPosition.max(getLastPosition(), getDiscardedPosition());
-saveHardState();
+      hardState.discardedPosition = LogPosition.max(getLastPosition(), getDiscardedPosition());
+      saveHardState();
     }
     if (checkpoint.position().term() > getTerm()) {
       saveVote(checkpoint.position().term(), HardState.VOTE_FORFEITED);
     }
     adoptCheckpoint(checkpoint);
     for (LogEntry entry : log.getControlEntries()) {
-      if (entry.index() > checkpointIndex) { addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
+      if (entry.index() > checkpointIndex) {
+        addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
       }
     }
     if (containsEntry(hardState.committedConfiguration)) {
@@ -139,8 +139,26 @@ saveHardState();
 
   void saveVote(long term, int votedFor) {
     Invariants.check(term >= getTerm(), "the term never decreases");
-    Invariants.check(term > getTerm() || getVotedFor() == HardState.NO_VOTE || votedFor == getVotedFor() || votedFor == HardState.VOTE_FORFEITED, "a replica votes once in a term");
-if (term != getTerm() || votedFor != getVotedFor()) { hardState.term = term; hardState.votedFor = votedFor; saveHardState(); }
+    Invariants.check(
+        term > getTerm()
+            || getVotedFor() == HardState.NO_VOTE
+            || votedFor == getVotedFor()
+            || votedFor == HardState.VOTE_FORFEITED,
+        "a replica votes once in a term");
+    if (term != getTerm() || votedFor != getVotedFor()) {
+      hardState.term = term;
+      hardState.votedFor = votedFor;
+      saveHardState();
+    }
+  }
+
+  /** Returns whether this disk has never reached a floor (R21). */
+  boolean isEmpty() {
+    return hardState.provenance == Provenance.NEW;
+  }
+
+  boolean mayGroupBeNew() {
+    return options.mayBeNew().getAsBoolean();
   }
 
   boolean isCheckpointLost() {
@@ -154,33 +172,47 @@ if (term != getTerm() || votedFor != getVotedFor()) { hardState.term = term; har
 
   /** Records that the log holds everything that the disk may have lost before this start. */
   void markRecovered() {
-    hardState.provenance = Provenance.RECOVERED; hardState.discardedPosition = LogPosition.ORIGIN; hardState.recoveredIncarnation = incarnation; saveHardState();
+    hardState.provenance = Provenance.RECOVERED;
+    hardState.discardedPosition = LogPosition.ORIGIN;
+    hardState.recoveredIncarnation = incarnation;
+    saveHardState();
     log.markRecovered();
   }
 
-long getIncarnation() { return incarnation; }
+  long getIncarnation() {
+    return incarnation;
+  }
 
-void setIncarnation(long number) {
-Invariants.check(number >= incarnation, "the incarnation never decreases");
-incarnation = number;
-acceptIncarnation(nodeId, number);
-}
+  void setIncarnation(long number) {
+    Invariants.check(number >= incarnation, "the incarnation never decreases");
+    incarnation = number;
+    acceptIncarnation(nodeId, number);
+  }
 
-Incarnations getIncarnations() { return hardState.acceptedIncarnations; }
+  Incarnations getIncarnations() {
+    return hardState.acceptedIncarnations;
+  }
 
-/** Records a node's incarnation, unless a higher one is known. Returns whether it is current. */
-boolean acceptIncarnation(int replicaNodeId, long number) {
-long knownNumber = getIncarnations().get(replicaNodeId);
-if (number > knownNumber) { acceptIncarnations(Incarnations.EMPTY.raise(replicaNodeId, number)); }
-return number >= knownNumber;
-}
+  /** Records a node's incarnation, unless a higher one is known. Returns whether it is current. */
+  boolean acceptIncarnation(int replicaNodeId, long number) {
+    long knownNumber = getIncarnations().get(replicaNodeId);
+    if (number > knownNumber) {
+      acceptIncarnations(Incarnations.EMPTY.raise(replicaNodeId, number));
+    }
+    return number >= knownNumber;
+  }
 
-void acceptIncarnations(Incarnations reported) {
-Incarnations merged = getIncarnations().merge(reported);
-if (!merged.equals(getIncarnations())) { hardState.acceptedIncarnations = merged; saveHardState(); }
-}
+  void acceptIncarnations(Incarnations reported) {
+    Incarnations merged = getIncarnations().merge(reported);
+    if (!merged.equals(getIncarnations())) {
+      hardState.acceptedIncarnations = merged;
+      saveHardState();
+    }
+  }
 
-private void saveHardState() { log.saveHardState(hardState.toBytes()); }
+  private void saveHardState() {
+    log.saveHardState(hardState.toBytes());
+  }
 
   long getCommitIndex() {
     return commitIndex;
@@ -205,7 +237,8 @@ private void saveHardState() { log.saveHardState(hardState.toBytes()); }
     }
     recordedConfigurationIndex = index;
     if (index > hardState.committedConfiguration.index()) {
-      hardState.committedConfiguration = getPosition(index); saveHardState();
+      hardState.committedConfiguration = getPosition(index);
+      saveHardState();
     }
     Configuration configuration = configurations.getAt(index);
     if (!configuration.isJoint()) {
@@ -218,13 +251,15 @@ private void saveHardState() { log.saveHardState(hardState.toBytes()); }
   }
 
   private void addConfiguration(long index, Configuration configuration) {
-configurations.add(index, configuration);
-acceptIncarnations(configuration.incarnations());
-}
+    configurations.add(index, configuration);
+    acceptIncarnations(configuration.incarnations());
+  }
 
-boolean isCommittedVoter() { return configurations.getAt(commitIndex).isVoter(nodeId); }
+  boolean isCommittedVoter() {
+    return configurations.getAt(commitIndex).isVoter(nodeId);
+  }
 
-boolean isConfigurationCommitted() {
+  boolean isConfigurationCommitted() {
     return configurations.getLatestIndex() <= commitIndex;
   }
 
@@ -279,7 +314,8 @@ boolean isConfigurationCommitted() {
     }
     log.append(entry);
     appendedByteCount += getSize(entry);
-    if (entry.type() == EntryType.CONFIGURATION) { addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
+    if (entry.type() == EntryType.CONFIGURATION) {
+      addConfiguration(entry.index(), Configuration.fromBytes(entry.payload()));
     }
   }
 
@@ -308,7 +344,14 @@ boolean isConfigurationCommitted() {
   }
 
   /** Sends a message, followed by this replica's incarnation. */
-void send(int targetNodeId, RaftMessage message) { loop.send(targetNodeId, options.address(), writer -> { message.encode(writer); writer.writeLong(incarnation); });
+  void send(int targetNodeId, RaftMessage message) {
+    loop.send(
+        targetNodeId,
+        options.address(),
+        writer -> {
+          message.encode(writer);
+          writer.writeLong(incarnation);
+        });
   }
 
   boolean isClosed() {

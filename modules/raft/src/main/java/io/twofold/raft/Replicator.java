@@ -1,11 +1,11 @@
 package io.twofold.raft;
 
-import io.twofold.runtime.Invariants;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -157,7 +157,9 @@ final class Replicator {
     if (reply.rejection() != null) {
       onRejection(reply.rejection());
     }
-Invariants.check(matchIndex < nextIndex && nextIndex <= state.log.getLastIndex() + 1, "the next index follows the match index and the log reaches it");
+    Invariants.check(
+        matchIndex < nextIndex && nextIndex <= state.log.getLastIndex() + 1,
+        "the next index follows the match index and the log reaches it");
     sendEntries();
   }
 
@@ -175,7 +177,7 @@ Invariants.check(matchIndex < nextIndex && nextIndex <= state.log.getLastIndex()
   }
 
   private void acknowledge(long index) {
-matchIndex = Math.max(matchIndex, index);
+    matchIndex = Math.max(matchIndex, index);
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= matchIndex) {
       inFlightBytes -= inFlight.removeFirst().byteCount;
     }

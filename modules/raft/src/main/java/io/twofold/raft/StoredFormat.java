@@ -24,6 +24,8 @@ final class StoredFormat {
     return reader;
   }
 
-/** Returns whether a stored value ends with the fields of R22, which version 1 lacks. */
-static boolean hasIncarnations(byte[] bytes) { return bytes[0] >= 2; }
+  /** Returns whether a stored value ends with the fields of R22, which version 1 lacks. */
+  static boolean hasIncarnations(byte[] bytes) {
+    return bytes[0] >= 2;
+  }
 }

@@ -71,12 +71,17 @@ class DiskRecoveryTest {
   @Test
   void floorIsReplacedWhenTheEntriesBehindItAreLost() {
     RaftCluster cluster = RaftCluster.startWithLeader(3);
+    cluster.world.runFor(5_000);
     cluster.eraseDisk(2, POWER_LOSS);
     Cancellable lostAppends = cluster.network.drop(matchMessages(Append.class));
     // Node 1 must sync the new incarnation before its disk stalls.
-Cancellable lostReplies = cluster.network.drop(matchMessages(ProbeReply.class));
-cluster.startNode(2); cluster.world.runFor(20);
-cluster.getNode(1).setMaxWorkerDelayMs(10_000_000); cluster.propose(1); lostReplies.cancel(); cluster.world.runFor(100);
+    Cancellable lostReplies = cluster.network.drop(matchMessages(ProbeReply.class));
+    cluster.startNode(2);
+    cluster.world.runFor(20);
+    cluster.getNode(1).setMaxWorkerDelayMs(10_000_000);
+    cluster.propose(1);
+    lostReplies.cancel();
+    cluster.world.runFor(100);
     assertThat(cluster.getStatus(2).stallReason()).contains("to index 7 of term 1");
 
     cluster.getNode(1).setMaxWorkerDelayMs(1);
@@ -244,17 +249,44 @@ cluster.getNode(1).setMaxWorkerDelayMs(10_000_000); cluster.propose(1); lostRepl
     assertThat(cluster.getStatus(1).stallReason()).contains("the checkpoint is lost");
   }
 
-@Test void leaderOfTwoVotersThatLostItsCheckpointDoesNotWaitForItsUncommittedEntries() {
-RaftCluster cluster = new RaftCluster(11, 2);
-cluster.commit(1_500);
-cluster.world.runFor(3_000);
-cluster.network.isolate(1);
-cluster.propose(1);
-cluster.world.runFor(20);
-cluster.eraseCheckpoint(1, PROCESS_KILL);
-cluster.network.heal();
-cluster.startNode(1);
-cluster.awaitConvergence();
-assertThat(cluster.getStateMachine(1).getCommands()).hasSize(1_500);
-}
+  @Test
+  void leaderOfTwoVotersThatLostItsCheckpointDoesNotWaitForItsUncommittedEntries() {
+    RaftCluster cluster = new RaftCluster(11, 2);
+    cluster.commit(1_500);
+    cluster.world.runFor(3_000);
+    cluster.network.isolate(1);
+    cluster.propose(1);
+    cluster.world.runFor(20);
+    cluster.eraseCheckpoint(1, PROCESS_KILL);
+    cluster.network.heal();
+    cluster.startNode(1);
+    cluster.awaitConvergence();
+    assertThat(cluster.getStateMachine(1).getCommands()).hasSize(1_500);
+  }
+
+  @Test
+  void majorityOfEmptyReplicasServesNothingUntilAnOperatorAcceptsTheSurvivor() {
+    RaftCluster cluster = RaftCluster.startWithLeader(12);
+    List.of(1, 2).forEach(nodeId -> cluster.eraseDisk(nodeId, POWER_LOSS));
+    List.of(1, 2).forEach(cluster::startNode);
+    cluster.world.runFor(3_000);
+    assertThat(cluster.findLeaders()).isEmpty();
+    assertThat(cluster.getStatus(1).stallReason()).contains("lost", "nodes [1, 2] are empty");
+
+    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk());
+    cluster.awaitConvergence();
+    assertThat(cluster.getStateMachine(1).getCommands()).hasSize(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "3"})
+  void groupWhoseDisksAreAllEmptyIsNotFoundedAgain(int voterCount) {
+    RaftCluster cluster = new RaftCluster(13, voterCount);
+    cluster.commit(1);
+    cluster.world.nodes().forEach(node -> cluster.eraseDisk(node.id(), POWER_LOSS));
+    cluster.world.nodes().forEach(node -> cluster.startNode(node.id()));
+    cluster.world.runFor(3_000);
+    assertThat(cluster.findLeaders()).isEmpty();
+    assertThat(cluster.getStatus(1).stallReason()).contains("the shard is lost");
+  }
 }

@@ -42,9 +42,9 @@ final class RaftCluster {
   record DiskImage(SimulatedDisk.Image log, Checkpoint checkpoint) {}
 
   /** A host that a node has left, with the data directory and the witness that stayed there. */
-record FormerHost(int nodeId, DiskImage image, Runnable restoreWitness) {}
+  record FormerHost(int nodeId, DiskImage image, Runnable restoreWitness) {}
 
-private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
+  private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMachine) {}
 
   final SimulatedWorld world;
   final SimulatedNetwork network;
@@ -98,7 +98,13 @@ private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMach
     EventLoop loop = runtime.loops().getFirst();
     ListStateMachine stateMachine = new ListStateMachine(runtime, history, checkpoints);
     RaftOptions options =
-        new RaftOptions("test", ADDRESS, bootstrapVoters, settings, catchUpBandwidth);
+        new RaftOptions(
+            "test",
+            ADDRESS,
+            bootstrapVoters,
+            () -> getCommittedCommands().isEmpty(),
+            settings,
+            catchUpBandwidth);
     try {
       GroupLog log = SharedLog.open(runtime, settings).openGroup(1, loop);
       RaftGroup group = RaftReplica.start(options, loop, log, stateMachine, runtime.meters());
@@ -241,20 +247,20 @@ private record Replica(RaftGroup group, GroupLog log, ListStateMachine stateMach
   }
 
   /** Restarts a node on a host without a witness, from a copy of its data directory. */
-FormerHost moveToNewHost(int nodeId) {
-Runnable restoreWitness = getNode(nodeId).moveToNewHost();
-FormerHost formerHost = new FormerHost(nodeId, takeImage(nodeId), restoreWitness);
-startNode(nodeId);
-return formerHost;
-}
+  FormerHost moveToNewHost(int nodeId) {
+    Runnable restoreWitness = getNode(nodeId).moveToNewHost();
+    FormerHost formerHost = new FormerHost(nodeId, takeImage(nodeId), restoreWitness);
+    startNode(nodeId);
+    return formerHost;
+  }
 
-void returnToHost(FormerHost host) {
-host.restoreWitness.run();
-restoreImage(host.nodeId, host.image, CrashMode.PROCESS_KILL);
-startNode(host.nodeId);
-}
+  void returnToHost(FormerHost host) {
+    host.restoreWitness.run();
+    restoreImage(host.nodeId, host.image, CrashMode.PROCESS_KILL);
+    startNode(host.nodeId);
+  }
 
-/** Stops a node and empties its disk. */
+  /** Stops a node and empties its disk. */
   void eraseDisk(int nodeId, CrashMode mode) {
     eraseCheckpoint(nodeId, mode);
     getNode(nodeId).disk().erase();

@@ -1,9 +1,9 @@
 package io.twofold.raft;
 
-import io.twofold.raft.RaftCluster.FormerHost;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.raft.RaftCluster.DiskImage;
+import io.twofold.raft.RaftCluster.FormerHost;
 import io.twofold.runtime.Invariants;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.NetworkFaults;
@@ -31,7 +31,7 @@ class RandomFaultTest {
 
   private final Map<Integer, List<DiskImage>> imagesByNode = new HashMap<>();
   private final Map<Integer, List<FormerHost>> formerHostsByNode = new HashMap<>();
-private final Set<Integer> members = new TreeSet<>(List.of(1, 2, 3));
+  private final Set<Integer> members = new TreeSet<>(List.of(1, 2, 3));
   private List<Integer> targetVoters = List.of(1, 2, 3);
   private RaftCluster cluster;
   private RandomGenerator random;
@@ -109,7 +109,9 @@ private final Set<Integer> members = new TreeSet<>(List.of(1, 2, 3));
   private void damageDisk(int nodeId) {
     List<DiskImage> images = imagesByNode.getOrDefault(nodeId, List.of());
     int choice = random.nextInt(7);
-if (choice >= 4) { moveHost(nodeId); } else if (choice == 0) {
+    if (choice >= 4) {
+      moveHost(nodeId);
+    } else if (choice == 0) {
       cluster.eraseCheckpoint(nodeId, pickCrashMode());
     } else if (choice == 1 || images.isEmpty()) {
       cluster.eraseDisk(nodeId, pickCrashMode());
@@ -120,15 +122,16 @@ if (choice >= 4) { moveHost(nodeId); } else if (choice == 0) {
   }
 
   private void moveHost(int nodeId) {
-List<FormerHost> formerHosts = formerHostsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>());
-FormerHost currentHost = cluster.moveToNewHost(nodeId);
-if (!formerHosts.isEmpty() && random.nextBoolean()) {
-cluster.returnToHost(formerHosts.remove(random.nextInt(formerHosts.size())));
-}
-formerHosts.add(currentHost);
-}
+    List<FormerHost> formerHosts =
+        formerHostsByNode.computeIfAbsent(nodeId, _ -> new ArrayList<>());
+    FormerHost currentHost = cluster.moveToNewHost(nodeId);
+    if (!formerHosts.isEmpty() && random.nextBoolean()) {
+      cluster.returnToHost(formerHosts.remove(random.nextInt(formerHosts.size())));
+    }
+    formerHosts.add(currentHost);
+  }
 
-private void changeTargetVoters() {
+  private void changeTargetVoters() {
     List<Integer> shuffled = new ArrayList<>(NODE_IDS);
     Collections.shuffle(shuffled, random);
     targetVoters = List.copyOf(shuffled.subList(0, random.nextInt(2, 6)));

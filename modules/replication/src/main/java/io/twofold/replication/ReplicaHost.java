@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -58,6 +59,7 @@ public final class ReplicaHost implements AutoCloseable {
    * Opens or creates a replica in the background. Called on {@code loop}.
    *
    * @param initialVoters see {@link RaftOptions}; asked at each start of the group
+   * @param mayBeNew see {@link RaftOptions}
    * @param service started each time that the replica acquires leadership
    * @param onStarted gets the group, and its successor after each repair of a damaged database
    */
@@ -65,6 +67,7 @@ public final class ReplicaHost implements AutoCloseable {
       ShardId shard,
       EventLoop loop,
       Supplier<List<Integer>> initialVoters,
+      BooleanSupplier mayBeNew,
       LeaderService service,
       Consumer<RaftGroup> onStarted) {
     HostedReplica replica =
@@ -75,7 +78,8 @@ public final class ReplicaHost implements AutoCloseable {
             resources,
             initialVoters.get().size() > 1,
             store -> {
-              RaftGroup raft = startGroup(shard, loop, store, initialVoters.get(), service);
+              RaftGroup raft =
+                  startGroup(shard, loop, store, initialVoters.get(), mayBeNew, service);
               onStarted.accept(raft);
               return raft;
             });
@@ -109,13 +113,19 @@ public final class ReplicaHost implements AutoCloseable {
       EventLoop loop,
       LocalStore store,
       List<Integer> voters,
+      BooleanSupplier mayBeNew,
       LeaderService service) {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
     ShardStateMachine stateMachine =
         new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
     RaftOptions options =
         new RaftOptions(
-            shard.toString(), Endpoint.RAFT.getAddress(shard), voters, settings, catchUpBandwidth);
+            shard.toString(),
+            Endpoint.RAFT.getAddress(shard),
+            voters,
+            mayBeNew,
+            settings,
+            catchUpBandwidth);
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());
     stateMachine.attach(raft);
     return raft;

@@ -19,10 +19,10 @@ public final class SimulatedNode {
   private final SplittableRandom random;
   private final Consumer<NodeRuntime> program;
   private final SimulatedDisk disk;
-  
+
   private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
   private SimulatedWitness witness = new SimulatedWitness();
-private @Nullable SimulatedProcess process;
+  private @Nullable SimulatedProcess process;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
 
@@ -106,7 +106,7 @@ private @Nullable SimulatedProcess process;
     witness = newWitness;
   }
 
-public void restart(CrashMode mode) {
+  public void restart(CrashMode mode) {
     crash(mode);
     start();
   }

@@ -76,14 +76,20 @@ final class DiskFaultInjector {
   }
 
   /** Runs the node elsewhere on a copy of its directory, and then on the original again (R22). */
-Runnable moveToOtherHost(Host host) {
-Runnable restoreWitness = host.machine().moveToNewHost();
-Host.Image original = host.takeImage();
-host.machine().start();
-return () -> replaceDisk(host, () -> { restoreWitness.run(); host.restoreImage(original); });
-}
+  Runnable moveToOtherHost(Host host) {
+    Runnable restoreWitness = host.machine().moveToNewHost();
+    Host.Image original = host.takeImage();
+    host.machine().start();
+    return () ->
+        replaceDisk(
+            host,
+            () -> {
+              restoreWitness.run();
+              host.restoreImage(original);
+            });
+  }
 
-Runnable corrupt(Host host) {
+  Runnable corrupt(Host host) {
     if (!tryMarkDamaged(host)) {
       return () -> {};
     }

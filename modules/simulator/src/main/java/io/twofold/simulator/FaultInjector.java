@@ -128,7 +128,7 @@ final class FaultInjector {
       case EMPTY_DISK -> disks.replaceWithEmptyDisk(host);
       case OLD_DISK -> disks.replaceWithOldDisk(host);
       case HOST_MOVE -> disks.moveToOtherHost(host);
-case BIT_ROT -> disks.corrupt(host);
+      case BIT_ROT -> disks.corrupt(host);
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);

@@ -49,7 +49,7 @@ class SimulationTest {
             "twofold.log.disk.reads",
             "twofold.raft.snapshots.installed",
             "twofold.raft.starts.superseded",
-"twofold.raft.truncations",
+            "twofold.raft.truncations",
             "twofold.storage.disk.reads");
   }
 

@@ -59,6 +59,9 @@ public interface GroupLog {
   /** Returns whether unreleased entries keep the shared log from reclaiming space. */
   boolean needsCheckpoint();
 
+  /** Returns whether the shared log is so far over its size that checkpoints must not wait. */
+  boolean isReclamationOverdue();
+
   /** Returns whether the disk is nearly full or too many bytes await a sync. */
   boolean isCongested();
 

@@ -175,6 +175,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public boolean isReclamationOverdue() {
+    return log.isReclamationOverdue();
+  }
+
+  @Override
   public boolean isCongested() {
     return log.isCongested();
   }

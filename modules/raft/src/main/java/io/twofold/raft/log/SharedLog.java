@@ -132,6 +132,10 @@ public final class SharedLog implements AutoCloseable {
     return writer.isShortOfSpace();
   }
 
+  boolean isReclamationOverdue() {
+    return space.isOverdue();
+  }
+
   boolean isCongested() {
     return writer.isCongested();
   }

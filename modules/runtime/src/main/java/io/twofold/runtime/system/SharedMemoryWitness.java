@@ -41,7 +41,10 @@ final class SharedMemoryWitness implements Witness {
 
   static Witness open(String clusterId, int nodeId, Settings settings) throws IOException {
     Path directory = settings.get(RuntimeSettings.WITNESS_DIRECTORY);
-    if (!isInMemory(directory)) { LOG.info("{} is not a directory in memory, so after a restart this node must hear from all replicas", directory);
+    if (!isInMemory(directory)) {
+      LOG.info(
+          "{} is not a directory in memory, so after a restart this node must hear from all replicas",
+          directory);
       return new SharedMemoryWitness(ByteBuffer.allocate(FILE_SIZE));
     }
     try (FileChannel channel =
@@ -65,11 +68,12 @@ final class SharedMemoryWitness implements Witness {
   }
 
   /** A file on a disk could be rolled back together with the data directory (R22). */
-private static boolean isInMemory(Path directory) throws IOException {
-return Files.isDirectory(directory) && Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type());
-}
+  private static boolean isInMemory(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        && Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type());
+  }
 
-private static String formatPrefix(String clusterId) {
+  private static String formatPrefix(String clusterId) {
     String owner = System.getProperty("user.name") + "/" + clusterId;
     return "twofold-witness-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)) + "-";
   }

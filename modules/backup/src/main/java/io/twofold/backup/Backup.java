@@ -3,6 +3,7 @@ package io.twofold.backup;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Role;
@@ -41,6 +42,11 @@ public final class Backup {
   /** Receives documents, collection by collection. */
   public interface DocumentHandler {
     void accept(String collection, String key, String json) throws IOException;
+  }
+
+  /** Receives outcomes in their stored encoding. */
+  public interface OutcomeHandler {
+    void accept(String id, byte[] outcome) throws IOException;
   }
 
   private Backup(Path directory, Manifest manifest) {
@@ -88,6 +94,13 @@ public final class Backup {
               DocumentKeys.getName(key),
               new String(entry.value(), UTF_8));
         });
+  }
+
+  /** Reads the outcomes of all ids. */
+  public void readOutcomes(OutcomeHandler handler) throws IOException {
+    readEntries(
+        Role.COORDINATOR,
+        entry -> handler.accept(CoordinatorKeys.decodeId(entry.key()), entry.value()));
   }
 
   /** Merges the files of one role into a single sequence in key order. */

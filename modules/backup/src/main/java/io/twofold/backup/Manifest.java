@@ -25,7 +25,7 @@ import java.util.List;
 public record Manifest(
     long timeMs, Catalog catalog, Retention.State retention, List<DataFile> files) {
   static final String FILE_NAME = "manifest";
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** Returns the number of rows, documents or outcomes. */
   public long countEntries(Role role) {
@@ -52,9 +52,9 @@ public record Manifest(
     }
     ByteReader reader = new ByteReader(bytes, 0, length);
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new BackupException(
-          "backup %s has format version %d, and this release reads version %d"
+          "backup %s has format version %d, and this release reads versions 1 to %d"
               .formatted(directory, version, FORMAT_VERSION));
     }
     return new Manifest(

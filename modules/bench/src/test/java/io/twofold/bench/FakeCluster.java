@@ -2,6 +2,7 @@ package io.twofold.bench;
 
 import io.twofold.bench.fleet.FleetSchema;
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** An in-memory cluster for the check-in's operations, with a hook that injects defects. */
 final class FakeCluster implements TransactionService, ClusterService {
@@ -109,7 +111,12 @@ final class FakeCluster implements TransactionService, ClusterService {
   }
 
   @Override
-  public CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+  public CompletableFuture<ChangeToken> issueChangeToken() {
+    return CompletableFuture.completedFuture(new ChangeToken(0, 0, 0));
+  }
+
+  @Override
+  public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
     return getCatalog();
   }
 
@@ -129,7 +136,8 @@ final class FakeCluster implements TransactionService, ClusterService {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
+  public CompletableFuture<ClusterStatus> changeCluster(
+      ClusterChange change, @Nullable ChangeToken token) {
     return getStatus();
   }
 

@@ -3,7 +3,10 @@ package io.twofold.cli;
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Directories;
 import java.io.IOException;
@@ -18,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class BackupCommandsTest {
+  private static final String EXPIRED_ID = "event@1000000000000";
+
   @TempDir static Path sharedDirectory;
   private static Path backup;
   @TempDir Path directory;
@@ -31,6 +36,9 @@ class BackupCommandsTest {
     try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
       SampleData.load(cluster);
       String address = cluster.getGrpcAddress();
+      try (TwofoldClient client = TwofoldClient.connect(List.of(address))) {
+        assertThat(client.getOutcome(EXPIRED_ID).status()).isEqualTo(Status.EXPIRED);
+      }
       assertThat(run("backup", "--connect", address, "--output", backup, "--json").assertSuccess())
           .contains("\"rows\":60,\"documents\":7,\"outcomes\":60");
       run("backup", "--connect", address, "--output", backup)
@@ -78,6 +86,51 @@ class BackupCommandsTest {
             "collections/trips.jsonl",
             "collections/empty.jsonl")) {
       assertThat(secondExport.resolve(file)).hasSameBinaryContentAs(export.resolve(file));
+    }
+  }
+
+  @Test
+  void resentIdIsADuplicateAfterEachImportWhateverTheTableIds() throws IOException {
+    Path source = backup;
+    for (int generation = 0; generation < 3; generation++) {
+      Path export = directory.resolve("export" + generation);
+      run("export", "--backup", source, "--output", export).assertSuccess();
+      Path configFile =
+          EmbeddedCluster.writeConfig(
+              directory.resolve("target" + generation),
+              new ShardCounts(3, 1, 1),
+              Settings.DEFAULTS);
+      try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
+        cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+        run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+        SampleData.assertLoaded(cluster);
+        try (TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+          assertThat(client.transact("sample-0", SampleData.createOperations(1)).status())
+              .isEqualTo(Status.ID_CONFLICT);
+          assertThat(client.getOutcome("sample-0").commitTime()).isNotNull();
+        }
+        source = directory.resolve("backup" + generation);
+        run("backup", "--connect", cluster.getGrpcAddress(), "--output", source).assertSuccess();
+      }
+    }
+  }
+
+  @Test
+  void idThatHadExpiredStaysExpiredAfterAnImport() throws IOException {
+    Path export = directory.resolve("export");
+    run("export", "--backup", backup, "--output", export).assertSuccess();
+    Path configFile =
+        EmbeddedCluster.writeConfig(
+            directory.resolve("target"),
+            new ShardCounts(3, 1, 1),
+            Settings.DEFAULTS.with("outcome_retention", "36500d"));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true);
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      assertThat(client.getOutcome(EXPIRED_ID).status()).isEqualTo(Status.UNDECIDED);
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+      assertThat(client.transact(EXPIRED_ID, SampleData.createOperations(99)).status())
+          .isEqualTo(Status.EXPIRED);
     }
   }
 

@@ -15,9 +15,11 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
@@ -38,6 +40,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +62,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TwofoldClient implements TransactionService, ClusterService, AutoCloseable {
   private static final int MEMBERSHIP_REFRESH_SECONDS = 10;
+  private static final int MAX_TOKENS_PER_CHANGE = 100;
 
   private final ClientOptions options;
   private final EventLoopGroup ioThreads;
@@ -209,9 +213,23 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   @Override
-  public CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+  public CompletableFuture<ChangeToken> issueChangeToken() {
     return unaryCaller
-        .call(TwofoldGrpc.getChangeSchemaMethod(), SchemaProtos.toProto(change))
+        .call(
+            TwofoldGrpc.getIssueChangeTokenMethod(),
+            Proto.IssueChangeTokenRequest.getDefaultInstance())
+        .thenApply(token -> ChangeToken.parse(token.getChangeToken()));
+  }
+
+  @Override
+  public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
+    if (token == null) {
+      return sendWithNewToken(issued -> changeSchema(change, issued));
+    }
+    return unaryCaller
+        .call(
+            TwofoldGrpc.getChangeSchemaMethod(),
+            SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build())
         .thenApply(SchemaProtos::fromProto);
   }
 
@@ -223,9 +241,15 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
+  public CompletableFuture<ClusterStatus> changeCluster(
+      ClusterChange change, @Nullable ChangeToken token) {
+    if (token == null) {
+      return sendWithNewToken(issued -> changeCluster(change, issued));
+    }
     return unaryCaller
-        .call(TwofoldGrpc.getChangeClusterMethod(), TopologyProtos.toProto(change))
+        .call(
+            TwofoldGrpc.getChangeClusterMethod(),
+            TopologyProtos.toProto(change).toBuilder().setChangeToken(token.format()).build())
         .thenApply(TopologyProtos::fromProto);
   }
 
@@ -284,6 +308,22 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
       dispatchers.forEach(Dispatcher::close);
       ioThreads.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
     }
+  }
+
+  /** No copy of a change with a stale token can apply, so the change may take a new one. */
+  private <T> CompletableFuture<T> sendWithNewToken(
+      Function<ChangeToken, CompletableFuture<T>> sender) {
+    CompletableFuture<T> result = issueChangeToken().thenCompose(sender);
+    for (int count = 1; count < MAX_TOKENS_PER_CHANGE; count++) {
+      result =
+          result.exceptionallyCompose(
+              failure ->
+                  failure.getCause() instanceof TwofoldException cause
+                          && cause.getError().code() == ErrorCode.STALE_CHANGE
+                      ? issueChangeToken().thenCompose(sender)
+                      : CompletableFuture.failedFuture(failure));
+    }
+    return result;
   }
 
   /** The calls of one shard share a dispatcher, and so a connection and its batches. */

@@ -1,23 +1,30 @@
 package io.twofold.coordinator;
 
+import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /**
- * The oldest catalog version that a coordinator shard accepts work for.
+ * The oldest catalog version under which a coordinator shard starts or decides work (R24).
  *
- * <p>A schema change completes only when every shard has raised it, so a node with a stale catalog
- * cannot commit a write to a table that was dropped and created anew.
+ * <p>A schema change completes only when every shard has raised it. From then on no attempt that
+ * was bound to a table before that table was dropped or altered can commit.
  */
 final class CatalogFence {
   private static final byte[] KEY = {CoordinatorKeys.CATALOG_FENCE};
+  private static final int CATALOG_POLL_INTERVAL_MS = 2;
+  private static final int CATALOG_TIMEOUT_MS = 250;
 
   private final ReplicatedStore store;
+  private final Supplier<Catalog> localCatalog;
   private long minVersion;
 
-  CatalogFence(ReplicatedStore store) {
+  CatalogFence(ReplicatedStore store, Supplier<Catalog> localCatalog) {
     this.store = store;
+    this.localCatalog = localCatalog;
   }
 
   void load(Runnable onLoaded) {
@@ -33,7 +40,33 @@ final class CatalogFence {
     return work.catalogVersion() >= minVersion || work.parts().isEmpty();
   }
 
+  /**
+   * Returns whether tables and collections still mean what they did in {@code boundVersion}, both
+   * at the fence and in {@code laterVersion}. If this node's catalog is too old to tell, they do
+   * not.
+   */
+  boolean areUnchanged(Set<Integer> storeIds, long boundVersion, long laterVersion) {
+    long requiredVersion = Math.max(minVersion, laterVersion);
+    if (boundVersion >= requiredVersion || storeIds.isEmpty()) {
+      return true;
+    }
+    Catalog catalog = localCatalog.get();
+    return catalog.version() >= requiredVersion
+        && catalog.listIdsUnchangedSince(boundVersion).containsAll(storeIds);
+  }
+
   void raise(long version, Runnable onDurable) {
+    raiseOnceKnown(version, store.loop().nowMs() + CATALOG_TIMEOUT_MS, onDurable);
+  }
+
+  /** Waits briefly for the node's catalog, so that attempts on other tables are not refused. */
+  private void raiseOnceKnown(long version, long deadlineMs, Runnable onDurable) {
+    if (localCatalog.get().version() < version && store.loop().nowMs() < deadlineMs) {
+      store
+          .loop()
+          .schedule(CATALOG_POLL_INTERVAL_MS, () -> raiseOnceKnown(version, deadlineMs, onDurable));
+      return;
+    }
     minVersion = Math.max(minVersion, version);
     store.put(KEY, new ByteWriter().writeVarint(minVersion).toByteArray());
     store.whenDurable(onDurable);

@@ -37,6 +37,9 @@ public final class Coordinator {
 
   static final int TICK_MS = 25;
 
+  private static final CoordinatorReply DONE =
+      CoordinatorReply.ofResults(Status.COMMITTED, List.of());
+
   final EventLoop loop;
   final TransactionTable table;
   final DecisionLog decisionLog;
@@ -45,14 +48,16 @@ public final class Coordinator {
   final DecisionGate decisionGate = new DecisionGate();
   final Admission admission;
   final ByteBudget.Account resultMemory;
+  final CatalogFence catalogFence;
   final Counter retryCounter;
+  final Counter deadlockCounter;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
   final PreparedAttemptGauge preparedGauge;
 
   final CoordinatorInspector inspector = new CoordinatorInspector(this);
   private final ReplicatedStore store;
-  private final CatalogFence catalogFence;
+
   private final Calls calls = new Calls();
   private final int maxRunningTransactions;
   private final Counter inheritedCommitCounter;
@@ -64,7 +69,7 @@ public final class Coordinator {
     loop = store.loop();
     table = new TransactionTable(store.shard().index(), store.term());
     decisionLog = new DecisionLog(store, context.settings(), clusterClock);
-    catalogFence = new CatalogFence(store);
+    catalogFence = new CatalogFence(store, context.catalog());
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
     store.onClose(preparedGauge::close);
@@ -77,6 +82,7 @@ public final class Coordinator {
             this::handle);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     retryCounter = context.meters().counter("twofold.coordinator.retries");
+    deadlockCounter = context.meters().counter("twofold.deadlock.wounds");
     inheritedCommitCounter = context.meters().counter("twofold.coordinator.inherited.commits");
     presumedAbortCounter = context.meters().counter("twofold.coordinator.presumed.aborts");
   }
@@ -137,7 +143,7 @@ public final class Coordinator {
   void replyExpired(TransactionKey key, Consumer<CoordinatorReply> responder) {
     String message = "the time in id " + key.id() + " is older than outcome_retention";
     decisionLog.logExpiry(
-        key,
+        key.timeMs(),
         () ->
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }
@@ -165,24 +171,32 @@ public final class Coordinator {
     }
     switch (call.request().kind()) {
       case REQUIRE_CATALOG_VERSION ->
-          catalogFence.raise(
-              call.request().work().catalogVersion(),
-              () -> call.reply(CoordinatorReply.ofResults(Status.COMMITTED, List.of())));
+          catalogFence.raise(call.request().work().catalogVersion(), () -> call.reply(DONE));
       case ONE_SHOT, BEGIN -> startTransaction(call, running);
       case EXECUTE, COMMIT, ROLLBACK, ABANDON -> continueTransaction(call);
       case RESOLVE -> resolve(call, running);
-      case GET_OUTCOME -> replyUndecided(call);
+      case GET_OUTCOME -> replyUndecided(call, running);
+      case IMPORT_OUTCOME -> importOutcome(call, running);
+      case IMPORT_WATERMARK ->
+          decisionLog.logExpiry(
+              OutcomeImport.getWatermarkMs(call.request()) - 1, () -> call.reply(DONE));
       case CHECK_ID -> checkId(call, running);
     }
   }
 
-  private void replyUndecided(Call call) {
+  private void replyUndecided(Call call, @Nullable Transaction running) {
     store.confirmLeadership(
-        () ->
-            call.replyWithError(
-                Status.UNDECIDED,
-                ErrorCode.UNDECIDED,
-                "id " + call.request().id() + " has no outcome yet"));
+        () -> call.reply(CoordinatorReply.ofUndecided(call.request().id(), running != null)));
+  }
+
+  private void importOutcome(Call call, @Nullable Transaction running) {
+    if (running != null) {
+      running.refuse(
+          new TransactionError(ErrorCode.LOCK_LOST, "an outcome was imported for this id"));
+    }
+    Outcome outcome = OutcomeImport.getOutcome(call.request());
+    decisionLog.logOutcome(
+        requireNonNull(call.key), outcome, () -> call.reply(outcome.replyTo(call.request())));
   }
 
   private void checkId(Call call, @Nullable Transaction running) {
@@ -201,7 +215,7 @@ public final class Coordinator {
       running.refuse(error);
       call.reply(CoordinatorReply.ofError(Status.RETRY, error));
     } else {
-      replyUndecided(call);
+      replyUndecided(call, running);
     }
   }
 
@@ -266,7 +280,7 @@ public final class Coordinator {
             ErrorCode.RESOLVED, "id " + key.id() + " was resolved before it committed");
     Runnable reply = () -> call.reply(CoordinatorReply.ofError(Status.ABORTED, error));
     if (running == null) {
-      decisionLog.logOutcome(key, new Outcome(null, new byte[0], error, null), reply);
+      decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error), reply);
     } else {
       running.abort(error);
       store.whenDurable(reply);

@@ -41,6 +41,7 @@ final class CoordinatorInspector {
 
   void onRefused(Transaction transaction, TransactionError error) {
     if (error.code() == ErrorCode.DEADLOCK) {
+      coordinator.deadlockCounter.increment();
       victims.addFirst(
           new Victim(
               transaction.attempt.id,

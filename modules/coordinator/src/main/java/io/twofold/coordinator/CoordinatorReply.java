@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param results the results that are not empty, or null if they were not stored
  * @param attempt the attempt that a BEGIN request started
+ * @param commitTimeMs the Unix time of a queried id's commit, or 0
+ * @param running for UNDECIDED, whether an attempt of the id is running
  */
 public record CoordinatorReply(
     Status status,
@@ -23,9 +25,31 @@ public record CoordinatorReply(
     @Nullable TransactionError error,
     boolean duplicate,
     @Nullable AttemptId attempt,
-    @Nullable Status outcome)
+    @Nullable Status outcome,
+    long commitTimeMs,
+    boolean running)
     implements Message {
   private static final Status[] STATUSES = Status.values();
+
+  public CoordinatorReply(
+      Status status,
+      @Nullable List<ShardResult> results,
+      @Nullable TransactionError error,
+      boolean duplicate,
+      @Nullable AttemptId attempt,
+      @Nullable Status outcome) {
+    this(status, results, error, duplicate, attempt, outcome, 0, false);
+  }
+
+  static CoordinatorReply ofUndecided(@Nullable String id, boolean running) {
+    String state =
+        running
+            ? "an attempt is running"
+            : "no attempt is running; resend it, or resolve it to make it final";
+    TransactionError error =
+        new TransactionError(ErrorCode.UNDECIDED, "id " + id + " has no outcome, and " + state);
+    return new CoordinatorReply(Status.UNDECIDED, List.of(), error, false, null, null, 0, running);
+  }
 
   static CoordinatorReply ofResults(Status status, List<ShardResult> results) {
     return new CoordinatorReply(status, results, null, false, null, null);
@@ -47,7 +71,9 @@ public record CoordinatorReply(
         .writeOptional(error, ErrorCodec::encode)
         .writeBoolean(duplicate)
         .writeOptional(attempt, AttemptId::encode)
-        .writeOptional(outcome, (value, output) -> output.writeEnum(value));
+        .writeOptional(outcome, (value, output) -> output.writeEnum(value))
+        .writeVarint(commitTimeMs)
+        .writeBoolean(running);
   }
 
   public static CoordinatorReply decode(ByteReader reader) {
@@ -57,6 +83,8 @@ public record CoordinatorReply(
         reader.readOptional(ErrorCodec::decode),
         reader.readBoolean(),
         reader.readOptional(AttemptId::decode),
-        reader.readOptional(input -> input.readEnum(STATUSES)));
+        reader.readOptional(input -> input.readEnum(STATUSES)),
+        reader.readVarint(),
+        reader.readBoolean());
   }
 }

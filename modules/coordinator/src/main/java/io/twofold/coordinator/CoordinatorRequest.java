@@ -28,7 +28,7 @@ public record CoordinatorRequest(
     implements Message {
   private static final Kind[] KINDS = Kind.values();
 
-  /** The kinds of {@link Request}, and two that only nodes send. */
+  /** The kinds of {@link Request}, and those that only nodes send. */
   public enum Kind {
     ONE_SHOT,
     BEGIN,
@@ -44,7 +44,11 @@ public record CoordinatorRequest(
      * Stands for a request that cannot run under its id, because it only reads or does not fit the
      * schemas. It waits for a commit in progress, and gets the id's outcome or UNDECIDED.
      */
-    CHECK_ID
+    CHECK_ID,
+    /** Gives the id another cluster's outcome, unless it has one. See {@link OutcomeImport}. */
+    IMPORT_OUTCOME,
+    /** Raises the expiry watermark to another cluster's. */
+    IMPORT_WATERMARK
   }
 
   public CoordinatorRequest(

@@ -57,9 +57,9 @@ final class DecisionLog {
     return retention.isExpired(key.timeMs());
   }
 
-  /** Makes the expiry of an id final. */
-  void logExpiry(TransactionKey key, Runnable onDurable) {
-    retention.expire(key.timeMs());
+  /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
+  void logExpiry(long idTimeMs, Runnable onDurable) {
+    retention.expire(idTimeMs);
     store.whenDurable(onDurable);
   }
 

@@ -10,7 +10,9 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** A transaction that the client drives in numbered steps, under a lease (R14). */
 final class InteractiveTransaction extends Transaction {
@@ -21,6 +23,7 @@ final class InteractiveTransaction extends Transaction {
       new TransactionError(ErrorCode.ROLLED_BACK, "the client abandoned the attempt");
 
   private static final int MAX_RETAINED_STEPS = 1_000;
+  private static final int MAX_STEP_DIGESTS = 64;
 
   /** How long a reply with large results can be repeated, however long the lease is. */
   private static final int LARGE_RESULT_RETENTION_MS = 10_000;
@@ -30,6 +33,13 @@ final class InteractiveTransaction extends Transaction {
   private final int leaseMs;
   private final boolean isPreemptible;
   private final ArrayDeque<CompletedStep> completedSteps = new ArrayDeque<>();
+
+  /** The tables and collections that steps have named. */
+  private final Set<Integer> storeIds = new HashSet<>();
+
+  /** A catalog version in which all of {@link #storeIds} are as the steps saw them. */
+  private long boundVersion;
+
   private long retainedResultBytes;
   private long commandBytes;
   private int lastStep;
@@ -89,6 +99,27 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
+  boolean endIfSchemaChanged() {
+    long stepVersion = requireNonNull(activeCall).request().work().catalogVersion();
+    if (coordinator.catalogFence.areUnchanged(storeIds, boundVersion, stepVersion)) {
+      return false;
+    }
+    refuse(
+        new TransactionError(
+            ErrorCode.LOCK_LOST,
+            "a table or collection that the transaction uses was dropped or altered"));
+    return true;
+  }
+
+  @Override
+  List<Integer> listStepDigests() {
+    return completedSteps.reversed().stream()
+        .limit(MAX_STEP_DIGESTS)
+        .map(step -> Outcome.computeStepDigest(step.number, step.workFingerprint))
+        .toList();
+  }
+
+  @Override
   void onTick() {
     if (activeCall == null
         && retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES
@@ -110,6 +141,9 @@ final class InteractiveTransaction extends Transaction {
   public void onStepSucceeded(List<ShardResult> results) {
     if (isCommitting()) {
       commit(results);
+      return;
+    }
+    if (endIfSchemaChanged()) {
       return;
     }
     retainStep(
@@ -140,8 +174,17 @@ final class InteractiveTransaction extends Transaction {
           "the transaction's operations exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
       return;
     }
+    if (work.catalogVersion() < boundVersion && !work.parts().isEmpty()) {
+      call.reply(Coordinator.STALE_CATALOG);
+      return;
+    }
     commandBytes += work.getByteCount();
     activeCall = call;
+    if (endIfSchemaChanged()) {
+      return;
+    }
+    storeIds.addAll(work.storeIds());
+    boundVersion = Math.max(boundVersion, work.catalogVersion());
     attempt.runStep(work, isCommitting(), call.deadlineMs);
   }
 

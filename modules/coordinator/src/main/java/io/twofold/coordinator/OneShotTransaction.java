@@ -28,6 +28,16 @@ final class OneShotTransaction extends Transaction {
     return true;
   }
 
+  /** Any change counts, since the gateway binds the request again unseen by the client. */
+  @Override
+  boolean endIfSchemaChanged() {
+    if (coordinator.catalogFence.admits(call.request().work())) {
+      return false;
+    }
+    endWithoutOutcome(Coordinator.STALE_CATALOG);
+    return true;
+  }
+
   @Override
   public void onStepSucceeded(List<ShardResult> results) {
     commit(results);

@@ -20,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint that of the deciding request; empty matches any request
  * @param error why it aborted, or null if it committed
  * @param results those of the last step, or null if there were none
+ * @param commitTimeMs the Unix time of the commit decision; 0 for an abort, and in outcomes of
+ *     release 0.1.0
+ * @param stepDigests identify the steps that preceded an interactive commit
  */
 record Outcome(
     @Nullable AttemptId attempt,
     byte[] fingerprint,
     @Nullable TransactionError error,
-    @Nullable StoredResults results)
+    @Nullable StoredResults results,
+    long commitTimeMs,
+    List<Integer> stepDigests)
     implements Message {
 
   /**
@@ -37,18 +42,33 @@ record Outcome(
   record StoredResults(byte[] workFingerprint, List<ShardResult> values) {}
 
   static Outcome ofCommit(
-      AttemptId attempt, byte[] fingerprint, Work work, List<ShardResult> results) {
-    if (results.isEmpty()) {
-      return new Outcome(attempt, fingerprint, null, null);
+      AttemptId attempt,
+      byte[] fingerprint,
+      Work work,
+      List<ShardResult> results,
+      long commitTimeMs,
+      List<Integer> stepDigests) {
+    StoredResults stored = null;
+    if (!results.isEmpty()) {
+      stored =
+          canStore(results)
+              ? new StoredResults(work.fingerprint(), results)
+              : new StoredResults(new byte[0], List.of());
     }
+    return new Outcome(attempt, fingerprint, null, stored, commitTimeMs, stepDigests);
+  }
 
-    return new Outcome(
-        attempt,
-        fingerprint,
-        null,
-        canStore(results)
-            ? new StoredResults(work.fingerprint(), results)
-            : new StoredResults(new byte[0], List.of()));
+  static Outcome ofAbort(@Nullable AttemptId attempt, byte[] fingerprint, TransactionError error) {
+    return new Outcome(attempt, fingerprint, error, null, 0, List.of());
+  }
+
+  static int computeStepDigest(int step, byte[] workFingerprint) {
+    return Arrays.hashCode(workFingerprint) + step;
+  }
+
+  /** Returns the outcome for another cluster, where the attempt's name means something else. */
+  Outcome withoutAttempt() {
+    return new Outcome(null, fingerprint, error, results, commitTimeMs, List.of());
   }
 
   static boolean canStore(List<ShardResult> results) {
@@ -76,16 +96,21 @@ record Outcome(
     }
     boolean isSameAttempt = attempt != null && attempt.equals(request.attempt());
     if (isSameAttempt && error == null && request.kind() == CoordinatorRequest.Kind.EXECUTE) {
+      if (stepDigests.contains(computeStepDigest(request.step(), request.work().fingerprint()))) {
+        return new CoordinatorReply(Status.COMMITTED, null, null, true, null, null);
+      }
       return CoordinatorReply.ofError(
           Status.INVALID,
           ErrorCode.MALFORMED,
           "transaction " + request.id() + " has committed and takes no further step");
     }
-    boolean isQuery =
-        request.kind() == CoordinatorRequest.Kind.RESOLVE
-            || request.kind() == CoordinatorRequest.Kind.GET_OUTCOME;
+    if (request.kind() == CoordinatorRequest.Kind.RESOLVE
+        || request.kind() == CoordinatorRequest.Kind.GET_OUTCOME) {
+      return new CoordinatorReply(
+          getStatus(), List.of(), error, false, null, null, commitTimeMs, false);
+    }
     return new CoordinatorReply(
-        getStatus(), getResults(request.work()), error, !isSameAttempt && !isQuery, null, null);
+        getStatus(), getResults(request.work()), error, !isSameAttempt, null, null);
   }
 
   private @Nullable List<ShardResult> getResults(Work work) {
@@ -106,15 +131,20 @@ record Outcome(
             (stored, output) ->
                 output
                     .writeBytes(stored.workFingerprint)
-                    .writeList(stored.values, ShardResult::encode));
+                    .writeList(stored.values, ShardResult::encode))
+        .writeVarint(commitTimeMs)
+        .writeList(stepDigests, (digest, output) -> output.writeInt(digest));
   }
 
+  /** Reads all of {@code reader}. An outcome of release 0.1.0 ends after its results. */
   static Outcome decode(ByteReader reader) {
     return new Outcome(
         reader.readOptional(AttemptId::decode),
         reader.readBytes(),
         reader.readOptional(ErrorCodec::decode),
         reader.readOptional(
-            input -> new StoredResults(input.readBytes(), input.readList(ShardResult::decode))));
+            input -> new StoredResults(input.readBytes(), input.readList(ShardResult::decode))),
+        reader.hasRemaining() ? reader.readVarint() : 0,
+        reader.hasRemaining() ? reader.readList(ByteReader::readInt) : List.of());
   }
 }

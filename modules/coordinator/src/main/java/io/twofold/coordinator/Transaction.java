@@ -47,6 +47,14 @@ abstract sealed class Transaction implements Attempt.Listener
   /** Returns whether the client has asked to commit, after which no other request supersedes it. */
   abstract boolean isCommitting();
 
+  /** Ends the transaction if a schema change has outdated the binding of its operations (R24). */
+  abstract boolean endIfSchemaChanged();
+
+  /** Returns what lets the outcome recognize a repeated step. */
+  List<Integer> listStepDigests() {
+    return List.of();
+  }
+
   void onTick() {
     attempt.onTick();
   }
@@ -127,7 +135,7 @@ abstract sealed class Transaction implements Attempt.Listener
           });
       return;
     }
-    if (endIfExpired() || endIfResultsCouldBeLost(results)) {
+    if (endIfExpired() || endIfSchemaChanged() || endIfResultsCouldBeLost(results)) {
       return;
     }
     CommitRecord commit = attempt.endForCommit();
@@ -144,8 +152,10 @@ abstract sealed class Transaction implements Attempt.Listener
       onCommitted.run();
     } else {
       Work work = requireNonNull(activeCall).request().work();
-      coordinator.decisionLog.logCommit(
-          key, Outcome.ofCommit(attempt.id, fingerprint, work, results), commit, onCommitted);
+      long commitTimeMs = Math.max(0, coordinator.loop.wallClockMs());
+      Outcome outcome =
+          Outcome.ofCommit(attempt.id, fingerprint, work, results, commitTimeMs, listStepDigests());
+      coordinator.decisionLog.logCommit(key, outcome, commit, onCommitted);
     }
   }
 
@@ -161,23 +171,29 @@ abstract sealed class Transaction implements Attempt.Listener
       onAborted.run();
     } else {
       coordinator.decisionLog.logOutcome(
-          key, new Outcome(attempt.id, fingerprint, error, null), onAborted);
+          key, Outcome.ofAbort(attempt.id, fingerprint, error), onAborted);
     }
   }
 
   /** Ends the transaction without an outcome, which leaves its id open (R16). */
   void refuse(TransactionError error) {
+    endWithoutOutcome(CoordinatorReply.ofError(Status.RETRY, error));
+  }
+
+  final void endWithoutOutcome(CoordinatorReply reply) {
     discardAttempt();
     end();
     if (key != null) {
       coordinator.table.saveStartTime(key.id(), startTimeMs);
     }
-    finishCall(CoordinatorReply.ofError(Status.RETRY, error));
+    finishCall(reply);
   }
 
   @Override
   public final void onRejected(TransactionError error) {
-    abort(error);
+    if (!endIfSchemaChanged()) {
+      abort(error);
+    }
   }
 
   private boolean endIfExpired() {

@@ -11,12 +11,24 @@ import java.util.List;
  * The operations of one request, bound and grouped by shard.
  *
  * @param fingerprint a hash of the operations' meaning (R15)
+ * @param storeIds the ids of the tables and collections that a step of an interactive transaction
+ *     names
  */
-public record Work(long catalogVersion, byte[] fingerprint, List<Part> parts) implements Message {
+public record Work(
+    long catalogVersion, byte[] fingerprint, List<Part> parts, List<Integer> storeIds)
+    implements Message {
   public static final Work NONE = new Work(0, new byte[0], List.of());
 
   /** The commands for one shard, in request order. */
   public record Part(ShardId shard, boolean writes, List<Command> commands) {}
+
+  public Work(long catalogVersion, byte[] fingerprint, List<Part> parts) {
+    this(catalogVersion, fingerprint, parts, List.of());
+  }
+
+  public Work withStoreIds(List<Integer> newStoreIds) {
+    return new Work(catalogVersion, fingerprint, parts, newStoreIds);
+  }
 
   public boolean writes() {
     for (Part part : parts) {
@@ -46,7 +58,8 @@ public record Work(long catalogVersion, byte[] fingerprint, List<Part> parts) im
                 output
                     .writeVarint(part.shard.code())
                     .writeBoolean(part.writes)
-                    .writeList(part.commands, Command::encode));
+                    .writeList(part.commands, Command::encode))
+        .writeList(storeIds, (id, output) -> output.writeVarint(id));
   }
 
   static Work decode(ByteReader reader) {
@@ -58,6 +71,7 @@ public record Work(long catalogVersion, byte[] fingerprint, List<Part> parts) im
                 new Part(
                     ShardId.fromCode(input.readVarintAsInt()),
                     input.readBoolean(),
-                    input.readList(Command::decode))));
+                    input.readList(Command::decode))),
+        reader.readList(ByteReader::readVarintAsInt));
   }
 }

@@ -2,9 +2,12 @@ package io.twofold.model;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -12,12 +15,14 @@ import java.util.regex.Pattern;
  *
  * @param nextId the id of the next table or collection. Ids start at 1 and are never reused, so a
  *     smaller id that is not listed was dropped.
+ * @param importedCatalogs the catalogs of the clusters whose outcomes were imported, newest first
  */
 public record Catalog(
     long version,
     int nextId,
     Map<String, Table> tables,
-    Map<String, DocumentCollection> collections) {
+    Map<String, DocumentCollection> collections,
+    List<Catalog> importedCatalogs) {
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]{0,63}");
 
@@ -28,6 +33,34 @@ public record Catalog(
   public Catalog {
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
+    importedCatalogs = List.copyOf(importedCatalogs);
+  }
+
+  public Catalog(
+      long version,
+      int nextId,
+      Map<String, Table> tables,
+      Map<String, DocumentCollection> collections) {
+    this(version, nextId, tables, collections, List.of());
+  }
+
+  /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
+  public Set<Integer> listIdsUnchangedSince(long since) {
+    Set<Integer> ids = new HashSet<>();
+    tables.values().forEach(table -> ids.add(table.id));
+    collections.values().forEach(collection -> ids.add(collection.id));
+    return ids;
+  }
+
+  /** Returns a version that lists {@code source} and its own imported catalogs, or this one. */
+  public Catalog withImported(Catalog source) {
+    Set<Catalog> merged = new LinkedHashSet<>();
+    merged.add(new Catalog(source.version, source.nextId, source.tables, source.collections));
+    merged.addAll(source.importedCatalogs);
+    merged.addAll(importedCatalogs);
+    return merged.size() == importedCatalogs.size()
+        ? this
+        : new Catalog(version + 1, nextId, tables, collections, List.copyOf(merged));
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -73,7 +106,8 @@ public record Catalog(
       return this;
     }
     boolean usedId = newTables.size() > tables.size() || newCollections.size() > collections.size();
-    return new Catalog(version + 1, usedId ? nextId + 1 : nextId, newTables, newCollections);
+    return new Catalog(
+        version + 1, usedId ? nextId + 1 : nextId, newTables, newCollections, importedCatalogs);
   }
 
   private static Table addColumn(Table table, Column column) {

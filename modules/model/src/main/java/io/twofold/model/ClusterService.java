@@ -2,6 +2,7 @@ package io.twofold.model;
 
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Schemas and topology. Thread-safe. Futures fail with {@link TwofoldException}. */
 public interface ClusterService {
@@ -14,15 +15,29 @@ public interface ClusterService {
     record TransactionId(String id) implements Target {}
   }
 
+  /**
+   * Returns a token for one change. However often the change is sent with it, it applies at most
+   * once, and never after a later change to the same table, collection or nodes.
+   */
+  CompletableFuture<ChangeToken> issueChangeToken();
+
   /** Applies a change, and completes once it is durable and every later request sees it. */
-  CompletableFuture<Catalog> changeSchema(SchemaChange change);
+  default CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+    return changeSchema(change, null);
+  }
+
+  CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token);
 
   CompletableFuture<Catalog> getCatalog();
 
   CompletableFuture<ClusterStatus> getStatus();
 
   /** Records a change, and completes with the status after it. Replicas move afterwards. */
-  CompletableFuture<ClusterStatus> changeCluster(ClusterChange change);
+  default CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
+    return changeCluster(change, null);
+  }
+
+  CompletableFuture<ClusterStatus> changeCluster(ClusterChange change, @Nullable ChangeToken token);
 
   CompletableFuture<ClusterStatus.ShardStatus> locate(Target target);
 

@@ -28,5 +28,7 @@ public enum ErrorCode {
   UNKNOWN_COLLECTION,
   UNKNOWN_COLUMN,
   UNAUTHENTICATED,
-  PERMISSION_DENIED
+  PERMISSION_DENIED,
+  // INVALID for a change with a token, and RETRY for one without.
+  STALE_CHANGE
 }

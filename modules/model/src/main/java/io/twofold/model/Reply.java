@@ -1,5 +1,6 @@
 package io.twofold.model;
 
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * @param resultsOmitted whether the results were too large to send, or to store for a duplicate
  * @param handle the handle that a Begin request opened
  * @param outcome for ID_CONFLICT, how the other request ended
+ * @param commitTime for a queried id that is COMMITTED, when its coordinator decided so; absent if
+ *     release 0.1.0 did
+ * @param running for UNDECIDED, whether an attempt of the id is running
  */
 public record Reply(
     @Nullable String id,
@@ -21,7 +25,23 @@ public record Reply(
     boolean duplicate,
     boolean resultsOmitted,
     @Nullable String handle,
-    @Nullable Status outcome) {
+    @Nullable Status outcome,
+    @Nullable Instant commitTime,
+    boolean running) {
+
+  /** Creates the reply to a request other than a query for an outcome. */
+  public Reply(
+      @Nullable String id,
+      Status status,
+      List<Result> results,
+      @Nullable TransactionError error,
+      boolean duplicate,
+      boolean resultsOmitted,
+      @Nullable String handle,
+      @Nullable Status outcome) {
+    this(id, status, results, error, duplicate, resultsOmitted, handle, outcome, null, false);
+  }
+
   /** Returns a refusal. It omits an {@code id} that is too long, or that UTF-8 cannot encode. */
   public static Reply ofError(@Nullable String id, Status status, TransactionError error) {
     boolean repeatsId = id != null && id.length() <= Limits.MAX_ID_BYTES && Limits.isWellFormed(id);

@@ -93,14 +93,18 @@ public final class Node implements AutoCloseable {
     DocumentBinder documentBinder = new DocumentBinder(shardCounts);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
-    BackupDriver backupDriver =
-        new BackupDriver(runtime.loops().getFirst(), context, catalogFetcher);
     gateway =
         new Gateway(
             runtime.loops(),
             context,
             new OperationCodec(rowBinder, documentBinder),
             catalogFetcher);
+    BackupDriver backupDriver =
+        new BackupDriver(
+            runtime.loops().getFirst(),
+            context,
+            catalogFetcher,
+            new OutcomeImporter(topology, gateway)::importBatch);
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),

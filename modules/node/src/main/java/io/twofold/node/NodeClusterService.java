@@ -4,6 +4,7 @@ import io.twofold.backup.cut.BackupDriver;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
@@ -20,6 +21,7 @@ import io.twofold.topology.CatalogCodec;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** A node's {@link ClusterService}. */
 final class NodeClusterService implements ClusterService {
@@ -49,9 +51,18 @@ final class NodeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+  public CompletableFuture<ChangeToken> issueChangeToken() {
+    return topology.getAdministration().issueToken();
+  }
+
+  @Override
+  public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
     return topology
-        .updateMetadata(
+        .getAdministration()
+        .applyOnce(
+            token,
+            change,
+            describeSubject(change),
             metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
         .thenApply(ClusterMetadata::catalog)
         .thenCompose(
@@ -64,8 +75,12 @@ final class NodeClusterService implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
-    return topology.changeCluster(change).thenApply(_ -> topology.getStatus());
+  public CompletableFuture<ClusterStatus> changeCluster(
+      ClusterChange change, @Nullable ChangeToken token) {
+    return topology
+        .getAdministration()
+        .changeCluster(change, token)
+        .thenApply(_ -> topology.getStatus());
   }
 
   @Override
@@ -91,8 +106,18 @@ final class NodeClusterService implements ClusterService {
     return backupDriver.handleRequest(message);
   }
 
+  private static String describeSubject(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.CreateTable create -> "table " + create.schema().name();
+      case SchemaChange.AddColumn add -> "table " + add.table();
+      case SchemaChange.DropTable drop -> "table " + drop.name();
+      case SchemaChange.CreateCollection create -> "collection " + create.name();
+      case SchemaChange.DropCollection drop -> "collection " + drop.name();
+    };
+  }
+
   /** The whole catalog travels in one message between nodes. */
-  private static Catalog requireWithinLimit(Catalog catalog) {
+  static Catalog requireWithinLimit(Catalog catalog) {
     ByteWriter encoded = new ByteWriter();
     CatalogCodec.encode(catalog, encoded);
     if (encoded.size() > Limits.MAX_CATALOG_BYTES) {

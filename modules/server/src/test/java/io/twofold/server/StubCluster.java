@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
@@ -32,6 +33,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Real servers in front of scripted nodes. */
 final class StubCluster implements ClusterService, AutoCloseable {
@@ -91,7 +93,13 @@ final class StubCluster implements ClusterService, AutoCloseable {
   }
 
   @Override
-  public synchronized CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+  public CompletableFuture<ChangeToken> issueChangeToken() {
+    return CompletableFuture.completedFuture(new ChangeToken(0, 0, 0));
+  }
+
+  @Override
+  public synchronized CompletableFuture<Catalog> changeSchema(
+      SchemaChange change, @Nullable ChangeToken token) {
     catalog = catalog.apply(change);
     return getCatalog();
   }
@@ -107,7 +115,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
+  public CompletableFuture<ClusterStatus> changeCluster(
+      ClusterChange change, @Nullable ChangeToken token) {
     return getStatus();
   }
 

@@ -30,6 +30,7 @@ final class FaultInjector {
   private final NetworkFaultInjector network;
   private final DiskFaultInjector disks;
   private final Operator operator;
+  private final SchemaChurn schemaChurn;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private Cancellable nextFault = () -> {};
 
@@ -43,6 +44,7 @@ final class FaultInjector {
     this.network = new NetworkFaultInjector(world);
     this.disks = new DiskFaultInjector(cluster, timeline);
     this.operator = new Operator(cluster, timeline);
+    this.schemaChurn = new SchemaChurn(cluster, timeline);
   }
 
   void start() {
@@ -134,6 +136,7 @@ final class FaultInjector {
       case REMOVE_NODE -> () -> operator.removeNode(host);
       case ADD_COLUMN ->
           callGateway(service -> service.changeSchema(Workload.drawColumnAddition(random)));
+      case DELAYED_SCHEMA_CHANGES -> runOnce(schemaChurn::requestChanges);
       case BACKUP_CUT ->
           callGateway(
               service -> service.exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));

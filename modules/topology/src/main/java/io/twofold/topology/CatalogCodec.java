@@ -7,29 +7,47 @@ import io.twofold.model.TableSchema;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
-/** The encoding of a {@link Catalog}. */
+/**
+ * The encoding of a {@link Catalog}. Format 1 has no version of its own, so later formats put a
+ * zero where it has {@code nextId}, and then their version.
+ */
 public final class CatalogCodec {
   private static final ColumnType[] TYPES = ColumnType.values();
+  private static final int FORMAT_VERSION = 2;
 
   private CatalogCodec() {}
 
   public static void encode(Catalog catalog, ByteWriter writer) {
     writer
         .writeVarint(catalog.version())
+        .writeByte(0)
+        .writeByte(FORMAT_VERSION)
         .writeVarint(catalog.nextId())
         .writeList(catalog.tables().values(), CatalogCodec::encodeTable)
         .writeList(
             catalog.collections().values(),
             (collection, output) ->
-                output.writeVarint(collection.id()).writeString(collection.name()));
+                output.writeVarint(collection.id()).writeString(collection.name()))
+        .writeList(catalog.importedCatalogs(), CatalogCodec::encode);
   }
 
   public static Catalog decode(ByteReader reader) {
     long version = reader.readVarint();
     int nextId = reader.readVarintAsInt();
+    boolean isFormat1 = nextId != 0;
+    if (!isFormat1) {
+      int formatVersion = reader.readByte();
+      if (formatVersion != FORMAT_VERSION) {
+        throw new DecodingException(
+            "catalog has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+      }
+      nextId = reader.readVarintAsInt();
+    }
     Map<String, Catalog.Table> tables = new LinkedHashMap<>();
     reader
         .readList(CatalogCodec::decodeTable)
@@ -39,7 +57,12 @@ public final class CatalogCodec {
         .readList(
             input -> new Catalog.DocumentCollection(input.readVarintAsInt(), input.readString()))
         .forEach(collection -> collections.put(collection.name(), collection));
-    return new Catalog(version, nextId, tables, collections);
+    return new Catalog(
+        version,
+        nextId,
+        tables,
+        collections,
+        isFormat1 ? List.of() : reader.readList(CatalogCodec::decode));
   }
 
   private static void encodeTable(Catalog.Table table, ByteWriter writer) {

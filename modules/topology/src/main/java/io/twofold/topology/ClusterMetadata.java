@@ -22,9 +22,10 @@ public record ClusterMetadata(
     long version,
     Catalog catalog,
     List<Member> members,
-    NavigableMap<ShardId, ShardPlacement> placement)
+    NavigableMap<ShardId, ShardPlacement> placement,
+    ChangeLog changeLog)
     implements Message {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   public ClusterMetadata {
     members = List.copyOf(members);
@@ -34,28 +35,34 @@ public record ClusterMetadata(
   public static ClusterMetadata createInitial(ClusterConfig config) {
     List<Member> members =
         config.getFoundingNodes().stream().map(node -> new Member(node, NodeState.ACTIVE)).toList();
-    return new ClusterMetadata(0, Catalog.EMPTY, members, Placement.createInitial(config));
+    return new ClusterMetadata(
+        0, Catalog.EMPTY, members, Placement.createInitial(config), ChangeLog.EMPTY);
   }
 
   public ClusterMetadata withCatalog(Catalog newCatalog) {
-    return new ClusterMetadata(version, newCatalog, members, placement);
+    return new ClusterMetadata(version, newCatalog, members, placement, changeLog);
   }
 
   public ClusterMetadata withNextVersion() {
-    return new ClusterMetadata(version + 1, catalog, members, placement);
+    return new ClusterMetadata(version + 1, catalog, members, placement, changeLog);
+  }
+
+  ClusterMetadata withChangeLog(ChangeLog newChangeLog) {
+    return new ClusterMetadata(version, catalog, members, placement, newChangeLog);
   }
 
   /** Replaces the members, and plans the placement for them if that is a change. */
   ClusterMetadata withMembers(List<Member> newMembers) {
     return newMembers.equals(members)
         ? this
-        : new ClusterMetadata(version, catalog, newMembers, Placement.plan(newMembers, placement));
+        : new ClusterMetadata(
+            version, catalog, newMembers, Placement.plan(newMembers, placement), changeLog);
   }
 
   public ClusterMetadata withPlacement(ShardId shard, UnaryOperator<ShardPlacement> change) {
     NavigableMap<ShardId, ShardPlacement> changed = new TreeMap<>(placement);
     changed.put(shard, change.apply(getPlacement(shard)));
-    return new ClusterMetadata(version, catalog, members, changed);
+    return new ClusterMetadata(version, catalog, members, changed, changeLog);
   }
 
   /** Returns the nodes of all members, removed ones included. */
@@ -113,11 +120,12 @@ public record ClusterMetadata(
         .writeList(
             placement.entrySet(),
             (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey().code())));
+    changeLog.encode(writer);
   }
 
   public static ClusterMetadata decode(ByteReader reader) {
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new DecodingException(
           "cluster metadata has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
@@ -128,6 +136,11 @@ public record ClusterMetadata(
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       placement.put(ShardId.fromCode(reader.readVarintAsInt()), ShardPlacement.decode(reader));
     }
-    return new ClusterMetadata(version, catalog, members, placement);
+    return new ClusterMetadata(
+        version,
+        catalog,
+        members,
+        placement,
+        formatVersion == 1 ? ChangeLog.EMPTY : ChangeLog.decode(reader));
   }
 }

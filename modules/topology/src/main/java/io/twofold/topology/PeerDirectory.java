@@ -57,6 +57,14 @@ final class PeerDirectory {
     return times[(times.length - 1) / 2];
   }
 
+  /** Returns a number that changes whenever a node starts or becomes unreachable. */
+  long computeStartsDigest() {
+    return peers.keySet().stream()
+        .map(this::findHeartbeat)
+        .mapToLong(heartbeat -> heartbeat == null ? 0 : heartbeat.incarnation())
+        .sum();
+  }
+
   boolean isWarmingUp(int nodeId) {
     Heartbeat heartbeat = findHeartbeat(nodeId);
     return heartbeat != null && heartbeat.isWarmingUp();

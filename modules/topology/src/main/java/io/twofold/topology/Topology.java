@@ -2,7 +2,6 @@ package io.twofold.topology;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
@@ -67,6 +66,7 @@ public final class Topology {
   private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
+  private final Administration administration;
   private @Nullable Listener listener;
   private long incarnation;
   private long storedMetadataVersion;
@@ -101,6 +101,7 @@ public final class Topology {
     metadata =
         Objects.requireNonNullElseGet(file.load(), () -> ClusterMetadata.createInitial(config));
     storedMetadataVersion = metadata.version();
+    administration = new Administration(loop, this, peers, vouchChannel);
   }
 
   /** Starts the heartbeats. {@code listener} gets the current metadata and each newer version. */
@@ -123,6 +124,7 @@ public final class Topology {
           loop.scheduleRepeating(Heartbeat.INTERVAL_MS, this::onHeartbeatInterval);
           publishMetadata();
           confirmMetadata();
+          administration.start();
         });
   }
 
@@ -240,22 +242,8 @@ public final class Topology {
     }
   }
 
-  /** Completes once the change is recorded. Replicas move afterwards. */
-  public CompletableFuture<?> changeCluster(ClusterChange change) {
-    return switch (change) {
-      case ClusterChange.AddNodes(List<ClusterChange.NewNode> nodes) ->
-          updateMetadata(
-              current ->
-                  MemberChanges.addNodes(current, nodes.stream().map(NodeConfig::of).toList()));
-      case ClusterChange.DrainNodes(List<String> names) ->
-          updateMetadata(current -> MemberChanges.evacuateNodes(current, names, NodeState.DRAINED));
-      case ClusterChange.RemoveNodes(List<String> names) ->
-          updateMetadata(current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
-      case ClusterChange.VouchForDisk(String name) ->
-          CompletableFuture.completedFuture(metadata.members())
-              .thenCompose(
-                  members -> vouchChannel.vouchFor(MemberChanges.getMember(members, name).node()));
-    };
+  public Administration getAdministration() {
+    return administration;
   }
 
   public ClusterStatus getStatus() {

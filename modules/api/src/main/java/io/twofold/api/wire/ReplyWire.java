@@ -1,5 +1,6 @@
 package io.twofold.api.wire;
 
+import static io.twofold.api.v1.Proto.Reply.COMMIT_TIME_MS_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.DUPLICATE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.ERROR_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.HANDLE_FIELD_NUMBER;
@@ -7,6 +8,7 @@ import static io.twofold.api.v1.Proto.Reply.ID_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.OUTCOME_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.RESULTS_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.RESULTS_OMITTED_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Reply.RUNNING_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Reply.STATUS_FIELD_NUMBER;
 
 import io.twofold.api.v1.Proto;
@@ -17,6 +19,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +65,10 @@ public final class ReplyWire {
     writer.writeString(HANDLE_FIELD_NUMBER, reply.handle());
     writer.writeUnlessZero(
         OUTCOME_FIELD_NUMBER, reply.outcome() == null ? 0 : reply.outcome().ordinal() + 1);
+    if (reply.commitTime() != null) {
+      writer.writeVarint(COMMIT_TIME_MS_FIELD_NUMBER, reply.commitTime().toEpochMilli());
+    }
+    writer.writeFlag(RUNNING_FIELD_NUMBER, reply.running());
   }
 
   static Reply read(WireReader reader) throws IOException {
@@ -73,6 +80,8 @@ public final class ReplyWire {
     boolean resultsOmitted = false;
     String handle = null;
     Status outcome = null;
+    Instant commitTime = null;
+    boolean running = false;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = reader.readString();
@@ -83,10 +92,22 @@ public final class ReplyWire {
         case RESULTS_OMITTED_FIELD_NUMBER -> resultsOmitted = reader.readBoolean();
         case HANDLE_FIELD_NUMBER -> handle = reader.readString();
         case OUTCOME_FIELD_NUMBER -> outcome = STATUSES[reader.readInt() - 1];
+        case COMMIT_TIME_MS_FIELD_NUMBER -> commitTime = Instant.ofEpochMilli(reader.readLong());
+        case RUNNING_FIELD_NUMBER -> running = reader.readBoolean();
         default -> reader.skipField();
       }
     }
-    return new Reply(id, status, results, error, duplicate, resultsOmitted, handle, outcome);
+    return new Reply(
+        id,
+        status,
+        results,
+        error,
+        duplicate,
+        resultsOmitted,
+        handle,
+        outcome,
+        commitTime,
+        running);
   }
 
   private static void writeResult(WireWriter writer, Result result) {

@@ -10,6 +10,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,6 +52,7 @@ public final class BackupDriver {
   private final EventLoop loop;
   private final ShardRouter router;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
+  private final Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter;
   private final RpcClient rpc;
   private final long holdTimeoutMs;
   private final List<ShardId> coordinatorShards;
@@ -58,7 +61,11 @@ public final class BackupDriver {
 
   /** {@code catalogFetcher} reads the catalog linearizably. */
   public BackupDriver(
-      EventLoop loop, ClusterContext context, Supplier<CompletableFuture<Catalog>> catalogFetcher) {
+      EventLoop loop,
+      ClusterContext context,
+      Supplier<CompletableFuture<Catalog>> catalogFetcher,
+      Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter) {
+    this.outcomeImporter = outcomeImporter;
     this.loop = loop;
     this.router = context.router();
     this.catalogFetcher = catalogFetcher;
@@ -91,6 +98,14 @@ public final class BackupDriver {
       case DriverRequest.Call call ->
           throw TwofoldException.invalid(
               ErrorCode.MALFORMED, "unknown shard " + call.view().shard());
+      case DriverRequest.ImportOutcomes(OutcomeBatch batch) ->
+          outcomeImporter
+              .apply(batch)
+              .thenApply(
+                  ids ->
+                      new ByteWriter()
+                          .writeList(ids, (id, output) -> output.writeString(id))
+                          .toByteArray());
       case DriverRequest.Broadcast broadcast -> {
         broadcastRequest(broadcast.views(), broadcast.request());
         yield CompletableFuture.completedFuture(new byte[0]);

@@ -9,7 +9,7 @@ import java.util.List;
 /** A request from the operator's process to any node. The node keeps no state between them. */
 public sealed interface DriverRequest extends Message {
   /** Both sides read stored records, so they must be of one format version. */
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   /** Takes a cut, and is answered with a {@link Cut}. */
   record TakeCut() implements DriverRequest {}
@@ -19,6 +19,9 @@ public sealed interface DriverRequest extends Message {
 
   /** Is passed to the nodes of several views, and answered at once with no bytes. */
   record Broadcast(List<ViewAddress> views, ShardRequest request) implements DriverRequest {}
+
+  /** Is answered with the list of the ids that already had a different outcome. */
+  record ImportOutcomes(OutcomeBatch batch) implements DriverRequest {}
 
   static DriverRequest decode(ByteReader reader) {
     int version = reader.readByte();
@@ -30,6 +33,7 @@ public sealed interface DriverRequest extends Message {
       case 0 -> new TakeCut();
       case 1 -> new Call(ViewAddress.decode(reader), ShardRequest.decode(reader));
       case 2 -> new Broadcast(reader.readList(ViewAddress::decode), ShardRequest.decode(reader));
+      case 3 -> new ImportOutcomes(OutcomeBatch.decode(reader));
       default -> throw new DecodingException("unknown request type " + type);
     };
   }
@@ -39,6 +43,7 @@ public sealed interface DriverRequest extends Message {
     writer.writeByte(FORMAT_VERSION);
     switch (this) {
       case TakeCut _ -> writer.writeByte(0);
+      case ImportOutcomes(OutcomeBatch batch) -> batch.encode(writer.writeByte(3));
       case Call call -> {
         call.view.encode(writer.writeByte(1));
         call.request.encode(writer);

@@ -111,6 +111,7 @@ public final class TransactionCommand {
     lines.add(
         reply.status()
             + (reply.id() == null ? "" : " " + reply.id())
+            + (reply.commitTime() == null ? "" : " at " + reply.commitTime())
             + (reply.duplicate() ? " (decided earlier)" : ""));
     TransactionError error = reply.error();
     if (error != null) {

@@ -2,6 +2,7 @@ package io.twofold.cli.transfer;
 
 import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.TABLES;
@@ -28,7 +29,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code twofold export}. */
-@Command(name = "export", description = "Write a backup's tables and collections as JSON Lines.")
+@Command(
+    name = "export",
+    description = "Write a backup's tables, collections and outcomes as JSON Lines.")
 @SuppressWarnings("NullAway.Init")
 public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--backup", required = true, paramLabel = "B", description = "The backup.")
@@ -65,7 +68,9 @@ public final class ExportCommand implements Callable<Integer> {
       backup.readDocuments(
           (collection, key, json) -> files.writeLine(collection, encodeDocument(key, json)));
     }
-    for (String name : List.of(SCHEMAS, TABLES, COLLECTIONS)) {
+    new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);
+    // Outcomes move first, because an export of release 0.1.0 is complete without them.
+    for (String name : List.of(OUTCOMES, SCHEMAS, TABLES, COLLECTIONS)) {
       Directories.syncWithFiles(staging.resolve(name));
       Files.move(staging.resolve(name), directory.resolve(name));
     }

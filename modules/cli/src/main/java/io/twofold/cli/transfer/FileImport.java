@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
 
 /**
  * Imports one file: a first pass validates every record, and a second writes them in batches.
@@ -32,6 +33,7 @@ final class FileImport {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int BATCH_TIMEOUT_MS = 60_000;
   private static final int ID_DIGEST_BYTES = 16;
+  private static final Pattern BATCH_ID = Pattern.compile("import/[0-9a-f]{32}/[0-9]+#[0-9]+");
 
   private final TransactionService transactions;
   private final InputFile file;
@@ -75,6 +77,10 @@ final class FileImport {
               () -> file.path() + ": checked " + input.lineNumber() + " lines");
         });
     return fileImport;
+  }
+
+  static boolean isBatchId(String id) {
+    return BATCH_ID.matcher(id).matches();
   }
 
   Counts writeRecords() {

@@ -2,6 +2,7 @@ package io.twofold.cli.transfer;
 
 import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.TABLES;
@@ -133,7 +134,10 @@ public final class ImportCommand implements Callable<Integer> {
             : new ImportTarget.DocumentCollection(catalog, requireNonNull(collection), replaces));
   }
 
-  /** Creates the export's tables and collections, which succeeds if they exist unchanged. */
+  /**
+   * Creates the export's tables and collections, which may exist unchanged, and stores its
+   * outcomes.
+   */
   private List<FileImport> prepareExport(TwofoldClient client) throws IOException {
     if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(input::resolve).allMatch(Files::isDirectory)) {
       throw new CommandException(
@@ -160,7 +164,20 @@ public final class ImportCommand implements Callable<Integer> {
       ImportTarget target = new ImportTarget.DocumentCollection(catalog, file.getKey(), replaces);
       imports.add(prepareFile(client, file.getValue(), target));
     }
+    importOutcomes(client);
     return imports;
+  }
+
+  /** Precedes the data, so that an event that is redelivered meanwhile does not apply twice. */
+  private void importOutcomes(TwofoldClient client) {
+    OutcomeFiles outcomes = new OutcomeFiles(input.resolve(OUTCOMES));
+    if (Files.exists(outcomes.directory())) {
+      outcomes.validate();
+      outcomes.importInto(client);
+    } else {
+      System.err.println(
+          "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
+    }
   }
 
   /** Returns the export's files with a suffix, by their names without it. */

@@ -26,7 +26,9 @@ import io.twofold.replication.LeaderService;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.StaleCatalogException;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -52,6 +54,7 @@ public final class Gateway implements TransactionService {
   private final RequestBinder binder;
   private final CoordinatorRouter router;
   private final ReplyCounters replyCounters;
+  private final ReplyCounters lookupCounters;
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
   public Gateway(
@@ -64,7 +67,8 @@ public final class Gateway implements TransactionService {
     this.codec = codec;
     this.binder = new RequestBinder(codec, context.shardCounts());
     this.router = new CoordinatorRouter(loops, context);
-    this.replyCounters = new ReplyCounters(context.meters());
+    this.replyCounters = new ReplyCounters(context.meters(), "twofold.replies");
+    this.lookupCounters = new ReplyCounters(context.meters(), "twofold.outcome.lookups");
   }
 
   /**
@@ -99,7 +103,18 @@ public final class Gateway implements TransactionService {
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */
   public CompletableFuture<Void> requireCatalogVersion(long version) {
-    CoordinatorRequest request = RequestBinder.createCatalogRequirement(version);
+    return deliverToAllShards(RequestBinder.createCatalogRequirement(version));
+  }
+
+  /** Completes with the reply of the coordinator shard of the request's id. */
+  public CompletableFuture<CoordinatorReply> deliver(CoordinatorRequest request) {
+    CompletableFuture<CoordinatorReply> reply = new CompletableFuture<>();
+    router.deliver(request, reply::complete);
+    return reply;
+  }
+
+  /** Completes once every coordinator shard has run {@code request}. */
+  public CompletableFuture<Void> deliverToAllShards(CoordinatorRequest request) {
     List<CompletableFuture<@Nullable Void>> futures = new ArrayList<>();
     for (ShardId shard : context.shardCounts().listShards(Role.COORDINATOR)) {
       CompletableFuture<@Nullable Void> future = new CompletableFuture<>();
@@ -154,8 +169,40 @@ public final class Gateway implements TransactionService {
           reply -> {
             if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
               restartWithNewestCatalog();
+            } else if (reply.status() == Status.ID_CONFLICT && request instanceof Request.OneShot) {
+              matchImportedOutcome(catalog.importedCatalogs().iterator(), bound, reply);
             } else {
               decodeReply(bound, reply);
+            }
+          });
+    }
+
+    /**
+     * Answers with {@code conflict}, unless the request is the outcome's own under one of {@code
+     * sources}: an imported fingerprint covers the table ids of the cluster that stored it.
+     */
+    private void matchImportedOutcome(
+        Iterator<Catalog> sources, BoundRequest bound, CoordinatorReply conflict) {
+      if (!sources.hasNext()) {
+        decodeReply(bound, conflict);
+        return;
+      }
+      Catalog source = sources.next();
+      BoundRequest original;
+      try {
+        original = binder.bind(request, source, isBatched);
+      } catch (TwofoldException _) {
+        matchImportedOutcome(sources, bound, conflict);
+        return;
+      }
+      router.deliver(
+          RequestBinder.createIdCheck(original.request()),
+          reply -> {
+            if (reply.status() == Status.ID_CONFLICT) {
+              matchImportedOutcome(sources, bound, conflict);
+            } else {
+              decodeReply(
+                  original, reply, source, () -> matchImportedOutcome(sources, bound, conflict));
             }
           });
     }
@@ -239,15 +286,20 @@ public final class Gateway implements TransactionService {
     }
 
     private void decodeReply(BoundRequest bound, CoordinatorReply reply) {
+      decodeReply(bound, reply, catalog, this::restartWithNewestCatalog);
+    }
+
+    private void decodeReply(
+        BoundRequest bound, CoordinatorReply reply, Catalog boundCatalog, Runnable onStaleCatalog) {
       List<ShardResult> shardResults = reply.results();
       List<Result> results;
       try {
         results =
             reply.error() == null && shardResults != null
-                ? codec.decodeResults(bound.operations(), catalog, shardResults)
+                ? codec.decodeResults(bound.operations(), boundCatalog, shardResults)
                 : List.of();
       } catch (StaleCatalogException _) {
-        restartWithNewestCatalog();
+        onStaleCatalog.run();
         return;
       }
       CoordinatorRequest sent = bound.request();
@@ -267,7 +319,9 @@ public final class Gateway implements TransactionService {
               reply.duplicate(),
               shardResults == null || results == null,
               formatHandle(reply.attempt(), bound.id()),
-              reply.outcome()));
+              reply.outcome(),
+              reply.commitTimeMs() == 0 ? null : Instant.ofEpochMilli(reply.commitTimeMs()),
+              reply.running()));
     }
 
     private void refuse(Status status, TransactionError error) {
@@ -276,7 +330,9 @@ public final class Gateway implements TransactionService {
     }
 
     private void complete(Reply reply) {
-      replyCounters.count(reply.status(), reply.error());
+      boolean isLookup =
+          request instanceof Request.GetOutcome || request instanceof Request.Resolve;
+      (isLookup ? lookupCounters : replyCounters).count(reply.status(), reply.error());
       future.complete(reply);
     }
   }

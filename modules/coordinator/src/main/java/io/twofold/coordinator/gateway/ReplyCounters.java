@@ -13,10 +13,12 @@ final class ReplyCounters {
   private static final int SLOTS_PER_STATUS = ErrorCode.values().length + 1;
 
   private final MeterRegistry meters;
+  private final String name;
   private final AtomicReferenceArray<@Nullable Counter> counters =
       new AtomicReferenceArray<>(Status.values().length * SLOTS_PER_STATUS);
 
-  ReplyCounters(MeterRegistry meters) {
+  ReplyCounters(MeterRegistry meters, String name) {
+    this.name = name;
     this.meters = meters;
   }
 
@@ -27,11 +29,7 @@ final class ReplyCounters {
     if (counter == null) {
       counter =
           meters.counter(
-              "twofold.replies",
-              "status",
-              status.name(),
-              "code",
-              error == null ? "NONE" : error.code().name());
+              name, "status", status.name(), "code", error == null ? "NONE" : error.code().name());
       counters.set(index, counter);
     }
     counter.increment();

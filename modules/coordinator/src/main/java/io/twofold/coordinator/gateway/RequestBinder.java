@@ -87,6 +87,18 @@ final class RequestBinder {
     };
   }
 
+  /** Returns a check that gets the stored reply to {@code oneShot}, and never runs it. */
+  static CoordinatorRequest createIdCheck(CoordinatorRequest oneShot) {
+    return new CoordinatorRequest(
+        Kind.CHECK_ID,
+        oneShot.id(),
+        null,
+        0,
+        oneShot.timeoutMs(),
+        oneShot.fingerprint(),
+        oneShot.work());
+  }
+
   static CoordinatorRequest createCatalogRequirement(long version) {
     return new CoordinatorRequest(
         Kind.REQUIRE_CATALOG_VERSION,
@@ -181,7 +193,20 @@ final class RequestBinder {
             step,
             bindDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
             ANY_FINGERPRINT,
-            bindWork(id, operations, catalog)));
+            bindWork(id, operations, catalog).withStoreIds(listStoreIds(operations, catalog))));
+  }
+
+  private static List<Integer> listStoreIds(List<Operation> operations, Catalog catalog) {
+    return operations.stream()
+        .map(
+            operation ->
+                switch (operation) {
+                  case Operation.RowOperation row -> catalog.getTable(row.table()).id();
+                  case Operation.DocumentOperation document ->
+                      catalog.getCollection(document.collection()).id();
+                })
+        .distinct()
+        .toList();
   }
 
   private static BoundRequest bindQuery(Kind kind, String id) {

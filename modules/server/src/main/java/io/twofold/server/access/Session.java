@@ -1,6 +1,7 @@
 package io.twofold.server.access;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
@@ -77,9 +78,14 @@ public final class Session {
         .thenApply(_ -> replies.stream().map(CompletableFuture::join).toList());
   }
 
-  public CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+  public CompletableFuture<ChangeToken> issueChangeToken() {
     requireRight(Right.ADMIN);
-    return services.cluster().changeSchema(change);
+    return services.cluster().issueChangeToken();
+  }
+
+  public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
+    requireRight(Right.ADMIN);
+    return services.cluster().changeSchema(change, token);
   }
 
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
@@ -87,9 +93,10 @@ public final class Session {
     return services.cluster().exchangeBackupMessage(message);
   }
 
-  public CompletableFuture<ClusterStatus> changeCluster(ClusterChange change) {
+  public CompletableFuture<ClusterStatus> changeCluster(
+      ClusterChange change, @Nullable ChangeToken token) {
     requireRight(Right.ADMIN);
-    return services.cluster().changeCluster(change);
+    return services.cluster().changeCluster(change, token);
   }
 
   public CompletableFuture<Catalog> getCatalog() {

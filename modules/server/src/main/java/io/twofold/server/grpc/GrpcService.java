@@ -16,6 +16,7 @@ import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
 import io.twofold.server.access.Session;
 import java.util.concurrent.CompletableFuture;
@@ -106,10 +107,22 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void issueChangeToken(
+      Proto.IssueChangeTokenRequest request, StreamObserver<Proto.ChangeToken> observer) {
+    respond(
+        observer,
+        Session::issueChangeToken,
+        token -> Proto.ChangeToken.newBuilder().setChangeToken(token.format()).build());
+  }
+
+  @Override
   public void changeSchema(Proto.SchemaChange request, StreamObserver<Proto.Catalog> observer) {
     respond(
         observer,
-        session -> session.changeSchema(SchemaProtos.fromProto(request)),
+        session ->
+            session.changeSchema(
+                SchemaProtos.fromProto(request),
+                request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
         SchemaProtos::toProto);
   }
 
@@ -129,7 +142,10 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       Proto.ClusterChange request, StreamObserver<Proto.ClusterStatus> observer) {
     respond(
         observer,
-        session -> session.changeCluster(TopologyProtos.fromProto(request)),
+        session ->
+            session.changeCluster(
+                TopologyProtos.fromProto(request),
+                request.hasChangeToken() ? ChangeToken.parse(request.getChangeToken()) : null),
         TopologyProtos::toProto);
   }
 

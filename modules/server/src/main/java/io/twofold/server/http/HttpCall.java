@@ -3,7 +3,10 @@ package io.twofold.server.http;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Session;
@@ -12,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,15 @@ record HttpCall(
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */
   JsonInput parseBody() {
     return JsonInput.parse("the request body", body);
+  }
+
+  /** Applies a change under the optional query parameter {@code change_token}. */
+  CompletableFuture<Catalog> changeSchema(SchemaChange change) {
+    ChangeToken token =
+        uri.parameters().isEmpty()
+            ? null
+            : ChangeToken.parse(getParameters("change_token").getFirst());
+    return openSession().changeSchema(change, token);
   }
 
   boolean hasParameter(String parameterName) {

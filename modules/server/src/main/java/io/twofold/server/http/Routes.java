@@ -66,6 +66,10 @@ final class Routes {
         "GET",
         "/v1/tables",
         call -> respond(call.openSession().getCatalog(), SchemaJson::encodeTables));
+    add(
+        "POST",
+        "/v1/change-tokens",
+        call -> respond(call.openSession().issueChangeToken(), SchemaJson::encodeChangeToken));
     add("POST", "/v1/tables", Routes::createTable);
     add(
         "GET",
@@ -74,7 +78,7 @@ final class Routes {
     add(
         "DELETE",
         "/v1/tables/*",
-        call -> changeByName(call.openSession(), call.name(), SchemaChange.DropTable::new));
+        call -> changeByName(call, call.name(), SchemaChange.DropTable::new));
     add("POST", "/v1/tables/*/columns", Routes::addColumn);
     add(
         "GET",
@@ -85,13 +89,13 @@ final class Routes {
         "/v1/collections",
         call ->
             changeByName(
-                call.openSession(),
+                call,
                 SchemaJson.readCollectionName(call.parseBody()),
                 SchemaChange.CreateCollection::new));
     add(
         "DELETE",
         "/v1/collections/*",
-        call -> changeByName(call.openSession(), call.name(), SchemaChange.DropCollection::new));
+        call -> changeByName(call, call.name(), SchemaChange.DropCollection::new));
 
     add(
         "GET",
@@ -190,23 +194,21 @@ final class Routes {
   }
 
   private static CompletableFuture<Response> createTable(HttpCall call) {
-    Session session = call.openSession();
     TableSchema schema = SchemaJson.readTable(call.parseBody());
     return respond(
-        session.changeSchema(new SchemaChange.CreateTable(schema)),
+        call.changeSchema(new SchemaChange.CreateTable(schema)),
         _ -> SchemaJson.encodeTable(schema));
   }
 
   private static CompletableFuture<Response> addColumn(HttpCall call) {
-    Session session = call.openSession();
     Column column = SchemaJson.readColumn(call.parseBody());
     return respondWithTable(
-        session.changeSchema(new SchemaChange.AddColumn(call.name(), column)), call.name());
+        call.changeSchema(new SchemaChange.AddColumn(call.name(), column)), call.name());
   }
 
   private static CompletableFuture<Response> changeByName(
-      Session session, String name, Function<String, SchemaChange> constructor) {
-    return respond(session.changeSchema(constructor.apply(name)), _ -> SchemaJson.encodeName(name));
+      HttpCall call, String name, Function<String, SchemaChange> constructor) {
+    return respond(call.changeSchema(constructor.apply(name)), _ -> SchemaJson.encodeName(name));
   }
 
   private static CompletableFuture<ClusterStatus.ShardStatus> locate(HttpCall call) {

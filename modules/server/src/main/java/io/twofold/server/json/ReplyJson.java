@@ -73,6 +73,12 @@ public final class ReplyJson {
     if (reply.outcome() != null) {
       json.writeStringField("outcome", reply.outcome().name());
     }
+    if (reply.commitTime() != null) {
+      json.writeStringField("commit_time", reply.commitTime().toString());
+    }
+    if (reply.status() == Status.UNDECIDED) {
+      json.writeBooleanField("running", reply.running());
+    }
     if (reply.error() != null) {
       writeErrorField(json, reply.error());
     }

@@ -1,6 +1,7 @@
 package io.twofold.server.json;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.TableSchema;
@@ -118,5 +119,9 @@ public final class SchemaJson {
 
   private static List<String> readStrings(JsonInput input) {
     return input.asList().stream().map(JsonInput::asString).toList();
+  }
+
+  public static JsonOutput encodeChangeToken(ChangeToken token) {
+    return JsonOutput.ofObject(json -> json.writeStringField("change_token", token.format()));
   }
 }

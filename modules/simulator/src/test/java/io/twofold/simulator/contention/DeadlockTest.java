@@ -45,6 +45,7 @@ class DeadlockTest {
     assertThat(error.message()).contains(DOCUMENTS.describeKey(2));
     assertThat(error.message().contains(ROWS.describeKey(1))).isEqualTo(isDetector);
     assertCommitted(survivor);
+    assertThat(cluster.world.getCounters()).containsEntry("twofold.deadlock.wounds", 1L);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.twofold.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.backup.cut.DriverRequest;
 import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.Catalog;
 import io.twofold.model.Handle;
@@ -84,7 +85,12 @@ final class RequestFuzzTest {
   @Test
   void refusesBackupRequestForAShardCodeOutOfRange() {
     node = new OneNodeCluster(1, Settings.DEFAULTS);
-    byte[] request = new ByteWriter().writeByte(1).writeByte(1).writeVarint(1 << 20).toByteArray();
+    byte[] request =
+        new ByteWriter()
+            .writeByte(DriverRequest.FORMAT_VERSION)
+            .writeByte(1)
+            .writeVarint(1 << 20)
+            .toByteArray();
 
     CompletableFuture<byte[]> reply =
         node.getHost().node().cluster().exchangeBackupMessage(request);

@@ -19,6 +19,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.EventLoop;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
@@ -111,9 +112,11 @@ final class OutcomeTest extends ScriptedCluster {
 
     CompletableFuture<Reply> resend = submit(commit);
     world.runFor(50);
+    assertThat(resend).isNotDone();
     votes.release();
 
-    assertThat(List.of(original, resend)).allMatch(reply -> waitFor(reply).isCommitted());
+    assertThat(waitFor(original).status()).isEqualTo(Status.RETRY);
+    assertThat(waitFor(resend).status()).isEqualTo(Status.INVALID);
   }
 
   @Test
@@ -130,10 +133,7 @@ final class OutcomeTest extends ScriptedCluster {
   }
 
   private void dropStore() {
-    cluster.changeSchema(
-        store == StoreKind.ROWS
-            ? new SchemaChange.DropTable(StoreKind.TABLE)
-            : new SchemaChange.DropCollection(StoreKind.COLLECTION));
+    cluster.changeSchema(store.getDrop());
   }
 
   @Test
@@ -167,6 +167,42 @@ final class OutcomeTest extends ScriptedCluster {
 
     assertThat(waitFor(staleGateway.node().transactions().submit(request)).results())
         .isEqualTo(results);
+  }
+
+  @Test
+  void stepRepeatedAfterItsCommitReportsTheCommit() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    assertThat(call(createCommit(handle)).isCommitted()).isTrue();
+
+    Reply repeated = call(createStep(handle, 1, first.increment()));
+
+    assertThat(repeated.isCommitted() && repeated.duplicate()).as("%s", repeated).isTrue();
+    assertThat(call(createStep(handle, 1, second.increment())).status()).isEqualTo(Status.INVALID);
+    assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
+    assertThat(readCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void lookupSaysWhetherAnAttemptRunsAndWhenItCommitted() {
+    startCluster(StoreKind.ROWS);
+    Request lookup = new Request.GetOutcome(ID);
+    beginWith(ID, first.increment());
+    assertThat(call(lookup).running()).isTrue();
+
+    restartNodes(Role.COORDINATOR);
+    assertThat(call(lookup).status()).isEqualTo(Status.UNDECIDED);
+    assertThat(call(lookup).running()).isFalse();
+
+    EventLoop clock = getLeader(COORDINATOR).machine().runtime().loops().getFirst();
+    long startMs = clock.wallClockMs();
+    waitFor(submit(ID, first.increment()));
+    long endMs = clock.wallClockMs();
+    restartNodes(Role.COORDINATOR);
+    assertThat(call(lookup).commitTime().toEpochMilli()).isBetween(startMs, endMs);
+    assertThat(call(new Request.Resolve(ID)).commitTime()).isEqualTo(call(lookup).commitTime());
+    assertThat(getGateway().machine().runtime().meters().find("twofold.replies").counters())
+        .isEmpty();
   }
 
   private void addColumn(String name) {

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 
 /** A store, and for documents the placement of its participant. */
 enum StoreKind {
@@ -22,5 +23,17 @@ enum StoreKind {
   /** Returns the kind of the other store. */
   StoreKind getOther() {
     return this == ROWS ? DOCUMENTS : ROWS;
+  }
+
+  SchemaChange getCreation() {
+    return this == ROWS
+        ? new SchemaChange.CreateTable(Tally.SCHEMA)
+        : new SchemaChange.CreateCollection(COLLECTION);
+  }
+
+  SchemaChange getDrop() {
+    return this == ROWS
+        ? new SchemaChange.DropTable(TABLE)
+        : new SchemaChange.DropCollection(COLLECTION);
   }
 }

@@ -1,6 +1,5 @@
 package io.twofold.transaction.deadlock;
 
-import io.micrometer.core.instrument.Counter;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
@@ -17,13 +16,11 @@ final class Victims {
 
   private final EventLoop loop;
   private final ShardRouter router;
-  private final Counter woundCounter;
   private final LinkedHashMap<AttemptId, Long> woundTimesMs = new LinkedHashMap<>();
 
   Victims(EventLoop loop, ClusterContext context) {
     this.loop = loop;
     this.router = context.router();
-    this.woundCounter = context.meters().counter("twofold.deadlock.wounds");
   }
 
   boolean contains(AttemptId attempt) {
@@ -32,7 +29,6 @@ final class Victims {
 
   void wound(AttemptId attempt, ShardId participant, String message) {
     woundTimesMs.putLast(attempt, loop.nowMs());
-    woundCounter.increment();
     router.send(
         loop,
         Endpoint.COORDINATOR,

@@ -393,9 +393,7 @@ public final class LockTable {
     refuse(
         waiter.owner,
         ErrorCode.LOCK_TIMEOUT,
-        "waited "
-            + (loop.nowMs() - waiter.startTimeMs)
-            + " ms for "
+        "the request's timeout passed while it waited for "
             + requireNonNull(waiter.lock.queue).keyDescription);
   }
 }

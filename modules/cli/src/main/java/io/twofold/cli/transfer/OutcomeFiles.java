@@ -1,0 +1,189 @@
+package io.twofold.cli.transfer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import io.twofold.backup.Backup;
+import io.twofold.backup.Manifest;
+import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.cli.CommandException;
+import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.OutcomeImport;
+import io.twofold.model.Catalog;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
+import io.twofold.server.json.JsonFields;
+import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.JsonOutput;
+import io.twofold.server.json.ReplyJson;
+import io.twofold.topology.CatalogCodec;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * The outcomes in an export. Without them, a redelivered event would apply again after an import.
+ */
+record OutcomeFiles(Path directory) {
+  private static final int FORMAT_VERSION = 2;
+  private static final int MAX_BATCH_ENTRIES = 1_000;
+  private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  void write(Backup backup) throws IOException {
+    Manifest manifest = backup.getManifest();
+    Message catalog = writer -> CatalogCodec.encode(manifest.catalog(), writer);
+    Files.createDirectory(directory);
+    Files.write(
+        getSourceFile(),
+        JsonOutput.ofObject(
+                json -> {
+                  json.writeNumberField("format_version", FORMAT_VERSION);
+                  json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
+                  json.writeBinaryField("catalog", catalog.toBytes());
+                })
+            .toBytes());
+    try (JsonGenerator json =
+        JsonOutput.FACTORY
+            .createGenerator(Files.newOutputStream(getIdsFile()))
+            .setRootValueSeparator(null)) {
+      backup.readOutcomes(
+          (id, outcome) -> {
+            // The ids of an earlier import would make the next one skip an identical file.
+            if (!FileImport.isBatchId(id)) {
+              json.writeStartObject();
+              json.writeStringField("id", id);
+              json.writeStringField("status", OutcomeImport.decodeStatus(outcome).name());
+              json.writeBinaryField("record", outcome);
+              json.writeEndObject();
+              json.writeRaw('\n');
+            }
+          });
+    }
+  }
+
+  /** Throws {@link CommandException} naming the first damaged line. */
+  void validate() {
+    readSource();
+    readEntries(_ -> {});
+  }
+
+  /** Names each id that keeps a different outcome on standard error. */
+  void importInto(TwofoldClient client) {
+    Sender sender = new Sender(client);
+    sender.send(readSource());
+    readEntries(sender::add);
+    sender.flush();
+  }
+
+  private Path getSourceFile() {
+    return directory.resolve("source.json");
+  }
+
+  private Path getIdsFile() {
+    return directory.resolve("ids.jsonl");
+  }
+
+  private OutcomeBatch readSource() {
+    List<OutcomeBatch> sources = new ArrayList<>();
+    readLines(
+        getSourceFile(),
+        fields -> {
+          long version = Long.parseLong(fields.get("format_version").getSourceText());
+          if (version != FORMAT_VERSION) {
+            throw new DecodingException(
+                "format_version is " + version + ", expected " + FORMAT_VERSION);
+          }
+          Catalog catalog =
+              CatalogCodec.decode(
+                  new ByteReader(Base64.getDecoder().decode(fields.getString("catalog"))));
+          return new OutcomeBatch(
+              catalog, Long.parseLong(fields.get("expired_before_ms").getSourceText()), List.of());
+        },
+        sources::add);
+    if (sources.size() != 1) {
+      throw new CommandException(getSourceFile() + " has " + sources.size() + " lines, expected 1");
+    }
+    return sources.getFirst();
+  }
+
+  private void readEntries(Consumer<OutcomeBatch.Entry> consumer) {
+    readLines(
+        getIdsFile(),
+        fields -> {
+          byte[] outcome = Base64.getDecoder().decode(fields.getString("record"));
+          if (!OutcomeImport.decodeStatus(outcome).name().equals(fields.getString("status"))) {
+            throw new DecodingException("status contradicts record");
+          }
+          return new OutcomeBatch.Entry(fields.getString("id"), outcome);
+        },
+        consumer);
+  }
+
+  private static <T> void readLines(
+      Path file, Function<JsonFields, T> parser, Consumer<T> consumer) {
+    long lineNumber = 1;
+    try (BufferedReader reader = Files.newBufferedReader(file)) {
+      for (String line; (line = reader.readLine()) != null; lineNumber++) {
+        T value;
+        try {
+          value = parser.apply(JsonInput.parse("the line", line).asObject());
+        } catch (TwofoldException | DecodingException | IllegalArgumentException e) {
+          throw new CommandException(file + ", line " + lineNumber + ": " + e.getMessage(), e);
+        }
+        consumer.accept(value);
+      }
+    } catch (IOException e) {
+      throw new CommandException("cannot read " + file + ": " + e, e);
+    }
+  }
+
+  private static final class Sender {
+    private final TwofoldClient client;
+    private final ProgressLog progress = new ProgressLog();
+    private final List<OutcomeBatch.Entry> entries = new ArrayList<>();
+    private int byteCount;
+    private long sentCount;
+
+    Sender(TwofoldClient client) {
+      this.client = client;
+    }
+
+    void add(OutcomeBatch.Entry entry) {
+      entries.add(entry);
+      byteCount += entry.outcome().length;
+      if (entries.size() == MAX_BATCH_ENTRIES || byteCount >= MAX_BATCH_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      send(new OutcomeBatch(null, 0, entries));
+      sentCount += entries.size();
+      entries.clear();
+      byteCount = 0;
+      progress.report(() -> "imported " + sentCount + " outcomes");
+    }
+
+    void send(OutcomeBatch batch) {
+      byte[] answer =
+          client.await(
+              client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
+      for (String id : new ByteReader(answer).readList(ByteReader::readString)) {
+
+        System.err.print(
+            "This cluster keeps its own, different outcome of id "
+                + new String(ReplyJson.encodeValue(Value.of(id)).toBytes(), UTF_8));
+      }
+    }
+  }
+}

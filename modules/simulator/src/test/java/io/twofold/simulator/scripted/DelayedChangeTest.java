@@ -1,0 +1,150 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchSender;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.NodeState;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import io.twofold.topology.NodeConfig;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A resent or delayed administrative request never undoes a later one (R24). */
+final class DelayedChangeTest extends ScriptedCluster {
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void dropThatWaitedInAPausedNodeSparesTheRecreatedStore(StoreKind kind) {
+    startCluster(kind);
+    Host paused = pauseLeader(ShardId.METADATA);
+    recreateStoreWithData();
+    paused.machine().resume();
+    // The node learns of both changes before it reads the request from its socket.
+    world.runFor(300);
+
+    assertRefused(paused.node().cluster().changeSchema(store.getDrop()), Status.RETRY);
+    assertThat(readCounts(first)).containsExactly(0L);
+
+    world.runFor(10_000);
+    waitFor(paused.node().cluster().changeSchema(store.getDrop()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void dropThatCouldNotReachTheMetadataSparesTheRecreatedStore(StoreKind kind) {
+    startCluster(kind);
+    Host isolated =
+        cluster.listGateways().stream()
+            .filter(host -> !host.equals(getGateway()) && !host.equals(getLeader(ShardId.METADATA)))
+            .findFirst()
+            .orElseThrow();
+    Interceptor requests =
+        network.hold(matchEndpoint(Endpoint.METADATA, ShardId.METADATA).and(matchSender(isolated)));
+    CompletableFuture<Catalog> drop = isolated.node().cluster().changeSchema(store.getDrop());
+    waitUntilCaptured(requests);
+    recreateStoreWithData();
+    requests.release();
+
+    assertRefused(drop, Status.RETRY);
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void dropWithATokenAppliesOnceAndNeverLate(StoreKind kind) {
+    startCluster(kind);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken abandoned = waitFor(service.issueChangeToken());
+    ChangeToken resent = waitFor(service.issueChangeToken());
+    waitFor(service.changeSchema(store.getDrop(), resent));
+    assertRefused(service.changeSchema(store.getCreation(), abandoned), Status.INVALID);
+    assertRefused(service.changeSchema(store.getCreation(), resent), Status.INVALID);
+    cluster.changeSchema(store.getCreation());
+    commit(first.insert());
+    restartNodes(Role.COORDINATOR);
+    service = getGateway().node().cluster();
+
+    waitFor(service.changeSchema(store.getDrop(), resent));
+    assertRefused(service.changeSchema(store.getDrop(), abandoned), Status.INVALID);
+    waitFor(service.changeSchema(store.getOther().getDrop(), abandoned));
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void delayedDrainLeavesANodeThatWasReturnedToService() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    NodeConfig node = cluster.startJoiningHost(List.of(Role.ROW)).config();
+    ClusterChange add = new ClusterChange.AddNodes(List.of(node.toNewNode()));
+    ClusterChange drain = new ClusterChange.DrainNodes(List.of(node.name()));
+    waitFor(service.changeCluster(add));
+    ChangeToken abandoned = waitFor(service.issueChangeToken());
+    ChangeToken resent = waitFor(service.issueChangeToken());
+    waitFor(service.changeCluster(drain, resent));
+    waitFor(service.changeCluster(add));
+
+    assertRefused(service.changeCluster(drain, abandoned), Status.INVALID);
+    assertThat(waitFor(service.changeCluster(drain, resent)).nodes())
+        .allMatch(status -> status.state() == NodeState.ACTIVE);
+  }
+
+  @Test
+  void delayedVouchDoesNotCoverALaterStart() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ClusterChange vouch = new ClusterChange.VouchForDisk(getLeader(first.shard()).config().name());
+    ChangeToken token = waitFor(service.issueChangeToken());
+    waitFor(service.changeCluster(vouch, token));
+    restartNodes(Role.ROW);
+
+    assertRefused(service.changeCluster(vouch, token), Status.INVALID);
+  }
+
+  @Test
+  void changeOlderThanTheLogIsNotApplied() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    recreateStoreWithData();
+    for (int index = 0; index < 300; index++) {
+      cluster.changeSchema(new SchemaChange.CreateCollection("other" + index));
+    }
+
+    assertThatThrownBy(() -> waitFor(service.changeSchema(store.getDrop(), token)))
+        .hasMessageContaining("too old");
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  private void recreateStoreWithData() {
+    waitFor(getGateway().node().cluster().changeSchema(store.getDrop()));
+    waitFor(getGateway().node().cluster().changeSchema(store.getCreation()));
+    commit(first.insert());
+  }
+
+  private void assertRefused(CompletableFuture<?> answer, Status expected) {
+    assertThatThrownBy(() -> waitFor(answer))
+        .cause()
+        .isInstanceOfSatisfying(
+            TwofoldException.class,
+            e -> {
+              assertThat(e.getStatus()).isEqualTo(expected);
+              assertThat(e.getError().code()).isEqualTo(ErrorCode.STALE_CHANGE);
+            });
+  }
+}

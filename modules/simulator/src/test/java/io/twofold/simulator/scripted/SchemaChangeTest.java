@@ -1,0 +1,79 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchResponses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ClusterService;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Reply;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantResponse;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** An attempt is bound to the tables and collections that it has touched (R24). */
+final class SchemaChangeTest extends ScriptedCluster {
+  @ParameterizedTest
+  @EnumSource
+  void stepAfterItsStoreWasRecreatedEndsTheAttempt(StoreKind kind) {
+    startCluster(kind);
+    String handle = beginWith(ID, first.increment());
+    recreateStore();
+
+    assertThat(call(createStep(handle, 2, second.insert())).status()).isEqualTo(Status.RETRY);
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readCounts(first, second)).containsExactly(-1L, -1L);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void commitAfterItsStoreWasRecreatedWritesNeitherStore(StoreKind kind) {
+    startCluster(kind);
+    Tally other = createTallyInOtherStore();
+    String handle = beginWith(ID, first.increment(), other.increment());
+    recreateStore();
+
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readCounts(other)).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void preparedOneShotRunsAgainOnTheRecreatedStore(StoreKind kind) {
+    startCluster(kind);
+    Tally absent = findAbsentTally(first.shard());
+    Interceptor votes =
+        network.hold(matchResponses(ParticipantResponse.Executed.class, first.shard()));
+    CompletableFuture<Reply> reply = submit(ID, absent.insert());
+    waitUntilCaptured(votes);
+    recreateStore();
+    votes.release();
+
+    assertThat(waitFor(reply).isCommitted()).isTrue();
+    assertThat(readCounts(absent)).containsExactly(0L);
+  }
+
+  @Test
+  void attemptSurvivesAnAddedColumnAndChangesToOtherStores() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of("added", ColumnType.BOOL).withNullable()));
+    ClusterService follower = findFollowerGateway().node().cluster();
+    waitFor(follower.changeSchema(new SchemaChange.DropCollection(StoreKind.COLLECTION)));
+
+    assertThat(call(createCommit(handle, second.increment())).isCommitted()).isTrue();
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  private void recreateStore() {
+    cluster.changeSchema(store.getDrop());
+    cluster.changeSchema(store.getCreation());
+  }
+}

@@ -1,0 +1,147 @@
+package io.twofold.topology;
+
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.NodeState;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies each administrative change at most once, and never after a later change to the same
+ * subject, however long a copy of it was delayed (R24). Public methods are thread-safe.
+ */
+public final class Administration {
+  /** One subject for all nodes, because whether one may leave depends on the others. */
+  private static final String NODES = "the set of nodes";
+
+  private final EventLoop loop;
+  private final Topology topology;
+  private final PeerDirectory peers;
+  private final VouchChannel vouchChannel;
+  private final ArrivalState arrivalState;
+
+  Administration(
+      EventLoop loop, Topology topology, PeerDirectory peers, VouchChannel vouchChannel) {
+    this.loop = loop;
+    this.topology = topology;
+    this.peers = peers;
+    this.vouchChannel = vouchChannel;
+    this.arrivalState = new ArrivalState(loop, () -> createToken(0), topology::fetchMetadata);
+  }
+
+  void start() {
+    arrivalState.start();
+  }
+
+  /** Needs no other node. A stale version only makes the token stricter. */
+  public CompletableFuture<ChangeToken> issueToken() {
+    return CompletableFuture.supplyAsync(() -> createToken(loop.random().nextLong()), loop);
+  }
+
+  /**
+   * Applies {@code update}, and completes with the newest metadata, also for a repeated request.
+   *
+   * @param request a record whose text tells apart the changes that were sent with one token
+   * @param subject what the request changes, such as {@code table billing}
+   */
+  public CompletableFuture<ClusterMetadata> applyOnce(
+      @Nullable ChangeToken token,
+      Object request,
+      String subject,
+      UnaryOperator<ClusterMetadata> update) {
+    int requestHash = request.toString().hashCode();
+    return resolveToken(token)
+        .thenCompose(
+            known ->
+                topology.updateMetadata(
+                    current -> {
+                      long requestId = known.requestId() + requestHash;
+                      ChangeLog log = current.changeLog();
+                      if (log.contains(requestId)) {
+                        return current;
+                      }
+                      if (known.metadataVersion() < log.forgottenVersion()
+                          || known.metadataVersion() > current.version()) {
+                        throw new TwofoldException(
+                            Status.UNKNOWN,
+                            new TransactionError(
+                                ErrorCode.EXPIRED,
+                                "the change's token is too old, or from another cluster; check whether "
+                                    + subject
+                                    + " has the change"));
+                      }
+                      ClusterMetadata changed = update.apply(current);
+                      if (changed.equals(current)) {
+                        return current;
+                      }
+                      if (log.hasChangedSince(known.metadataVersion(), subject)) {
+                        throw createStaleError(token, subject);
+                      }
+                      return changed.withChangeLog(
+                          log.append(
+                              new ChangeLog.Entry(requestId, current.version() + 1, subject)));
+                    }));
+  }
+
+  /** Completes once the change is recorded. Replicas move afterwards. */
+  public CompletableFuture<?> changeCluster(ClusterChange change, @Nullable ChangeToken token) {
+    return switch (change) {
+      case ClusterChange.AddNodes(List<ClusterChange.NewNode> nodes) ->
+          applyOnce(
+              token,
+              change,
+              NODES,
+              current ->
+                  MemberChanges.addNodes(current, nodes.stream().map(NodeConfig::of).toList()));
+      case ClusterChange.DrainNodes(List<String> names) ->
+          applyOnce(
+              token,
+              change,
+              NODES,
+              current -> MemberChanges.evacuateNodes(current, names, NodeState.DRAINED));
+      case ClusterChange.RemoveNodes(List<String> names) ->
+          applyOnce(
+              token,
+              change,
+              NODES,
+              current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
+      case ClusterChange.VouchForDisk(String name) ->
+          resolveToken(token)
+              .thenComposeAsync(
+                  known -> {
+                    NodeConfig node =
+                        MemberChanges.getMember(topology.getMetadata().members(), name).node();
+                    if (known.startsDigest() != peers.computeStartsDigest()) {
+                      throw createStaleError(token, "the set of running nodes");
+                    }
+                    return vouchChannel.vouchFor(node);
+                  },
+                  loop);
+    };
+  }
+
+  private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {
+    return CompletableFuture.supplyAsync(
+        () -> token != null ? token : arrivalState.createToken(loop.random().nextLong()), loop);
+  }
+
+  private ChangeToken createToken(long requestId) {
+    return new ChangeToken(
+        requestId, topology.getMetadata().version(), peers.computeStartsDigest());
+  }
+
+  private static TwofoldException createStaleError(@Nullable ChangeToken token, String subject) {
+    return new TwofoldException(
+        token == null ? Status.RETRY : Status.INVALID,
+        new TransactionError(
+            ErrorCode.STALE_CHANGE,
+            subject + " changed while the request was under way, so the request was not applied"));
+  }
+}

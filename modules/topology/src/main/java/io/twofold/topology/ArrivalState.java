@@ -1,0 +1,72 @@
+package io.twofold.topology;
+
+import io.twofold.model.ChangeToken;
+import io.twofold.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Stands in for the token of a change that has none: what this node knew when the request can first
+ * have arrived. Requests wait in the sockets of a paused node, so for a while after a pause that is
+ * what it knew before. Used on the first loop.
+ */
+final class ArrivalState {
+  private static final int SAMPLE_INTERVAL_MS = 50;
+  private static final int MIN_PAUSE_MS = 100;
+
+  /** The time that a resumed node may need to read all waiting requests. */
+  private static final int DRAIN_TIME_MS = 3_000;
+
+  private final EventLoop loop;
+  private final Supplier<ChangeToken> currentState;
+  private final Supplier<CompletableFuture<ClusterMetadata>> metadataFetcher;
+  private ChangeToken sample = new ChangeToken(0, 0, 0);
+  private long sampledAtMs;
+  private long frozenUntilMs;
+
+  ArrivalState(
+      EventLoop loop,
+      Supplier<ChangeToken> currentState,
+      Supplier<CompletableFuture<ClusterMetadata>> metadataFetcher) {
+    this.loop = loop;
+    this.currentState = currentState;
+    this.metadataFetcher = metadataFetcher;
+  }
+
+  void start() {
+    sampledAtMs = loop.nowMs();
+    frozenUntilMs = sampledAtMs;
+    takeSample();
+    loop.scheduleRepeating(SAMPLE_INTERVAL_MS, this::takeSample);
+  }
+
+  ChangeToken createToken(long requestId) {
+    takeSample();
+    return new ChangeToken(requestId, sample.metadataVersion(), sample.startsDigest());
+  }
+
+  private void takeSample() {
+    if (loop.nowMs() - sampledAtMs >= MIN_PAUSE_MS) {
+      freezeSample();
+    } else if (loop.nowMs() >= frozenUntilMs) {
+      sample = currentState.get();
+    }
+    sampledAtMs = loop.nowMs();
+  }
+
+  /** Ends early if nothing changed during the pause, as after most garbage collections. */
+  private void freezeSample() {
+    long endMs = loop.nowMs() + DRAIN_TIME_MS;
+    frozenUntilMs = endMs;
+    var _ =
+        metadataFetcher
+            .get()
+            .thenAcceptAsync(
+                newest -> {
+                  if (frozenUntilMs == endMs && newest.version() == sample.metadataVersion()) {
+                    frozenUntilMs = loop.nowMs();
+                  }
+                },
+                loop);
+  }
+}

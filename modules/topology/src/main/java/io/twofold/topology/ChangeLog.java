@@ -1,0 +1,57 @@
+package io.twofold.topology;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The latest administrative changes, by which a resent or delayed one is recognized (R24).
+ *
+ * @param forgottenVersion the highest version of a change that is no longer listed
+ */
+public record ChangeLog(long forgottenVersion, List<Entry> entries) implements Message {
+  public static final ChangeLog EMPTY = new ChangeLog(0, List.of());
+  private static final int MAX_ENTRIES = 256;
+
+  /** A change, with the metadata version that it created and the name of what it changed. */
+  public record Entry(long requestId, long version, String subject) {}
+
+  boolean contains(long requestId) {
+    return entries.stream().anyMatch(entry -> entry.requestId == requestId);
+  }
+
+  boolean hasChangedSince(long version, String subject) {
+    return entries.stream()
+        .anyMatch(entry -> entry.version > version && entry.subject.equals(subject));
+  }
+
+  ChangeLog append(Entry entry) {
+    List<Entry> appended = new ArrayList<>(entries);
+    appended.add(entry);
+    long forgotten =
+        appended.size() > MAX_ENTRIES ? appended.removeFirst().version : forgottenVersion;
+    return new ChangeLog(forgotten, List.copyOf(appended));
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer
+        .writeVarint(forgottenVersion)
+        .writeList(
+            entries,
+            (entry, output) ->
+                output
+                    .writeLong(entry.requestId)
+                    .writeVarint(entry.version)
+                    .writeString(entry.subject));
+  }
+
+  static ChangeLog decode(ByteReader reader) {
+    return new ChangeLog(
+        reader.readVarint(),
+        reader.readList(
+            input -> new Entry(input.readLong(), input.readVarint(), input.readString())));
+  }
+}

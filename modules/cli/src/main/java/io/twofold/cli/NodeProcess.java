@@ -77,6 +77,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
                 security.certificate()),
             node.transactions(),
             node.cluster(),
+            node.budgets(),
             meters);
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
     return new NodeProcess(runtime, engine, node, server);

@@ -34,6 +34,7 @@ public final class ByteBudget {
 
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong refusalCount = new AtomicLong();
 
   public ByteBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -47,6 +48,11 @@ public final class ByteBudget {
     return usedBytes.get();
   }
 
+  /** Returns how many reservations have failed. */
+  public long getRefusalCount() {
+    return refusalCount.get();
+  }
+
   /** Counts {@code byteCount} as used and returns true, if {@code priority} allows that. */
   public boolean tryReserve(long byteCount, Priority priority) {
     long limitBytes = capacityBytes / 100 * priority.percent;
@@ -54,6 +60,7 @@ public final class ByteBudget {
     do {
       used = usedBytes.get();
       if (used + byteCount > limitBytes) {
+        refusalCount.incrementAndGet();
         return false;
       }
     } while (!usedBytes.compareAndSet(used, used + byteCount));

@@ -3,6 +3,7 @@ package io.twofold.server;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.model.ClusterService;
 import io.twofold.model.TransactionService;
+import io.twofold.runtime.BufferBudgets;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.grpc.GrpcServer;
 import io.twofold.server.http.HttpServer;
@@ -23,11 +24,15 @@ public final class ApiServer implements AutoCloseable {
       ServerOptions options,
       TransactionService transactions,
       ClusterService cluster,
+      BufferBudgets budgets,
       PrometheusMeterRegistry meters)
       throws IOException {
     GuardedServices services =
         new GuardedServices(
-            options.authenticator(), new TimedTransactionService(transactions, meters), cluster);
+            options.authenticator(),
+            new TimedTransactionService(transactions, meters),
+            cluster,
+            budgets);
     GrpcServer grpc = GrpcServer.start(options, services);
     try {
       return new ApiServer(grpc, HttpServer.start(options, services, meters));

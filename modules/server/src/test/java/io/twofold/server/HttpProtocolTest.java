@@ -4,13 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.client.Operations;
+import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.server.access.Right;
+import io.twofold.server.access.TokenAuthenticator;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
@@ -24,6 +29,8 @@ import org.junit.jupiter.api.Timeout;
 /** HTTP framing and guards, over a raw socket. */
 @Timeout(60)
 class HttpProtocolTest {
+  private static final String LARGE_POST_HEADERS =
+      "POST /v1/transactions HTTP/1.1\r\nContent-Length: 33000000\r\n\r\n";
   private static final String LAST_REQUEST =
       "GET /health HTTP/1.1\r\nHost: localhost\r\nConnection: close\r\n\r\n";
 
@@ -152,6 +159,74 @@ class HttpProtocolTest {
                 .toList());
   }
 
+  @Test
+  void uploadWithoutATokenIsRefusedBeforeItsBody() throws IOException {
+    cluster.authenticator = new TokenAuthenticator(Map.of());
+
+    try (Socket socket = send(LARGE_POST_HEADERS)) {
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8)).endsWith("401");
+      assertThat(cluster.budgets.requests().getUsedBytes()).isZero();
+    }
+  }
+
+  @Test
+  void stalledUploadIsDisconnectedOnceItGetsAnotherRefused() throws IOException {
+    String smallPost = formatPost("", "{\"operations\": []}");
+    String largePost = formatPost("", "{\"operations\": []}" + " ".repeat(20 << 20));
+
+    try (Socket stalled = send(LARGE_POST_HEADERS + "{")) {
+      Waiting.waitUntil(
+          "the upload has begun", () -> cluster.budgets.requests().getUsedBytes() > 0);
+
+      assertThat(exchange(largePost + smallPost + LAST_REQUEST)).containsExactly(503, 200, 200);
+      assertThat(stalled.getInputStream().read()).isNegative();
+      Waiting.waitUntil(
+          "the upload is freed", () -> cluster.budgets.requests().getUsedBytes() == 0);
+      assertThat(exchange(largePost + LAST_REQUEST)).containsExactly(200, 200);
+    }
+  }
+
+  @Test
+  void unreadRepliesAreBudgetedAndThenDropped() throws IOException {
+    List<Result> results = List.of(new Result.Document("1".repeat(30 << 20)));
+    cluster.script =
+        _ ->
+            CompletableFuture.completedFuture(
+                new Reply(null, Status.COMMITTED, results, null, false, false, null, null));
+    String read = formatPost("", "{\"operations\": []}");
+
+    try (Socket _ = send(read);
+        Socket _ = send(read)) {
+      Waiting.waitUntil(
+          "both replies wait", () -> cluster.budgets.replies().getUsedBytes() >= 60 << 20);
+
+      assertThat(exchange(read + LAST_REQUEST)).containsExactly(503, 200);
+      Waiting.waitUntil(
+          "the replies are freed", () -> cluster.budgets.replies().getUsedBytes() == 0);
+    }
+  }
+
+  @Test
+  void onlyReadTokensBeginPreemptibleTransactions() throws IOException {
+    cluster.authenticator = token -> "READ".equals(token) ? Right.READ : Right.WRITE;
+    String begin =
+        "POST /v1/transactions/begin HTTP/1.1\r\nAuthorization: %s\r\nContent-Length: 2\r\n\r\n{}";
+
+    exchange(begin.formatted(Right.READ) + begin.formatted(Right.WRITE) + LAST_REQUEST);
+
+    assertThat(cluster.received)
+        .extracting(call -> ((Request.Begin) call.request()).isPreemptible())
+        .containsExactly(true, false);
+  }
+
+  private Socket send(String text) throws IOException {
+    Socket socket =
+        new Socket(InetAddress.getLoopbackAddress(), cluster.servers.getFirst().getHttpPort());
+    socket.setSoTimeout(30_000);
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+
   private static String formatPost(String headers, String body) {
     return "POST /v1/transactions HTTP/1.1\r\n"
         + headers
@@ -163,10 +238,7 @@ class HttpProtocolTest {
 
   /** Sends the text, and returns the status codes received until the server closes. */
   private List<Integer> exchange(String requests) throws IOException {
-    try (Socket socket =
-        new Socket(InetAddress.getLoopbackAddress(), cluster.servers.getFirst().getHttpPort())) {
-      socket.setSoTimeout(30_000);
-      socket.getOutputStream().write(requests.getBytes(UTF_8));
+    try (Socket socket = send(requests)) {
       String responses = new String(socket.getInputStream().readAllBytes(), UTF_8);
       return Pattern.compile("HTTP/1.1 (\\d+)")
           .matcher(responses)

@@ -12,10 +12,12 @@ import io.grpc.stub.ClientResponseObserver;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.client.Operations;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.runtime.ByteBudget;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Collections;
@@ -86,15 +88,37 @@ class StreamBackpressureTest {
   }
 
   @Test
-  void clientThatLeavesLargeRepliesUnreadIsDisconnected() {
+  void clientThatLeavesLargeRepliesUnreadIsDisconnectedOnceAnotherIsRefused() {
     cluster.script = call -> CompletableFuture.completedFuture(LARGE_REPLY);
     ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
-    stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1000));
-    waitUntil("the node has every request", () -> cluster.received.size() == 1000);
+    stream.onNext(createBatch(new Request.OneShot(null, List.of()), 100));
+    waitUntil("the node has every request", () -> cluster.received.size() == 100);
 
+    waitForRoundTrip();
+    assertThat(cluster.budgets.replies().tryReserve(2 << 20, ByteBudget.Priority.LOW)).isFalse();
+    waitUntil("the replies are freed", () -> cluster.budgets.replies().getUsedBytes() == 0);
     stream.request(Integer.MAX_VALUE);
-    assertThat(failure.join().getCode()).isEqualTo(io.grpc.Status.Code.RESOURCE_EXHAUSTED);
-    assertThat(replies).hasSizeLessThan(200);
+
+    assertThat(failure.join().getCode()).isEqualTo(io.grpc.Status.Code.UNAVAILABLE);
+    assertThat(replies).hasSizeLessThan(40);
+  }
+
+  @Test
+  void largeRequestsOfAllStreamsShareOneBudget() {
+    cluster.script = _ -> new CompletableFuture<>();
+    Request large =
+        new Request.OneShot("id", List.of(Operations.putDocument("c", "k", "1".repeat(10 << 20))));
+    for (int index = 0; index < 5; index++) {
+      ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+      stream.request(Integer.MAX_VALUE);
+      stream.onNext(createBatch(large, 1));
+      stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1));
+    }
+
+    waitUntil("every request is handled", () -> replies.size() + cluster.received.size() == 10);
+    assertThat(replies)
+        .extracting(tagged -> tagged.getReply().getStatus())
+        .containsExactly(Proto.Reply.Status.RETRY);
   }
 
   @Test

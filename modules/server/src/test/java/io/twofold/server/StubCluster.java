@@ -22,6 +22,9 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
+import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.Authenticator;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,9 @@ final class StubCluster implements ClusterService, AutoCloseable {
   final Map<Integer, Integer> advertisedPorts = new ConcurrentHashMap<>();
   volatile Function<Received, CompletableFuture<Reply>> script =
       call -> replyWith(Status.COMMITTED);
+  final BufferBudgets budgets =
+      new BufferBudgets(new ByteBudget(96 << 20), new ByteBudget(0), new ByteBudget(96 << 20));
+  volatile Authenticator authenticator = Authenticator.TRUST_ALL;
   volatile int leaderIndex;
   private Catalog catalog = Catalog.EMPTY;
 
@@ -60,9 +66,11 @@ final class StubCluster implements ClusterService, AutoCloseable {
           };
       servers.add(
           ApiServer.start(
-              new ServerOptions("node-" + i, "127.0.0.1", 0, 0),
+              new ServerOptions(
+                  "node-" + i, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
               transactions,
               this,
+              budgets,
               new PrometheusMeterRegistry(PrometheusConfig.DEFAULT)));
     }
   }

@@ -12,6 +12,7 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -29,10 +30,16 @@ public final class Session {
 
   private final GuardedServices services;
   private final Right grantedRight;
+  private final BudgetedReplies transactionService;
 
-  Session(GuardedServices services, Right grantedRight) {
+  Session(
+      GuardedServices services,
+      Right grantedRight,
+      TransactionService transactions,
+      ClientBuffer replyBuffer) {
     this.services = services;
     this.grantedRight = grantedRight;
+    this.transactionService = new BudgetedReplies(transactions, replyBuffer);
   }
 
   /** Decodes and submits a request. The future completes normally, with INVALID for bad input. */
@@ -45,7 +52,7 @@ public final class Session {
           request = new Request.Begin(null, begin.leaseMs(), begin.fingerprint(), true);
         }
       }
-      return services.transactions().submit(request);
+      return transactionService.submit(request);
     } catch (RuntimeException e) {
       TwofoldException cause = toTwofoldException(e);
       return CompletableFuture.completedFuture(
@@ -69,7 +76,11 @@ public final class Session {
               + MAX_BATCH_TRANSACTIONS);
     }
     Session batchSession =
-        new Session(services.withTransactions(new Batch(services.transactions())), grantedRight);
+        new Session(
+            services,
+            grantedRight,
+            new Batch(services.transactions()),
+            transactionService.buffer());
     List<CompletableFuture<Reply>> replies =
         transactions.stream()
             .map(transaction -> submitter.apply(batchSession, transaction))
@@ -113,6 +124,19 @@ public final class Session {
 
   public CompletableFuture<Inspection> inspect() {
     return services.cluster().inspect();
+  }
+
+  /**
+   * Returns the refusal of a request that does not fit the node's budget.
+   *
+   * @param hasHandle whether it is a step, to which RETRY would say that its attempt has ended
+   *     (R14)
+   */
+  public static TwofoldException createOverloadError(boolean hasHandle) {
+    return new TwofoldException(
+        hasHandle ? Status.UNKNOWN : Status.RETRY,
+        new TransactionError(
+            ErrorCode.OVERLOADED, "unanswered requests fill the node's buffer_budget"));
   }
 
   /** Throws an INVALID {@link TwofoldException} unless the caller has {@code required}. */

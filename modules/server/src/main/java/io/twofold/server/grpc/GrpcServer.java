@@ -9,19 +9,20 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerCredentials;
 import io.grpc.ServerInterceptor;
+import io.grpc.ServerStreamTracer;
 import io.grpc.StatusRuntimeException;
 import io.grpc.TlsServerCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
@@ -43,6 +44,9 @@ public final class GrpcServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 8;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
 
+  /** Partly received messages have no other copy yet, and lie outside the heap. */
+  private static final int UPLOAD_BUDGET_FACTOR = 4;
+
   /** Referenced here because java.util.logging drops an unreferenced logger with its filter. */
   private static final Logger TRANSPORT_LOGGER =
       Logger.getLogger(NettyServerBuilder.class.getPackageName() + ".NettyServerHandler");
@@ -62,12 +66,23 @@ public final class GrpcServer implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("grpc", true), NioIoHandler.newFactory());
     LeadershipWatcher leadership = new LeadershipWatcher(options.nodeName(), services.cluster());
+    ClientConnections connections = new ClientConnections();
+    ByteBudget replies = services.budgets().replies();
+    ByteBudget uploads = new ByteBudget(UPLOAD_BUDGET_FACTOR * replies.getCapacityBytes());
     server =
         NettyServerBuilder.forAddress(
                 new InetSocketAddress(options.bindHost(), options.grpcPort()), credentials)
             .bossEventLoopGroup(ioThreads)
             .workerEventLoopGroup(ioThreads)
-            .channelType(NioServerSocketChannel.class)
+            .channelFactory(connections::createListener)
+            .addStreamTracerFactory(
+                new ServerStreamTracer.Factory() {
+                  @Override
+                  public ServerStreamTracer newServerStreamTracer(String method, Metadata headers) {
+                    return new CallMemory(
+                        connections, uploads, replies, GrpcService.findCurrentThread(ioThreads));
+                  }
+                })
             .directExecutor()
             .flowControlWindow(Batcher.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(Batcher.MAX_MESSAGE_BYTES)
@@ -75,7 +90,9 @@ public final class GrpcServer implements AutoCloseable {
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
-            .addService(new GrpcService(ioThreads, leadership).createDefinition())
+            .addService(
+                new GrpcService(ioThreads, leadership, services.budgets().requests())
+                    .createDefinition())
             .intercept(new SessionInterceptor(services))
             .build();
   }
@@ -130,7 +147,7 @@ public final class GrpcServer implements AutoCloseable {
         ServerCall<Q, R> call, Metadata headers, ServerCallHandler<Q, R> next) {
       Session session;
       try {
-        session = services.openSession(headers.get(AUTHORIZATION));
+        session = services.openSession(headers.get(AUTHORIZATION), CallMemory.REPLY_BUFFER.get());
       } catch (TwofoldException e) {
         StatusRuntimeException refusal = GrpcErrors.toGrpc(e);
         call.close(refusal.getStatus(), refusal.getTrailers());

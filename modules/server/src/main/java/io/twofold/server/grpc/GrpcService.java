@@ -18,6 +18,8 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.Session;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -27,9 +29,11 @@ import java.util.function.Function;
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private final EventLoopGroup ioThreads;
   private final LeadershipWatcher leadership;
+  private final ByteBudget requestBudget;
   private final AtomicInteger busyStreamCount = new AtomicInteger();
 
-  GrpcService(EventLoopGroup ioThreads, LeadershipWatcher leadership) {
+  GrpcService(EventLoopGroup ioThreads, LeadershipWatcher leadership, ByteBudget requestBudget) {
+    this.requestBudget = requestBudget;
     this.ioThreads = ioThreads;
     this.leadership = leadership;
   }
@@ -175,15 +179,25 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     return RequestStream.open(
         (ServerCallStreamObserver<byte[]>) observer,
         GrpcServer.SESSION.get(),
-        findCurrentIoThread(),
+        findCurrentThread(ioThreads),
         leadership,
-        busyStreamCount);
+        busyStreamCount,
+        requestBudget);
   }
 
-  private static CompletableFuture<Reply> submit(Session session, Proto.Request request) {
+  private CompletableFuture<Reply> submit(Session session, Proto.Request request) {
     String id = request.getTransact().hasId() ? request.getTransact().getId() : null;
+    int byteCount = request.getSerializedSize() + RequestStream.REQUEST_OVERHEAD_BYTES;
+    if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofSize(byteCount))) {
+      TwofoldException refusal =
+          Session.createOverloadError(!request.hasTransact() && !request.hasBegin());
+      return CompletableFuture.completedFuture(
+          Reply.ofError(id, refusal.getStatus(), refusal.getError()));
+    }
     byte[] bytes = request.toByteArray();
-    return session.submit(id, () -> RequestWire.decode(bytes, 0, bytes.length));
+    return session
+        .submit(id, () -> RequestWire.decode(bytes, 0, bytes.length))
+        .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 
   private void submit(Proto.Request.Builder request, StreamObserver<Proto.Reply> observer) {
@@ -199,7 +213,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     ((ServerCallStreamObserver<P>) observer).setOnCancelHandler(() -> {});
     CompletableFuture.completedFuture(GrpcServer.SESSION.get())
         .thenCompose(call)
-        .thenApplyAsync(encoder, findCurrentIoThread())
+        .thenApplyAsync(encoder, findCurrentThread(ioThreads))
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
@@ -211,7 +225,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
             });
   }
 
-  private EventExecutor findCurrentIoThread() {
+  static EventExecutor findCurrentThread(EventLoopGroup ioThreads) {
     for (EventExecutor ioThread : ioThreads) {
       if (ioThread.inEventLoop()) {
         return ioThread;

@@ -14,6 +14,9 @@ import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.ClientBuffer;
+import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -29,10 +32,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<RequestStream.Answer> {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
-  private static final long MAX_IN_FLIGHT_BYTES = 128L << 20;
 
-  /** Small reads can have large replies, so pausing the requests does not bound those. */
-  private static final long MAX_UNREAD_REPLY_BYTES = 256L << 20;
+  /** What a request counts against the node's budget beyond its encoded size. */
+  static final int REQUEST_OVERHEAD_BYTES = 256;
 
   /** Event loops reply in bursts. With few streams, each burst is a large enough batch. */
   private static final int MAX_UNPOLLED_STREAMS = 4;
@@ -44,12 +46,17 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   private final LeadershipWatcher leadership;
   private final AtomicInteger busyStreamCount;
   private final Batcher<Answer> answers;
+  private final ByteBudget.Account requestMemory;
+  private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final WireWriter batch = new WireWriter(1024);
   private Proto.@Nullable Leadership sentLeadership;
   private @Nullable Future<?> ticker;
 
   private int inFlightCount;
-  private long inFlightBytes;
+
+  /** The results in {@link #batch}, for which {@link #replyBuffer} is charged. */
+  private long batchResultBytes;
+
   private long unreadReplyBytes;
   private boolean isBusy;
   private boolean isReading;
@@ -61,11 +68,13 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
       Session session,
       ScheduledExecutorService ioThread,
       LeadershipWatcher leadership,
-      AtomicInteger busyStreamCount) {
+      AtomicInteger busyStreamCount,
+      ByteBudget requestBudget) {
     this.sender = sender;
     this.session = session;
     this.leadership = leadership;
     this.busyStreamCount = busyStreamCount;
+    requestMemory = requestBudget.openAccount();
     answers = new Batcher<>(ioThread, this);
   }
 
@@ -74,9 +83,10 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
       Session session,
       ScheduledExecutorService ioThread,
       LeadershipWatcher leadership,
-      AtomicInteger busyStreamCount) {
+      AtomicInteger busyStreamCount,
+      ByteBudget requestBudget) {
     RequestStream stream =
-        new RequestStream(sender, session, ioThread, leadership, busyStreamCount);
+        new RequestStream(sender, session, ioThread, leadership, busyStreamCount, requestBudget);
     sender.disableAutoRequest();
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
@@ -106,17 +116,26 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
-    inFlightBytes += length;
+    int byteCount = length + REQUEST_OVERHEAD_BYTES;
+    boolean isSmall = byteCount <= ByteBudget.SMALL_BUFFER_BYTES;
+    boolean canStart =
+        requestMemory.tryReserve(
+            byteCount, isSmall ? ByteBudget.Priority.MEDIUM : ByteBudget.Priority.LOW);
+    boolean canContinue =
+        canStart || (isSmall && requestMemory.tryReserve(byteCount, ByteBudget.Priority.HIGH));
     session
-        .submit(null, () -> admit(RequestWire.decode(requests, offset, length)))
-        .thenAccept(reply -> answers.add(new Answer(tag, length, reply)));
+        .submit(
+            null, () -> admit(RequestWire.decode(requests, offset, length), canStart, canContinue))
+        .thenAccept(reply -> answers.add(new Answer(tag, canContinue ? byteCount : 0, reply)));
   }
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
-  private Request admit(Request request) {
-    if (Requests.startsTransaction(request)
-        && (inFlightCount > MAX_IN_FLIGHT_REQUESTS / 2
-            || inFlightBytes > MAX_IN_FLIGHT_BYTES / 2)) {
+  private Request admit(Request request, boolean canStart, boolean canContinue) {
+    boolean startsTransaction = Requests.startsTransaction(request);
+    if (!(startsTransaction ? canStart : canContinue)) {
+      throw Session.createOverloadError(!startsTransaction);
+    }
+    if (startsTransaction && inFlightCount > MAX_IN_FLIGHT_REQUESTS / 2) {
       throw new TwofoldException(
           Status.RETRY,
           new TransactionError(
@@ -139,11 +158,12 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   @Override
   public void accept(Answer answer) {
     inFlightCount--;
-    inFlightBytes -= answer.requestBytes;
+    requestMemory.release(answer.requestBytes);
     if (isClosed) {
       return;
     }
     StreamWire.addReply(batch, answer.tag, answer.reply);
+    batchResultBytes += ResultSizes.estimateByteCount(answer.reply);
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       sendBatch();
     }
@@ -177,16 +197,17 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   }
 
   private void onReady() {
-    unreadReplyBytes = 0;
+    releaseSentReplies();
     resumeReading();
   }
 
+  private void releaseSentReplies() {
+    replyBuffer.release(unreadReplyBytes);
+    unreadReplyBytes = 0;
+  }
+
   private void resumeReading() {
-    if (!isReading
-        && !isClosed
-        && sender.isReady()
-        && inFlightCount < MAX_IN_FLIGHT_REQUESTS
-        && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+    if (!isReading && !isClosed && sender.isReady() && inFlightCount < MAX_IN_FLIGHT_REQUESTS) {
       isReading = true;
       sender.request(1);
     }
@@ -212,14 +233,20 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
     if (isClosed) {
       return;
     }
-    unreadReplyBytes = sender.isReady() ? 0 : unreadReplyBytes + batch.size();
-    if (unreadReplyBytes > MAX_UNREAD_REPLY_BYTES) {
-      abort(
-          io.grpc.Status.RESOURCE_EXHAUSTED,
-          "the client has left more than " + MAX_UNREAD_REPLY_BYTES + " bytes of replies unread");
+    long framingBytes = Math.max(0, batch.size() - batchResultBytes);
+    unreadReplyBytes += batchResultBytes;
+    batchResultBytes = 0;
+    sender.onNext(batch.takeBytes());
+    if (sender.isReady()) {
+      releaseSentReplies();
       return;
     }
-    sender.onNext(batch.takeBytes());
+    if (replyBuffer.tryReserve(framingBytes, ByteBudget.Priority.HIGH)) {
+      unreadReplyBytes += framingBytes;
+    } else {
+      abort(io.grpc.Status.RESOURCE_EXHAUSTED, "unsent replies fill the node's buffer_budget");
+    }
+    replyBuffer.awaitClient();
   }
 
   private void abort(io.grpc.Status status, String reason) {

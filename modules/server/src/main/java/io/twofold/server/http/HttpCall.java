@@ -8,6 +8,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
+import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.JsonInput;
@@ -28,10 +29,11 @@ record HttpCall(
     @Nullable String authorization,
     QueryStringDecoder uri,
     String name,
-    byte[] body) {
+    byte[] body,
+    ClientBuffer replyBuffer) {
   /** Authenticates the caller, or throws {@link TwofoldException}. */
   Session openSession() {
-    return services.openSession(authorization);
+    return services.openSession(authorization, replyBuffer);
   }
 
   /** Parses the body as JSON whatever its content type, so that plain {@code curl -d} works. */

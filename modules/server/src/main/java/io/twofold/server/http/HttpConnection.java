@@ -1,7 +1,10 @@
 package io.twofold.server.http;
 
+import static java.util.Objects.requireNonNull;
+
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -17,16 +20,18 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.Reply;
-import io.twofold.model.Status;
-import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.ClientBuffer;
+import io.twofold.server.access.Session;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,40 +45,67 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
+  /** The longest pause within a body, and between the requests of a client without a token. */
+  private static final int READ_TIMEOUT_SECONDS = 15;
+
   /** A request, from its headers until its response is written. */
   private static final class Exchange {
     final HttpRequest request;
+    final ClientBuffer bodyBuffer;
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     boolean keepAlive;
     @Nullable Response refusal;
 
-    Exchange(HttpRequest request) {
+    Exchange(HttpRequest request, ClientBuffer bodyBuffer) {
+      this.bodyBuffer = bodyBuffer;
       this.request = request;
       keepAlive = HttpUtil.isKeepAlive(request);
     }
   }
 
   private final Routes routes;
-  private final Semaphore bodyBytePermits;
+  private final BufferBudgets budgets;
   private final Queue<Exchange> waitingExchanges = new ArrayDeque<>();
   private @Nullable Exchange receiving;
   private boolean isResponding;
+  private boolean isAuthenticated;
+  private boolean hasProgressed;
+  private @Nullable Future<?> readTimer;
 
-  /** Takes one of {@code bodyBytePermits}, which all connections share, for each buffered byte. */
-  HttpConnection(Routes routes, Semaphore bodyBytePermits) {
+  HttpConnection(Routes routes, BufferBudgets budgets) {
     this.routes = routes;
-    this.bodyBytePermits = bodyBytePermits;
+    this.budgets = budgets;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    readTimer =
+        context
+            .executor()
+            .scheduleWithFixedDelay(
+                () -> closeIfSilent(context),
+                READ_TIMEOUT_SECONDS,
+                READ_TIMEOUT_SECONDS,
+                TimeUnit.SECONDS);
+  }
+
+  private void closeIfSilent(ChannelHandlerContext context) {
+    if (!hasProgressed && !isResponding && (receiving != null || !isAuthenticated)) {
+      context.close();
+    }
+    hasProgressed = isResponding;
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
     if (message instanceof HttpRequest request) {
-      receiving = new Exchange(request);
+      receiving = new Exchange(request, createBuffer(context, budgets.requests()));
     }
     Exchange exchange = receiving;
     if (exchange == null) {
       return; // The rest of a refused request's body.
     }
+    hasProgressed = true;
     if (message.decoderResult().isFailure()) {
       exchange.keepAlive = false;
       exchange.refusal =
@@ -86,15 +118,36 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     if (exchange.refusal != null || message instanceof LastHttpContent) {
       receiving = null;
+      if (exchange.refusal != null) {
+        releaseBody(exchange);
+      }
+      exchange.bodyBuffer.stopWaiting();
       waitingExchanges.add(exchange);
       respondToNext(context);
     }
   }
 
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    if (receiving != null) {
+      receiving.bodyBuffer.awaitClient();
+    }
+  }
+
   private void checkHeaders(ChannelHandlerContext context, Exchange exchange) {
     boolean expectsContinue = HttpUtil.is100ContinueExpected(exchange.request);
-    if (HttpUtil.getContentLength(exchange.request, 0L) > Limits.MAX_REQUEST_BYTES) {
-      exchange.refusal = createTooLargeResponse();
+    long contentLength = HttpUtil.getContentLength(exchange.request, 0L);
+    try {
+      routes.authenticate(exchange.request);
+      isAuthenticated = true;
+      reserveBody(exchange, contentLength);
+    } catch (TwofoldException e) {
+      // Some routes need no token, but none of them takes a body.
+      if (contentLength > 0 || HttpUtil.isTransferEncodingChunked(exchange.request)) {
+        exchange.refusal = Response.ofFailure(e);
+      }
+    }
+    if (exchange.refusal != null) {
       // A client that waits for 100 Continue will not send the body that the decoder expects.
       exchange.keepAlive &= !expectsContinue;
     } else if (expectsContinue && !isResponding) {
@@ -103,20 +156,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  private void appendBody(Exchange exchange, HttpContent content) {
-    int byteCount = content.content().readableBytes();
-    if (exchange.body.size() + byteCount > Limits.MAX_REQUEST_BYTES) {
-      exchange.refusal = createTooLargeResponse();
-    } else if (bodyBytePermits.tryAcquire(byteCount)) {
+  private static void appendBody(Exchange exchange, HttpContent content) {
+    reserveBody(exchange, (long) exchange.body.size() + content.content().readableBytes());
+    if (exchange.refusal == null) {
       exchange.body.writeBytes(ByteBufUtil.getBytes(content.content()));
-    } else {
+    }
+  }
+
+  private static void reserveBody(Exchange exchange, long totalBytes) {
+    if (totalBytes > Limits.MAX_REQUEST_BYTES) {
+      exchange.refusal = createTooLargeResponse();
+    } else if (!exchange.bodyBuffer.tryGrowTo(totalBytes, ByteBudget.Priority.ofSize(totalBytes))) {
       exchange.refusal =
-          Response.ofReply(
-              Reply.ofError(
-                  null,
-                  Status.RETRY,
-                  new TransactionError(
-                      ErrorCode.OVERLOADED, "the node's buffer for request bodies is full")));
+          Response.ofFailure(Session.createOverloadError(Routes.hasHandle(exchange.request)));
     }
   }
 
@@ -127,20 +179,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       return;
     }
     isResponding = true;
+    ClientBuffer replyBuffer = createBuffer(context, budgets.replies());
+    byte[] body = exchange.body.toByteArray();
+    exchange.body = new ByteArrayOutputStream(0);
     CompletableFuture<Response> response =
         exchange.refusal != null
             ? CompletableFuture.completedFuture(exchange.refusal)
-            : routes.handle(exchange.request, exchange.body.toByteArray());
+            : routes.handle(exchange.request, body, replyBuffer);
     response
-        .thenAcceptAsync(result -> write(context, exchange, result), context.executor())
+        .thenAcceptAsync(
+            result -> write(context, exchange, result, replyBuffer), context.executor())
         .exceptionally(
             failure -> {
+              replyBuffer.close();
               exceptionCaught(context, failure);
               return null;
             });
   }
 
-  private void write(ChannelHandlerContext context, Exchange exchange, Response response) {
+  private void write(
+      ChannelHandlerContext context,
+      Exchange exchange,
+      Response response,
+      ClientBuffer replyBuffer) {
     releaseBody(exchange);
     byte[] body = response.body().get();
     FullHttpResponse message =
@@ -156,21 +217,31 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, exchange.keepAlive ? "keep-alive" : "close");
-    context
-        .writeAndFlush(message)
-        .addListener(
-            written -> {
-              if (written.isSuccess() && exchange.keepAlive) {
-                isResponding = false;
-                respondToNext(context);
-              } else {
-                context.close();
-              }
-            });
+    ChannelFuture write =
+        context
+            .writeAndFlush(message)
+            .addListener(
+                written -> {
+                  replyBuffer.close();
+                  if (written.isSuccess() && exchange.keepAlive) {
+                    isResponding = false;
+                    respondToNext(context);
+                  } else {
+                    context.close();
+                  }
+                });
+    if (!write.isDone()) {
+      // Results are reserved already. This covers schemas, metrics and what JSON adds.
+      if (!replyBuffer.tryGrowTo(body.length, ByteBudget.Priority.HIGH)) {
+        context.close();
+      }
+      replyBuffer.awaitClient();
+    }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    requireNonNull(readTimer).cancel(false);
     if (receiving != null) {
       releaseBody(receiving);
     }
@@ -197,8 +268,12 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void releaseBody(Exchange exchange) {
-    bodyBytePermits.release(exchange.body.size());
+    exchange.bodyBuffer.close();
     exchange.body = new ByteArrayOutputStream(0);
+  }
+
+  private static ClientBuffer createBuffer(ChannelHandlerContext context, ByteBudget budget) {
+    return new ClientBuffer(budget, context.executor(), context::close);
   }
 
   private static Response createTooLargeResponse() {

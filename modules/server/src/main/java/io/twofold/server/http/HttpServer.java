@@ -15,6 +15,7 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twofold.model.Limits;
+import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 4;
   private static final int MAX_CONNECTIONS = 10_000;
-  private static final int MAX_BUFFERED_BODY_BYTES = 8 * Limits.MAX_REQUEST_BYTES;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** Netty also counts a connection as idle while its request waits for a lock. */
@@ -38,11 +38,13 @@ public final class HttpServer implements AutoCloseable {
   private final EventLoopGroup ioThreads;
   private final ChannelFuture binding;
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
-  private final Semaphore bodyBytePermits = new Semaphore(MAX_BUFFERED_BODY_BYTES);
+  private final BufferBudgets budgets;
   private final Routes routes;
   private final @Nullable SslContext tls;
 
-  private HttpServer(ServerOptions options, Routes routes) throws IOException {
+  private HttpServer(ServerOptions options, Routes routes, BufferBudgets budgets)
+      throws IOException {
+    this.budgets = budgets;
     this.routes = routes;
     NodeCertificate certificate = options.certificate();
     this.tls = certificate == null ? null : certificate.createApiServerContext();
@@ -70,7 +72,8 @@ public final class HttpServer implements AutoCloseable {
     OriginGuard guard =
         new OriginGuard(
             options.bindHost(), InetAddress.getByName(options.bindHost()).isLoopbackAddress());
-    HttpServer server = new HttpServer(options, new Routes(guard, services, meters));
+    HttpServer server =
+        new HttpServer(options, new Routes(guard, services, meters), services.budgets());
     Throwable failure = server.binding.awaitUninterruptibly().cause();
     if (failure != null) {
       server.close();
@@ -112,6 +115,6 @@ public final class HttpServer implements AutoCloseable {
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_HEADER_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)),
-            new HttpConnection(routes, bodyBytePermits));
+            new HttpConnection(routes, budgets));
   }
 }

@@ -17,6 +17,7 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
+import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Right;
 import io.twofold.server.access.Session;
@@ -40,6 +41,8 @@ import java.util.regex.Pattern;
 final class Routes {
   private static final Pattern NAMED_PATH =
       Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(.*)");
+
+  private static final Pattern STEP_PATH = Pattern.compile("/v1/transactions/(?!batch|begin)");
 
   private interface Handler {
     CompletableFuture<Response> handle(HttpCall call);
@@ -109,10 +112,21 @@ final class Routes {
         .forEach((path, file) -> add("GET", path, _ -> CompletableFuture.completedFuture(file)));
   }
 
+  /** Throws {@link TwofoldException} unless the headers show a caller with some right. */
+  void authenticate(HttpRequest request) {
+    guard.check(request.headers());
+    services.authenticator().authenticate(request.headers().get(HttpHeaderNames.AUTHORIZATION));
+  }
+
+  /** Returns whether a request is a step of an interactive transaction. */
+  static boolean hasHandle(HttpRequest request) {
+    return STEP_PATH.matcher(request.uri()).lookingAt();
+  }
+
   /** Returns a future that always completes normally. */
-  CompletableFuture<Response> handle(HttpRequest request, byte[] body) {
+  CompletableFuture<Response> handle(HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
     return CompletableFuture.completedFuture(request)
-        .thenCompose(_ -> dispatch(request, body))
+        .thenCompose(_ -> dispatch(request, body, replyBuffer))
         .exceptionally(Response::ofFailure);
   }
 
@@ -120,7 +134,8 @@ final class Routes {
     handlersByPath.computeIfAbsent(path, _ -> new TreeMap<>()).put(method, handler);
   }
 
-  private CompletableFuture<Response> dispatch(HttpRequest request, byte[] body) {
+  private CompletableFuture<Response> dispatch(
+      HttpRequest request, byte[] body, ClientBuffer replyBuffer) {
     guard.check(request.headers());
     QueryStringDecoder uri = decodeUri(request.uri());
     Matcher named = NAMED_PATH.matcher(uri.path());
@@ -145,7 +160,8 @@ final class Routes {
             request.headers().get(HttpHeaderNames.AUTHORIZATION),
             uri,
             isNamed ? named.group(2) : "",
-            body));
+            body,
+            replyBuffer));
   }
 
   private static QueryStringDecoder decodeUri(String text) {

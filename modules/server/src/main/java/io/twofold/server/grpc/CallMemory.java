@@ -1,0 +1,68 @@
+package io.twofold.server.grpc;
+
+import io.grpc.Context;
+import io.grpc.Grpc;
+import io.grpc.ServerStreamTracer;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.ClientBuffer;
+import java.net.SocketAddress;
+import java.util.concurrent.ScheduledExecutorService;
+import org.jspecify.annotations.Nullable;
+
+/** The buffers of one call: the message that is arriving, and the replies that are not yet sent. */
+final class CallMemory extends ServerStreamTracer {
+  static final Context.Key<ClientBuffer> REPLY_BUFFER = Context.key("reply buffer");
+
+  private final ClientConnections connections;
+  private final ClientBuffer uploadBuffer;
+  private final ClientBuffer replyBuffer;
+  private @Nullable SocketAddress client;
+  private long uploadedBytes;
+
+  CallMemory(
+      ClientConnections connections,
+      ByteBudget uploads,
+      ByteBudget replies,
+      ScheduledExecutorService ioThread) {
+    this.connections = connections;
+    this.uploadBuffer = new ClientBuffer(uploads, ioThread, this::disconnect);
+    this.replyBuffer = new ClientBuffer(replies, ioThread, this::disconnect);
+  }
+
+  @Override
+  public Context filterContext(Context context) {
+    return context.withValue(REPLY_BUFFER, replyBuffer);
+  }
+
+  @Override
+  public void serverCallStarted(ServerStreamTracer.ServerCallInfo<?, ?> call) {
+    client = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+  }
+
+  @Override
+  public void inboundWireSize(long byteCount) {
+    uploadedBytes += byteCount;
+    if (!uploadBuffer.tryGrowTo(uploadedBytes, ByteBudget.Priority.ofSize(uploadedBytes))) {
+      uploadBuffer.close();
+      disconnect();
+    } else if (uploadedBytes > ByteBudget.SMALL_BUFFER_BYTES) {
+      uploadBuffer.awaitClient();
+    }
+  }
+
+  @Override
+  public void inboundMessageRead(int sequenceNumber, long wireSize, long uncompressedSize) {
+    uploadBuffer.release(uploadedBytes);
+    uploadedBytes = 0;
+  }
+
+  @Override
+  public void streamClosed(io.grpc.Status status) {
+    uploadBuffer.close();
+    replyBuffer.close();
+  }
+
+  private void disconnect() {
+    connections.disconnect(client);
+  }
+}

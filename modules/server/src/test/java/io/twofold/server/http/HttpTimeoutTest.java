@@ -1,0 +1,47 @@
+package io.twofold.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.Settings;
+import io.twofold.server.access.Authenticator;
+import io.twofold.server.access.GuardedServices;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class HttpTimeoutTest {
+  @ParameterizedTest
+  @CsvSource({
+    "'POST /none HTTP/1.1|Content-Le', false",
+    "'POST /none HTTP/1.1|Content-Length: 2||{', false",
+    "'POST /none HTTP/1.1|Content-Length: 2||{}', true"
+  })
+  void silentConnectionStaysOpenOnlyAfterACompleteRequest(String lines, boolean staysOpen) {
+    PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    BufferBudgets budgets = BufferBudgets.create(Settings.DEFAULTS, meters);
+    Routes routes =
+        new Routes(
+            new OriginGuard("localhost", true),
+            new GuardedServices(Authenticator.TRUST_ALL, null, null, budgets),
+            meters);
+    EmbeddedChannel channel =
+        new EmbeddedChannel(new HttpServerCodec(), new HttpConnection(routes, budgets));
+
+    channel.writeInbound(Unpooled.copiedBuffer(lines.replace("|", "\r\n"), UTF_8));
+    for (int second = 0; second < 60; second++) {
+      channel.advanceTimeBy(1, TimeUnit.SECONDS);
+      channel.runPendingTasks();
+    }
+
+    assertThat(channel.isOpen()).isEqualTo(staysOpen);
+    assertThat(budgets.requests().getUsedBytes()).isZero();
+    channel.finishAndReleaseAll();
+  }
+}

@@ -12,7 +12,10 @@ import java.nio.ByteBuffer;
 final class LogIdentity {
   private static final String FILE_NAME = "identity";
   private static final String PATH = Segment.DIRECTORY + "/" + FILE_NAME;
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 2 has the same frames as version 1, but entries that release 0.1.0 cannot apply. */
+  private static final int FORMAT_VERSION = 2;
+
   private static final int CHECKED_SIZE = 16;
 
   private LogIdentity() {}
@@ -25,8 +28,13 @@ final class LogIdentity {
     if (!Segment.listSequences(disk).isEmpty()) {
       throw new LogDamagedException(PATH + " is missing");
     }
+    store(disk, nodeId, newLogId);
+    return newLogId;
+  }
+
+  private static void store(Disk disk, int nodeId, long logId) throws IOException {
     ByteWriter writer = new ByteWriter();
-    writer.writeInt(FORMAT_VERSION).writeInt(nodeId).writeLong(newLogId);
+    writer.writeInt(FORMAT_VERSION).writeInt(nodeId).writeLong(logId);
     writer.writeInt(Checksums.computeCrc(writer.array(), 0, CHECKED_SIZE));
     try (DiskFile file = disk.open(PATH + ".new")) {
       file.write(0, ByteBuffer.wrap(writer.toByteArray()));
@@ -34,7 +42,6 @@ final class LogIdentity {
     }
     disk.rename(PATH + ".new", PATH);
     disk.syncDirectory(Segment.DIRECTORY);
-    return newLogId;
   }
 
   private static long load(Disk disk, int nodeId) throws IOException {
@@ -49,12 +56,15 @@ final class LogIdentity {
     if (reader.readInt() != Checksums.computeCrc(bytes, 0, CHECKED_SIZE)) {
       throw new LogDamagedException(PATH + " fails its checksum");
     }
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new IOException(
-          "the log has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+          "the log has format version " + formatVersion + ", expected at most " + FORMAT_VERSION);
     }
     if (storedNodeId != nodeId) {
       throw new IOException("the log belongs to node " + storedNodeId + ", not to node " + nodeId);
+    }
+    if (formatVersion < FORMAT_VERSION) {
+      store(disk, nodeId, logId);
     }
     return logId;
   }

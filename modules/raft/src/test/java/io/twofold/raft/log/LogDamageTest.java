@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 class LogDamageTest {
   private static final int ENTRY_COUNT = 12;
   private static final int PAYLOAD_SIZE = 300;
+  private static final long LOG_ID = 42;
 
   private final LogFixture fixture = new LogFixture(1);
   private final SimulatedNode node = fixture.node;
@@ -79,10 +80,20 @@ class LogDamageTest {
   }
 
   @Test
+  void raisesTheFormatVersionOfAnOlderLog() throws IOException {
+    writeIdentity(1);
+
+    assertThat(LogIdentity.loadOrCreate(node.disk(), node.id(), 0)).isEqualTo(LOG_ID);
+
+    ByteBuffer identity = ByteBuffer.allocate(Integer.BYTES);
+    node.disk().open("log/identity").read(0, identity);
+    assertThat(identity.getInt(0)).isEqualTo(2);
+    assertThat(LogIdentity.loadOrCreate(node.disk(), node.id(), 0)).isEqualTo(LOG_ID);
+  }
+
+  @Test
   void refusesAnUnknownFormatVersion() throws IOException {
-    ByteWriter identity = new ByteWriter().writeInt(99).writeInt(node.id()).writeLong(0);
-    identity.writeInt(Checksums.computeCrc(identity.array(), 0, identity.size()));
-    node.disk().open("log/identity").write(0, ByteBuffer.wrap(identity.toByteArray()));
+    writeIdentity(99);
     assertThatThrownBy(() -> LogIdentity.loadOrCreate(node.disk(), node.id(), 0))
         .hasMessageContaining("format version 99");
   }
@@ -91,6 +102,13 @@ class LogDamageTest {
   void refusesTheLogOfAnotherNode() {
     assertThatThrownBy(() -> LogIdentity.loadOrCreate(node.disk(), 2, 0))
         .hasMessage("the log belongs to node 1, not to node 2");
+  }
+
+  private void writeIdentity(int formatVersion) throws IOException {
+    ByteWriter identity =
+        new ByteWriter().writeInt(formatVersion).writeInt(node.id()).writeLong(LOG_ID);
+    identity.writeInt(Checksums.computeCrc(identity.array(), 0, identity.size()));
+    node.disk().open("log/identity").write(0, ByteBuffer.wrap(identity.toByteArray()));
   }
 
   private void assertMissingFileIsReported(String path) throws IOException {

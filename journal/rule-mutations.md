@@ -147,6 +147,9 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R19 | Ignore a checkpoint's format version | `CheckpointHeader` | `CheckpointHeaderTest.refusesAnUnknownFormatVersion` (added) |
 | R19 | Ignore a snapshot chunk's checksum | `SnapshotChunk` | `SnapshotTest.damagedChunkIsRefused` |
 | R19 | Store a checkpoint with the previous applied index | `CheckpointTask` | `ReplicatedStoreModelTest.storeMatchesSortedMap` |
+| R25 | Commit when the body returns, whatever failed in it | `TransactionRunner` | `TransactionRunnerTest.invalidCommitIsNotFollowedByAnEmptyOne` |
+| R25 | A successful step clears an earlier failure | `client.Transaction` | `TransactionRunnerTest.invalidStepThatTheBodyCatchesPreventsTheImplicitCommit` |
+| R25 | A step that throws before it is sent is no failure | `client.Transaction` | `TransactionRunnerTest.stepThatThrowsBeforeItIsSentPreventsTheImplicitCommit` |
 
 ## Known kinds of fault
 

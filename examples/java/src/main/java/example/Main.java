@@ -8,6 +8,7 @@ import static io.twofold.client.Operations.insertRow;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.Reply;
 import io.twofold.model.Result;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
@@ -27,7 +28,9 @@ public final class Main {
       long nowMs = System.currentTimeMillis();
       long vehicleId = nowMs % 1_000_000_000;
       Map<String, Value> key = columns("vehicle_id", vehicleId);
-      client.transact("register@" + nowMs, insertRow("invoices", key, columns("amount_cents", 0)));
+      requireCommitted(
+          client.transact(
+              "register@" + nowMs, insertRow("invoices", key, columns("amount_cents", 0))));
 
       Queue<CheckIn> queue = new ArrayDeque<>();
       for (int sequence = 1; sequence <= 4; sequence++) {
@@ -37,7 +40,7 @@ public final class Main {
       drainQueue(queue, new CheckInConsumer(client));
 
       Refund refund = new Refund("ticket-" + vehicleId, nowMs, vehicleId, 10);
-      System.out.println("refund: " + refund.apply(client).status());
+      System.out.println("refund: " + requireCommitted(refund.apply(client)).status());
       System.out.println("refund again: duplicate = " + refund.apply(client).duplicate());
 
       List<Result> results =
@@ -48,6 +51,13 @@ public final class Main {
         throw new IllegalStateException("amount_cents is " + amountCents + ", expected 90");
       }
     }
+  }
+
+  private static Reply requireCommitted(Reply reply) {
+    if (!reply.isCommitted()) {
+      throw new IllegalStateException(reply.status() + ": " + reply.error().message());
+    }
+    return reply;
   }
 
   private static void createSchema(TwofoldClient client) {

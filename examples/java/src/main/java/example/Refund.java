@@ -12,6 +12,7 @@ import java.util.Map;
 
 /** Refunds a share of a vehicle's invoice. What it writes depends on what it reads. */
 record Refund(String ticket, long timeMs, long vehicleId, int percent) {
+  /** Returns the commit's reply. If that is INVALID, no step has been written. */
   Reply apply(TwofoldClient client) {
     return client.runInTransaction("refund/" + ticket + "@" + timeMs, this::runSteps);
   }

@@ -21,6 +21,12 @@ final class Call {
   /** Lets the node's own refusal, which names the cause, arrive before the client's timeout. */
   private static final long REPLY_GRACE_MS = 250;
 
+  /** By how much the node's timeout may outlast the client's before the request is rewritten. */
+  private static final int TIMEOUT_TOLERANCE_MS = 25;
+
+  /** A call takes one permit, and one more for each multiple of this size. */
+  private static final int BYTES_PER_PERMIT = 2048;
+
   final CompletableFuture<Reply> future = new CompletableFuture<>();
   final byte[] encodedRequest;
   final int shardIndex;
@@ -28,6 +34,9 @@ final class Call {
   private final @Nullable String id;
   private final boolean canCommit;
   private final boolean hasHandle;
+
+  /** The timeout that a node reads in {@code encodedRequest}, or 0 if its kind has none. */
+  private final int nodeTimeoutMs;
 
   int sendCount;
   private int backoffCount;
@@ -49,11 +58,40 @@ final class Call {
     canCommit =
         id != null && (request instanceof Request.OneShot || request instanceof Request.Commit);
     int timeoutMs = Requests.getTimeoutMs(request);
+    boolean hasOperations =
+        request instanceof Request.OneShot
+            || request instanceof Request.Execute
+            || request instanceof Request.Commit;
+    nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
     deadlineNanos =
         System.nanoTime()
-            + (timeoutMs > 0
-                ? TimeUnit.MILLISECONDS.toNanos(timeoutMs + REPLY_GRACE_MS)
-                : defaultTimeout.toNanos());
+            + TimeUnit.MILLISECONDS.toNanos(
+                (timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis()) + REPLY_GRACE_MS);
+  }
+
+  int countPermits() {
+    return 1 + encodedRequest.length / BYTES_PER_PERMIT;
+  }
+
+  boolean canSendAt(long timeNanos) {
+    return getRemainingMs(timeNanos) > 0;
+  }
+
+  /** Returns the request with a timeout at which the node gives up before the client does. */
+  byte[] encodeForSend(long nowNanos) {
+    long remainingMs = Math.max(1, getRemainingMs(nowNanos));
+    return nodeTimeoutMs > remainingMs + TIMEOUT_TOLERANCE_MS
+        ? RequestWire.replaceTimeout(encodedRequest, (int) remainingMs)
+        : encodedRequest;
+  }
+
+  @Nullable TransactionError getLastError() {
+    return lastError;
+  }
+
+  /** Completes the call from any thread, which cannot know whether it has been sent. */
+  void cancel(TransactionError cause) {
+    future.complete(Reply.ofError(id, canCommit ? Status.UNKNOWN : Status.RETRY, cause));
   }
 
   /** Records a reply, and returns whether sending the same request again can improve on it. */
@@ -102,5 +140,9 @@ final class Call {
 
   long computeBackoffNanos() {
     return Backoff.computeNanos(backoffCount++, lastError);
+  }
+
+  private long getRemainingMs(long timeNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(deadlineNanos - timeNanos) - REPLY_GRACE_MS;
   }
 }

@@ -1,5 +1,7 @@
 package io.twofold.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.twofold.api.Batcher;
 import io.twofold.api.Requests;
@@ -9,13 +11,11 @@ import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
-import java.util.Arrays;
+import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,16 +28,14 @@ import org.slf4j.LoggerFactory;
  * Routes, resends and times out a share of the client's calls on one I/O thread.
  *
  * <p>A call goes to the node that says it leads the call's coordinator shard. If no ready node says
- * so it goes to any ready node, which forwards it.
+ * so it goes to any ready node, which forwards it. While no advertised address is reachable, the
+ * addresses that the caller gave serve instead, since they may belong to a load balancer.
  */
 final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final Logger logger = LoggerFactory.getLogger(Dispatcher.class);
   private static final int RECONNECT_TICKS = 250 / NodeStream.TICK_MS;
-  private static final TransactionError CLOSED =
+  static final TransactionError CLOSED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the client is closed");
-
-  /** A call takes one permit, and one more for each multiple of this size. */
-  private static final int BYTES_PER_PERMIT = 2048;
 
   private static final int MIN_POLLED_STREAMS = 3;
   private static final int HIGH_LOAD_CALL_COUNT = 256;
@@ -46,7 +44,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
   private final int maxPermits;
-  private final TransactionError overloadError;
+  private final TwofoldException overloadException;
   private final AtomicInteger usedPermits = new AtomicInteger();
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
@@ -54,23 +52,30 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private volatile boolean isClosed;
 
   private final Map<String, NodeStream> streams = new HashMap<>();
-  private final Set<Call> waitingCalls = new HashSet<>();
-  private final @Nullable NodeStream[] leaders;
+  private final ResendScheduler refusedCalls;
+
+  /** The calls that wait for any stream to become ready. */
+  private final Queue<Call> unroutedCalls = new ArrayDeque<>();
+
+  private final Map<Integer, NodeStream> leadersByShard = new HashMap<>();
   private List<NodeStream> readyStreams = List.of();
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
   private long tickCount;
   private int flushedStreamCount;
 
-  Dispatcher(EventLoop loop, ClientOptions options, int shardCount) {
+  Dispatcher(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
     submittedCalls = new Batcher<>(loop, this);
     maxPermits = Math.max(1, options.maxInFlight() / options.ioThreads());
-    overloadError =
-        new TransactionError(
-            ErrorCode.OVERLOADED, "the client has reached maxInFlight = " + options.maxInFlight());
-    leaders = new NodeStream[shardCount];
+    overloadException =
+        new TwofoldException(
+            Status.RETRY,
+            new TransactionError(
+                ErrorCode.OVERLOADED,
+                "the client has reached maxInFlight = " + options.maxInFlight()));
+    refusedCalls = new ResendScheduler(loop, submittedCalls::add);
   }
 
   void start() {
@@ -87,20 +92,21 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     return new ClientStatistics(retriedRequests.get(), resends.get());
   }
 
-  /** Sends a request, or throws an INVALID {@link TwofoldException}. Thread-safe. */
-  CompletableFuture<Reply> submit(Request request, @Nullable String id, int shardIndex) {
+  /** Sends a request, or throws an INVALID or OVERLOADED {@link TwofoldException}. Thread-safe. */
+  Call submit(Request request, @Nullable String id, int shardIndex) {
     // A lock holder must be able to finish while the waiters for its lock fill the limit.
     long limit = Requests.startsTransaction(request) ? maxPermits : 2L * maxPermits;
-    if (usedPermits.get() >= limit) {
-      return CompletableFuture.completedFuture(Reply.ofError(id, Status.RETRY, overloadError));
+    // Refused calls yield their permits, or one unavailable shard would stop all others.
+    if (usedPermits.get() - refusedCalls.getPermitCount() >= limit) {
+      throw overloadException;
     }
     Call call = new Call(request, id, shardIndex, options.timeout());
-    usedPermits.addAndGet(countPermits(call));
+    usedPermits.addAndGet(call.countPermits());
     submittedCalls.add(call);
     if (isClosed) {
       failSubmittedCalls();
     }
-    return call.future;
+    return call;
   }
 
   /** Completes every call, as UNKNOWN if it may have committed. Thread-safe. */
@@ -111,16 +117,23 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         () -> {
           List.copyOf(streams.values())
               .forEach(stream -> stream.fail(new TwofoldException(Status.RETRY, CLOSED)));
-          waitingCalls.forEach(call -> failUnsent(call, CLOSED));
-          waitingCalls.clear();
+          resubmitUnroutedCalls();
+          for (Call call; (call = refusedCalls.evict()) != null; ) {
+            failUnsent(call, CLOSED);
+          }
+          failSubmittedCalls();
         });
   }
 
   @Override
   public void accept(Call call) {
-    if (isClosed) {
+    if (isClosed || call.future.isDone()) {
       failUnsent(call, CLOSED);
       return;
+    }
+    for (Call evicted;
+        usedPermits.get() > maxPermits && (evicted = refusedCalls.evict()) != null; ) {
+      complete(evicted, evicted.toFailureReply());
     }
     NodeStream stream = chooseStream(call);
     if (stream != null) {
@@ -134,8 +147,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       complete(
           call, call.toFinalReply(Reply.ofError(null, Status.INVALID, lastFailure.getError())));
     } else {
-      call.recordUnsent(lastFailure.getError());
-      sendLater(call);
+      unroutedCalls.add(call);
     }
   }
 
@@ -161,20 +173,28 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
 
   @Override
   public void onReply(Call call, Reply reply) {
+    TransactionError earlierError = call.getLastError();
     if (call.recordReply(reply) && options.resend()) {
-      sendLater(call);
+      sendLater(call, requireNonNull(reply.error()));
     } else {
+      if (earlierError != null) {
+        refusedCalls.onResendSucceeded(earlierError);
+      }
       complete(call, call.toFinalReply(reply));
     }
   }
 
   @Override
   public void onRoutingChange() {
-    readyStreams = streams.values().stream().filter(NodeStream::isReady).toList();
-    Arrays.fill(leaders, null);
+    List<NodeStream> ready = streams.values().stream().filter(NodeStream::isReady).toList();
+    List<NodeStream> advertised =
+        ready.stream().filter(stream -> addresses.contains(stream.getAddress())).toList();
+    readyStreams = advertised.isEmpty() ? ready : advertised;
+    leadersByShard.clear();
     for (NodeStream stream : readyStreams) {
-      stream.getLedShards().forEach(shardIndex -> leaders[shardIndex] = stream);
+      stream.getLedShards().forEach(shardIndex -> leadersByShard.put(shardIndex, stream));
     }
+    resubmitUnroutedCalls();
   }
 
   @Override
@@ -196,37 +216,33 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private @Nullable NodeStream chooseStream(Call call) {
-    NodeStream leader = leaders[call.shardIndex];
+    NodeStream leader = leadersByShard.get(call.shardIndex);
     if (leader != null || readyStreams.isEmpty()) {
       return leader;
     }
     return readyStreams.get(ThreadLocalRandom.current().nextInt(readyStreams.size()));
   }
 
-  private void sendLater(Call call) {
+  private void sendLater(Call call, TransactionError refusal) {
     long backoffNanos = call.computeBackoffNanos();
-    if (isClosed || System.nanoTime() + backoffNanos - call.deadlineNanos >= 0) {
+    if (isClosed || !call.canSendAt(System.nanoTime() + backoffNanos)) {
       complete(call, call.toFailureReply());
-      return;
+    } else {
+      refusedCalls.add(call, refusal, backoffNanos);
     }
-    waitingCalls.add(call);
-    loop.schedule(
-        () -> {
-          if (waitingCalls.remove(call)) {
-            submittedCalls.add(call);
-          }
-        },
-        backoffNanos,
-        TimeUnit.NANOSECONDS);
   }
 
   private void tick() {
     if (tickCount++ % RECONNECT_TICKS == 0 && !isClosed) {
-      for (String address : addresses) {
-        streams.computeIfAbsent(address, unused -> new NodeStream(address, loop, options, this));
+      addresses.forEach(this::openStream);
+      if (readyStreams.stream().noneMatch(stream -> addresses.contains(stream.getAddress()))) {
+        options.addresses().forEach(this::openStream);
       }
     }
     long nowNanos = System.nanoTime();
+    List<Call> expiredCalls = refusedCalls.tick(nowNanos);
+    unroutedCalls.removeIf(call -> !call.canSendAt(nowNanos) && expiredCalls.add(call));
+    expiredCalls.forEach(call -> failUnsent(call, lastFailure.getError()));
     for (NodeStream stream : List.copyOf(streams.values())) {
       for (Call call : stream.removeExpiredCalls(nowNanos)) {
         call.recordLostReply(
@@ -235,8 +251,21 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
                 "no reply from " + stream.getAddress() + " within the timeout"));
         complete(call, call.toFailureReply());
       }
-      stream.checkLiveness(readyStreams.size() > 1);
+      if (stream.isReady() && stream.isIdle() && !readyStreams.contains(stream)) {
+        stream.fail(TwofoldException.unavailable(stream.getAddress() + " is not advertised"));
+      } else {
+        stream.checkLiveness(readyStreams.size() > 1);
+      }
     }
+  }
+
+  private void openStream(String address) {
+    streams.computeIfAbsent(address, unused -> new NodeStream(address, loop, options, this));
+  }
+
+  private void resubmitUnroutedCalls() {
+    unroutedCalls.forEach(submittedCalls::add);
+    unroutedCalls.clear();
   }
 
   private void failSubmittedCalls() {
@@ -251,11 +280,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void complete(Call call, Reply reply) {
-    usedPermits.addAndGet(-countPermits(call));
+    usedPermits.addAndGet(-call.countPermits());
     call.future.complete(reply);
-  }
-
-  private static int countPermits(Call call) {
-    return 1 + call.encodedRequest.length / BYTES_PER_PERMIT;
   }
 }

@@ -83,6 +83,10 @@ final class NodeStream {
     return isReady && !isClosed;
   }
 
+  boolean isIdle() {
+    return callsByTag.isEmpty();
+  }
+
   List<Integer> getLedShards() {
     return ledShards;
   }
@@ -91,7 +95,7 @@ final class NodeStream {
     long tag = nextTag++;
     callsByTag.put(tag, call);
     recordInFlight(call);
-    StreamWire.addRequest(batch, tag, call.encodedRequest);
+    StreamWire.addRequest(batch, tag, call.encodeForSend(System.nanoTime()));
 
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       flush();
@@ -173,6 +177,8 @@ final class NodeStream {
     @Override
     public void onNext(byte[] replies) {
       if (loop.inEventLoop()) {
+        // The answer to a ping has no bytes, so the progress tracer does not see it.
+        silentTicks = 0;
         StreamWire.visitReplies(replies, this);
       } else {
         loop.execute(() -> onNext(replies));

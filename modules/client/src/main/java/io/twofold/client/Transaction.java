@@ -1,5 +1,7 @@
 package io.twofold.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -12,6 +14,7 @@ import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,10 +22,16 @@ import org.jspecify.annotations.Nullable;
  * for one thread at a time. {@link TwofoldClient#runInTransaction} adds retries.
  */
 public final class Transaction implements AutoCloseable {
+  private static final TransactionError INCOMPLETE_CALL =
+      new TransactionError(ErrorCode.MALFORMED, "a step or commit threw before it had a reply");
+
   private final TwofoldClient client;
   private final String handle;
   private int stepCount;
   private @Nullable Reply lastReply;
+
+  /** The last failed step or commit that left the transaction open. */
+  private @Nullable Reply failure;
 
   Transaction(TwofoldClient client, String handle) {
     this.client = client;
@@ -38,15 +47,17 @@ public final class Transaction implements AutoCloseable {
     if (lastReply != null) {
       throw new IllegalStateException("the transaction has ended with " + lastReply.status());
     }
-    Reply reply = client.call(new Request.Execute(handle, stepCount + 1, List.of(operations), 0));
+    Reply reply = send(() -> new Request.Execute(handle, stepCount + 1, List.of(operations), 0));
     if (reply.status() != Status.ACTIVE) {
-      recordEnd(reply);
       throw toException(reply);
     }
     stepCount++;
     if (reply.resultsOmitted()) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE, "step " + stepCount + " ran, but its results do not fit a reply");
+      String message = "step " + stepCount + " ran, but its results do not fit a reply";
+      failure =
+          Reply.ofError(
+              reply.id(), Status.INVALID, new TransactionError(ErrorCode.TOO_LARGE, message));
+      throw toException(failure);
     }
     return reply.results();
   }
@@ -70,10 +81,11 @@ public final class Transaction implements AutoCloseable {
   }
 
   /**
-   * Runs a last step and commits. Once the transaction has ended, returns the reply that ended it.
+   * Runs a last step and commits. An INVALID reply leaves the transaction open, without that step.
+   * Once the transaction has ended, returns the reply that ended it.
    */
   public Reply commit(Operation... operations) {
-    return end(new Request.Commit(handle, stepCount + 1, List.of(operations), 0));
+    return send(() -> new Request.Commit(handle, stepCount + 1, List.of(operations), 0));
   }
 
   /**
@@ -81,13 +93,28 @@ public final class Transaction implements AutoCloseable {
    * ended it.
    */
   public Reply rollback() {
-    return end(new Request.Rollback(handle));
+    return send(() -> new Request.Rollback(handle));
   }
 
-  /** Rolls back unless the transaction has ended. */
+  /**
+   * Frees the locks unless the transaction has ended. Nothing is written, and the id stays open.
+   */
   @Override
   public void close() {
-    rollback();
+    Request abandon = new Request.Abandon(handle);
+    Reply reply = send(() -> abandon);
+    if (reply.status() == Status.RETRY) {
+      ErrorCode code = requireNonNull(reply.error()).code();
+      if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED) {
+        // The coordinator may not have seen the last call, and would wait for the lease to end.
+        client.submit(abandon);
+      }
+    }
+  }
+
+  /** Commits on the caller's behalf, unless that would omit work that it asked for (R25). */
+  Reply commitUnlessFailed() {
+    return lastReply == null && failure != null ? failure : commit();
   }
 
   /** Returns the reply that ended the transaction, or null while it is open. */
@@ -104,15 +131,22 @@ public final class Transaction implements AutoCloseable {
     return new TwofoldException(reply.status(), error);
   }
 
-  private Reply end(Request request) {
-    return lastReply != null ? lastReply : recordEnd(client.call(request));
-  }
-
-  private Reply recordEnd(Reply reply) {
-    if (reply.status() != Status.INVALID) {
-      lastReply = reply;
+  /** Sends a request unless the transaction has ended. Failing to build it is a failure too. */
+  private Reply send(Supplier<Request> request) {
+    if (lastReply != null) {
+      return lastReply;
     }
-    return reply;
+    Reply reply = Reply.ofError(null, Status.INVALID, INCOMPLETE_CALL);
+    try {
+      reply = client.call(request.get());
+      return reply;
+    } finally {
+      if (reply.status() == Status.INVALID) {
+        failure = reply;
+      } else if (reply.status() != Status.ACTIVE) {
+        lastReply = reply;
+      }
+    }
   }
 
   private static Optional<Map<String, Value>> toRow(List<Result> results) {

@@ -31,10 +31,11 @@ final class TransactionRunner {
       if (reply.status() == Status.UNKNOWN) {
         unknownReply = reply;
       } else if (reply.status() != Status.RETRY) {
-        return reply;
+        return reply.status() == Status.INVALID && unknownReply != null ? unknownReply : reply;
       }
       long backoffNanos = Backoff.computeNanos(retryCount, reply.error());
       if (System.nanoTime() + backoffNanos - deadlineNanos >= 0
+          || client.isClosed()
           || Thread.currentThread().isInterrupted()) {
         return unknownReply != null ? unknownReply : reply;
       }
@@ -46,7 +47,7 @@ final class TransactionRunner {
   private Reply runAttempt() {
     Reply opened = client.call(begin);
     if (opened.status() != Status.ACTIVE) {
-      return opened.status() == Status.INVALID && unknownReply != null ? unknownReply : opened;
+      return opened;
     }
     try (Transaction transaction = new Transaction(client, requireNonNull(opened.handle()))) {
       try {
@@ -56,7 +57,7 @@ final class TransactionRunner {
           throw e;
         }
       }
-      return transaction.commit();
+      return transaction.commitUnlessFailed();
     }
   }
 }

@@ -30,12 +30,14 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -58,16 +60,19 @@ import org.jspecify.annotations.Nullable;
  * <p>The client resends a request under the same id until it has a final reply or the timeout ends.
  * It then reports UNKNOWN if any send may have committed, and RETRY only if none has.
  *
- * <p>Futures complete on the client's I/O threads, which dependent actions must not block.
+ * <p>Futures complete on the client's I/O threads, which dependent actions must not block. A
+ * blocking method ends when its thread is interrupted, and leaves the interrupt status set.
  */
 public final class TwofoldClient implements TransactionService, ClusterService, AutoCloseable {
   private static final int MEMBERSHIP_REFRESH_SECONDS = 10;
   private static final int MAX_TOKENS_PER_CHANGE = 100;
+  private static final TransactionError INTERRUPTED =
+      new TransactionError(ErrorCode.UNAVAILABLE, "the calling thread was interrupted");
 
   private final ClientOptions options;
   private final EventLoopGroup ioThreads;
   private final UnaryCaller unaryCaller;
-  private final ShardCounts shardCounts;
+  private volatile ShardCounts shardCounts;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
@@ -88,7 +93,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     }
     shardCounts = status.shardCounts();
     for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options, shardCounts.coordinator()));
+      dispatchers.add(new Dispatcher(ioThreads.next(), options));
     }
     updateMembership(status);
     dispatchers.forEach(Dispatcher::start);
@@ -115,26 +120,31 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
    */
   @Override
   public CompletableFuture<Reply> submit(Request request) {
-    String id = Requests.getId(request);
     try {
-      String handleText = Requests.getHandle(request);
-      if (handleText == null) {
-        return dispatch(
-            request, id, id == null ? chooseAnyShard() : shardCounts.locateId(id).index());
-      }
-      Handle handle = Handle.parse(handleText);
-      boolean isKnownShard = handle.coordinatorShard() < shardCounts.coordinator();
-      return dispatch(
-          request, handle.id(), isKnownShard ? handle.coordinatorShard() : chooseAnyShard());
+      return dispatch(request).future;
     } catch (TwofoldException e) {
-      return CompletableFuture.completedFuture(Reply.ofError(id, e.getStatus(), e.getError()));
+      return CompletableFuture.completedFuture(toReply(request, e));
     }
   }
 
   /** Sends a request and waits for its reply. */
   public Reply call(Request request) {
     requireBlockingAllowed();
-    return submit(request).join();
+    if (Thread.currentThread().isInterrupted()) {
+      return Reply.ofError(Requests.getId(request), Status.RETRY, INTERRUPTED);
+    }
+    Call call;
+    try {
+      call = dispatch(request);
+    } catch (TwofoldException e) {
+      return toReply(request, e);
+    }
+    try {
+      return await(call.future);
+    } catch (TwofoldException interrupted) {
+      call.cancel(interrupted.getError());
+      return call.future.join();
+    }
   }
 
   /** Runs a transaction. Derive {@code id} from the event, so that a redelivery repeats it. */
@@ -188,8 +198,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
    *
    * <p>After a deadlock or a failover {@code body} runs again, so it must have no effect outside
    * the transaction. At most one run commits, and if {@code id} already has an outcome, that is
-   * returned without a run. An exception of {@code body}'s own rolls back, which makes the id
-   * ABORTED, and propagates.
+   * returned without a run. An exception of {@code body}'s own propagates, writes nothing and
+   * leaves the id open. Only {@link Transaction#rollback} makes it ABORTED.
+   *
+   * <p>Once a step or a commit has been INVALID, only {@code body} itself can commit. If it does
+   * not, nothing is written and that INVALID reply is returned.
    *
    * @param id optional if {@code body} does not write
    */
@@ -287,9 +300,14 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   public <T> T await(CompletableFuture<T> future) {
     requireBlockingAllowed();
     try {
-      return future.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof TwofoldException cause ? cause : e;
+      return future.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof TwofoldException cause
+          ? cause
+          : new CompletionException(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TwofoldException(Status.UNKNOWN, INTERRUPTED);
     }
   }
 
@@ -326,9 +344,27 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return result;
   }
 
+  boolean isClosed() {
+    return isClosed.get();
+  }
+
   /** The calls of one shard share a dispatcher, and so a connection and its batches. */
-  private CompletableFuture<Reply> dispatch(Request request, @Nullable String id, int shardIndex) {
+  private Call dispatch(Request request) {
+    String id = Requests.getId(request);
+    String handleText = Requests.getHandle(request);
+    int shardIndex;
+    if (handleText != null) {
+      Handle handle = Handle.parse(handleText);
+      id = handle.id();
+      shardIndex = handle.coordinatorShard();
+    } else {
+      shardIndex = id == null ? chooseAnyShard() : shardCounts.locateId(id).index();
+    }
     return dispatchers.get(shardIndex % dispatchers.size()).submit(request, id, shardIndex);
+  }
+
+  private static Reply toReply(Request request, TwofoldException refusal) {
+    return Reply.ofError(Requests.getId(request), refusal.getStatus(), refusal.getError());
   }
 
   /** Any node can run such a request. Following a shard's route lets it share a batch. */
@@ -337,9 +373,10 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   private void updateMembership(ClusterStatus status) {
+    shardCounts = status.shardCounts();
     List<String> addresses = Channels.listCoordinatorAddresses(status);
     if (!addresses.isEmpty()) {
-      unaryCaller.setAddresses(addresses);
+      unaryCaller.setAdvertisedAddresses(addresses);
       dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
     }
   }

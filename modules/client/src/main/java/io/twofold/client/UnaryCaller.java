@@ -1,5 +1,7 @@
 package io.twofold.client;
 
+import static java.util.function.Predicate.not;
+
 import io.grpc.CallOptions;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
@@ -28,18 +30,20 @@ final class UnaryCaller {
   private final ClientOptions options;
   private final Set<UnaryCall<?, ?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private final Map<String, ManagedChannel> channels = new HashMap<>();
-  private List<String> addresses;
-  private int addressIndex;
+  private List<String> advertisedAddresses;
+  private int advertisedIndex;
+  private String currentAddress;
   private boolean isClosed;
 
   UnaryCaller(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
-    addresses = options.addresses();
+    advertisedAddresses = options.addresses();
+    currentAddress = advertisedAddresses.get(0);
   }
 
-  synchronized void setAddresses(List<String> addresses) {
-    this.addresses = addresses;
+  synchronized void setAdvertisedAddresses(List<String> addresses) {
+    advertisedAddresses = addresses;
   }
 
   /** Returns a future that fails only with {@link TwofoldException}. */
@@ -67,7 +71,7 @@ final class UnaryCaller {
     if (isClosed) {
       return null;
     }
-    String address = addresses.get(Math.floorMod(addressIndex, addresses.size()));
+    String address = currentAddress;
     return new Target(
         address,
         channels.computeIfAbsent(address, unused -> Channels.open(address, loop, options)));
@@ -77,8 +81,20 @@ final class UnaryCaller {
   private synchronized void skipTarget(Target target) {
     if (channels.remove(target.address, target.channel)) {
       target.channel.shutdown();
-      addressIndex++;
+      currentAddress = chooseNextAddress();
     }
+  }
+
+  /** Alternates between advertised addresses and other given ones, such as a load balancer's. */
+  private String chooseNextAddress() {
+    List<String> unadvertised =
+        options.addresses().stream().filter(not(advertisedAddresses::contains)).toList();
+    if (!unadvertised.isEmpty() && advertisedAddresses.contains(currentAddress)) {
+      return unadvertised.get(Math.floorMod(advertisedIndex, unadvertised.size()));
+    }
+    int currentIndex = advertisedAddresses.indexOf(currentAddress);
+    advertisedIndex = (currentIndex < 0 ? advertisedIndex : currentIndex) + 1;
+    return advertisedAddresses.get(Math.floorMod(advertisedIndex, advertisedAddresses.size()));
   }
 
   private static TwofoldException createClosedException() {

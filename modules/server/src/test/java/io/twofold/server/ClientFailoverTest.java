@@ -206,23 +206,6 @@ class ClientFailoverTest {
   }
 
   @Test
-  void runInTransactionRollsBackWhenTheBodyThrows() {
-    cluster.replyInTurn(Status.ACTIVE, Status.ABORTED);
-    try (TwofoldClient client = cluster.createClientBuilder().connect()) {
-      assertThatThrownBy(
-              () ->
-                  client.runInTransaction(
-                      "id",
-                      transaction -> {
-                        throw new ArithmeticException();
-                      }))
-          .isInstanceOf(ArithmeticException.class);
-      assertThat(List.copyOf(cluster.received).getLast().request())
-          .isInstanceOf(Request.Rollback.class);
-    }
-  }
-
-  @Test
   void blockingOnAnIoThreadFailsInsteadOfDeadlocking() {
     CompletableFuture<Reply> answer = new CompletableFuture<>();
     cluster.script = call -> answer;

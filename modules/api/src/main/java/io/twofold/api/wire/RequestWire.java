@@ -68,6 +68,22 @@ public final class RequestWire {
     return writer.toByteArray();
   }
 
+  /** Returns an encoded transaction or step with another {@code timeout_ms}. */
+  public static byte[] replaceTimeout(byte[] encodedRequest, int timeoutMs) {
+    return WireReader.decode(
+        encodedRequest,
+        reader -> {
+          WireWriter writer = new WireWriter(encodedRequest.length + 32);
+          int start = writer.beginMessage(reader.nextField());
+          int length = reader.skipMessage();
+          writer.writeFields(encodedRequest, encodedRequest.length - length, length);
+          // The last value of a repeated scalar field counts.
+          writer.writeVarint(TIMEOUT_MS, timeoutMs);
+          writer.endMessage(start);
+          return writer.toByteArray();
+        });
+  }
+
   /** Decodes a request, or throws an INVALID {@link TwofoldException}. */
   public static Request decode(byte[] bytes, int offset, int length) {
     return WireReader.decode(bytes, offset, length, RequestWire::readRequest);

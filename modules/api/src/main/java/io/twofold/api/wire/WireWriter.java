@@ -94,9 +94,14 @@ public final class WireWriter {
   void writeBytes(int field, byte[] bytes) {
     writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
     putVarint(bytes.length);
-    reserve(bytes.length);
-    System.arraycopy(bytes, 0, buffer, size, bytes.length);
-    size += bytes.length;
+    writeFields(bytes, 0, bytes.length);
+  }
+
+  /** Copies bytes that are already encoded. */
+  void writeFields(byte[] bytes, int offset, int length) {
+    reserve(length);
+    System.arraycopy(bytes, offset, buffer, size, length);
+    size += length;
   }
 
   /** Writes nothing for null. Refuses an unpaired surrogate, which UTF-8 would turn into '?'. */

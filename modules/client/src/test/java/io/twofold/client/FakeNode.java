@@ -1,0 +1,187 @@
+package io.twofold.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.grpc.Server;
+import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.ServerCallStreamObserver;
+import io.grpc.stub.StreamObserver;
+import io.twofold.api.v1.Proto;
+import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestWire;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Handle;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** A node on loopback with scripted replies, built from the generated gRPC classes. */
+final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseable {
+  private static final String HOST = "127.0.0.1";
+
+  final Queue<Request> received = new ConcurrentLinkedQueue<>();
+  final AtomicInteger pingCount = new AtomicInteger();
+  volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
+  volatile int shardCount = 4;
+  volatile List<Integer> advertisedPorts;
+  private final Queue<Stream> streams = new ConcurrentLinkedQueue<>();
+  private final Server server;
+
+  FakeNode() throws IOException {
+    server =
+        NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
+            .addService(this)
+            .build()
+            .start();
+    advertisedPorts = List.of(getPort());
+  }
+
+  /** Returns the reply of a healthy node. */
+  static CompletableFuture<Reply> succeed(Request request) {
+    if (request instanceof Request.Rollback) {
+      return fail(Status.ABORTED, ErrorCode.ROLLED_BACK);
+    }
+    if (request instanceof Request.Abandon) {
+      return fail(Status.RETRY, ErrorCode.ROLLED_BACK);
+    }
+    boolean isOpen = request instanceof Request.Begin || request instanceof Request.Execute;
+    return CompletableFuture.completedFuture(
+        new Reply(
+            "id",
+            isOpen ? Status.ACTIVE : Status.COMMITTED,
+            List.of(),
+            null,
+            false,
+            false,
+            isOpen ? new Handle(0, 1, 1, "id").format() : null,
+            null));
+  }
+
+  static CompletableFuture<Reply> fail(Status status, ErrorCode code) {
+    return CompletableFuture.completedFuture(
+        Reply.ofError("id", status, new TransactionError(code, "scripted")));
+  }
+
+  static void waitUntil(BooleanSupplier condition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
+    while (!condition.getAsBoolean()) {
+      assertThat(System.nanoTime() - deadlineNanos).as("timeout").isNegative();
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  int getPort() {
+    return server.getPort();
+  }
+
+  ClientBuilder createClientBuilder() {
+    return TwofoldClient.builder(List.of(HOST + ":" + getPort())).ioThreads(1);
+  }
+
+  /** Returns the simple class name of each request received. */
+  List<String> listReceivedKinds() {
+    return received.stream().map(request -> request.getClass().getSimpleName()).toList();
+  }
+
+  /** Ends the open streams, as a restart does. */
+  void closeStreams() {
+    for (Stream stream; (stream = streams.poll()) != null; ) {
+      stream.onCompleted();
+    }
+  }
+
+  @Override
+  public void getStatus(
+      Proto.GetStatusRequest request, StreamObserver<Proto.ClusterStatus> observer) {
+    Proto.ClusterStatus.Builder status =
+        Proto.ClusterStatus.newBuilder()
+            .setCoordinatorShardCount(shardCount)
+            .setRowShardCount(1)
+            .setDocumentShardCount(1);
+    for (int port : advertisedPorts) {
+      status.addNodesBuilder().addRoles(Proto.Role.COORDINATOR).setHost(HOST).setGrpcPort(port);
+    }
+    observer.onNext(status.build());
+    observer.onCompleted();
+  }
+
+  @Override
+  public StreamObserver<Proto.RequestBatch> stream(StreamObserver<Proto.ReplyBatch> sender) {
+    ((ServerCallStreamObserver<Proto.ReplyBatch>) sender).setOnCancelHandler(() -> {});
+    Stream stream = new Stream(sender);
+    streams.add(stream);
+    Proto.ReplyBatch.Builder greeting = Proto.ReplyBatch.newBuilder();
+    IntStream.range(0, shardCount).forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
+    stream.send(greeting);
+    return stream;
+  }
+
+  @Override
+  public void close() {
+    server.shutdownNow();
+  }
+
+  private final class Stream implements StreamObserver<Proto.RequestBatch> {
+    private final StreamObserver<Proto.ReplyBatch> sender;
+    private boolean isClosed;
+
+    Stream(StreamObserver<Proto.ReplyBatch> sender) {
+      this.sender = sender;
+    }
+
+    synchronized void send(Proto.ReplyBatch.Builder batch) {
+      if (!isClosed) {
+        sender.onNext(batch.build());
+      }
+    }
+
+    @Override
+    public void onNext(Proto.RequestBatch batch) {
+      if (batch.getRequestsCount() == 0) {
+        pingCount.incrementAndGet();
+        send(Proto.ReplyBatch.newBuilder());
+      }
+      for (Proto.TaggedRequest tagged : batch.getRequestsList()) {
+        byte[] bytes = tagged.getRequest().toByteArray();
+        Request request = RequestWire.decode(bytes, 0, bytes.length);
+        received.add(request);
+        script
+            .apply(request)
+            .thenAccept(
+                reply ->
+                    send(
+                        Proto.ReplyBatch.newBuilder()
+                            .addReplies(
+                                Proto.TaggedReply.newBuilder()
+                                    .setTag(tagged.getTag())
+                                    .setReply(ReplyWire.toProto(reply)))));
+      }
+    }
+
+    @Override
+    public void onError(Throwable failure) {}
+
+    @Override
+    public synchronized void onCompleted() {
+      if (!isClosed) {
+        isClosed = true;
+        sender.onCompleted();
+      }
+    }
+  }
+}

@@ -1,0 +1,168 @@
+package io.twofold.client;
+
+import static io.twofold.client.FakeNode.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.api.Requests;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Routing, resending and blocking. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TwofoldClientTest {
+  private static final Operation WRITE = Operations.putDocument("c", "k", "1");
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+
+  private FakeNode node;
+
+  @BeforeEach
+  void startNode() throws IOException {
+    node = new FakeNode();
+  }
+
+  @AfterEach
+  void stopNode() {
+    node.close();
+  }
+
+  @Test
+  void callsToAnUnavailableShardYieldMaxInFlightToOthers() {
+    refuseIdsStartingWith("unavailable");
+    try (TwofoldClient client =
+        node.createClientBuilder().maxInFlight(100).timeout(LONG_TIMEOUT).connect()) {
+      List<CompletableFuture<Reply>> refused = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        refused.add(client.transactAsync("unavailable-" + i, WRITE));
+        assertThat(client.transact("healthy-" + i, WRITE).status()).isEqualTo(Status.COMMITTED);
+      }
+      assertThat(refused.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
+          .hasSizeBetween(200, 201)
+          .allMatch(reply -> reply.error().code() == ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void throttledResendsAllCompleteOnceTheShardIsBack() {
+    refuseIdsStartingWith("id");
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      for (int i = 0; i < 5_000; i++) {
+        replies.add(client.transactAsync("id-" + i, WRITE));
+      }
+      waitUntil(() -> node.received.size() > 6_100);
+      node.script = FakeNode::succeed;
+      assertThat(replies).allMatch(reply -> reply.join().isCommitted());
+    }
+  }
+
+  @Test
+  void slowCallOnAQuietStreamIsSentOnce() throws IOException {
+    CompletableFuture<Reply> answer = new CompletableFuture<>();
+    try (FakeNode other = new FakeNode()) {
+      node.advertisedPorts = List.of(node.getPort(), other.getPort());
+      node.script = request -> answer;
+      other.script = node.script;
+      try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+        CompletableFuture<Reply> reply = client.transactAsync("id", WRITE);
+        waitUntil(() -> node.pingCount.get() + other.pingCount.get() >= 10);
+        answer.complete(FakeNode.fail(Status.ABORTED, ErrorCode.CHECK_FAILED).join());
+        assertThat(reply.join().status()).isEqualTo(Status.ABORTED);
+        assertThat(client.getStatistics().resends()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void nodeIsToldHowMuchOfTheTimeoutRemains() {
+    node.script =
+        request ->
+            node.received.size() < 8
+                ? FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE)
+                : FakeNode.succeed(request);
+    try (TwofoldClient client =
+        node.createClientBuilder().timeout(Duration.ofMillis(4_900)).connect()) {
+      assertThat(client.transact("id", WRITE).status()).isEqualTo(Status.COMMITTED);
+      List<Integer> timeoutsMs = node.received.stream().map(Requests::getTimeoutMs).toList();
+      assertThat(timeoutsMs.get(0)).isBetween(1, 4_900);
+      assertThat(timeoutsMs.get(7)).isBetween(1, timeoutsMs.get(0) - 1);
+    }
+  }
+
+  @Test
+  void usesTheGivenAddressWhenTheAdvertisedOnesAreUnreachable() throws IOException {
+    try (ServerSocket silent = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      node.advertisedPorts = List.of(silent.getLocalPort());
+      try (TwofoldClient client = node.createClientBuilder().connect()) {
+        assertThat(client.transact("id", WRITE).status()).isEqualTo(Status.COMMITTED);
+        assertThat(client.await(client.getStatus()).nodes()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void reconnectsToAClusterWithMoreCoordinatorShards() {
+    try (TwofoldClient client = node.createClientBuilder().connect()) {
+      assertThat(client.transact("before", WRITE).status()).isEqualTo(Status.COMMITTED);
+      node.shardCount = 16;
+      node.closeStreams();
+      assertThat(client.transact("after", WRITE).status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
+  @Test
+  void interruptEndsABlockingCallAndPreventsTheNext() {
+    Thread caller = Thread.currentThread();
+    node.script =
+        request -> {
+          caller.interrupt();
+          return new CompletableFuture<>();
+        };
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      assertThat(client.transact("sent", WRITE).status()).isEqualTo(Status.UNKNOWN);
+      assertThat(client.transact("unsent", WRITE).status()).isEqualTo(Status.RETRY);
+      assertThatThrownBy(() -> client.await(new CompletableFuture<>()))
+          .isInstanceOf(TwofoldException.class)
+          .hasMessageContaining("interrupted");
+      assertThat(Thread.interrupted()).isTrue();
+      assertThat(node.received).hasSize(1);
+    }
+  }
+
+  @Test
+  void cancelledCallIsNotResent() {
+    CompletableFuture<Reply> answer = new CompletableFuture<>();
+    node.script = request -> answer;
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      CompletableFuture<Reply> cancelled = client.transactAsync("cancelled", WRITE);
+      client.transactAsync("resent", WRITE);
+      waitUntil(() -> node.received.size() == 2);
+      cancelled.cancel(false);
+      answer.complete(FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE).join());
+      waitUntil(() -> node.received.size() > 6);
+      assertThat(node.received).map(Requests::getId).containsOnlyOnce("cancelled");
+    }
+  }
+
+  private void refuseIdsStartingWith(String prefix) {
+    node.script =
+        request ->
+            Requests.getId(request).startsWith(prefix)
+                ? FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE)
+                : FakeNode.succeed(request);
+  }
+}

@@ -1,7 +1,6 @@
 package io.twofold.bench;
 
 import io.twofold.bench.fleet.Fleet;
-import io.twofold.bench.workload.Workloads;
 import java.time.Instant;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -43,9 +42,6 @@ public record BenchmarkOptions(
   }
 
   public BenchmarkOptions {
-    require(
-        Workloads.listNames().contains(workload),
-        "unknown workload '" + workload + "'; expected one of " + Workloads.listNames());
     require(rate > 0 && rate <= 1e8, "rate must be positive and at most 100,000,000");
     require(durationSeconds > 0, "duration must be at least 1");
     require(warmUpSeconds >= 0, "warm-up must not be negative");

@@ -1,5 +1,7 @@
 package io.twofold.bench;
 
+import static io.twofold.bench.load.Figures.round;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twofold.bench.load.LatencyStatistics;
 import java.nio.ByteBuffer;
@@ -18,17 +20,15 @@ public final class Reports {
   /** The field that holds the check-in latencies in microseconds, as a compressed HdrHistogram. */
   public static final String HISTOGRAM = "latency_histogram";
 
-  static final String AUDIT_PASSED = "audit_passed";
+  /** The field that holds the figures of each measured second. */
+  public static final String TIMELINE = "timeline";
+
+  public static final String AUDIT_PASSED = "audit_passed";
 
   private Reports() {}
 
   public static boolean hasPassedAudit(Map<String, Object> report) {
     return report.get(AUDIT_PASSED) instanceof Boolean passed && passed;
-  }
-
-  /** Rounds to two decimal places. */
-  public static double round(double value) {
-    return Math.round(value * 100) / 100.0;
   }
 
   static String encodeHistogram(Histogram histogram) {

@@ -1,6 +1,6 @@
 /**
- * Runs a benchmark: loads a fleet, measures a workload, audits the result and reports it. Runs on
- * the caller's thread.
+ * What every workload uses: the options, the cluster under test, the measured phases and their
+ * reports.
  */
 @NullMarked
 package io.twofold.bench;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twofold.bench.driver.Benchmark;
 import io.twofold.model.Operation;
 import io.twofold.model.Status;
 import java.io.OutputStream;
@@ -39,7 +40,10 @@ class BenchmarkRunTest {
             "retry_fraction",
             "worst_depot_p99_ms",
             "cpu_microseconds_per_commit",
-            "disk_bytes_per_commit");
+            "disk_bytes_per_commit",
+            "gc_pause_ms",
+            "timeline");
+    assertThat((Double) report.get("allocated_kib_per_commit")).isPositive();
     assertThat((Long) report.get("committed")).isBetween(2800L, 3200L);
   }
 
@@ -160,6 +164,6 @@ class BenchmarkRunTest {
             Pattern.compile(""));
     BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
     PrintStream progress = new PrintStream(OutputStream.nullOutputStream(), false, UTF_8);
-    return new BenchmarkRun(options, target, progress).execute();
+    return new Benchmark(options, target, progress).execute();
   }
 }

@@ -1,10 +1,10 @@
 package io.twofold.cli;
 
 import io.twofold.bench.BenchmarkOptions;
-import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.BenchmarkTarget;
 import io.twofold.bench.Reports;
-import io.twofold.bench.workload.Workloads;
+import io.twofold.bench.driver.Benchmark;
+import io.twofold.bench.driver.Workloads;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.local.TemporaryCluster;
 import io.twofold.client.TwofoldClient;
@@ -125,6 +125,7 @@ final class BenchCommand implements Callable<Integer> {
     }
     if (!output.isJson()) {
       report.remove(Reports.HISTOGRAM);
+      report.remove(Reports.TIMELINE);
     }
     output.print(report);
     return Reports.hasPassedAudit(report) ? 0 : 1;
@@ -133,7 +134,7 @@ final class BenchCommand implements Callable<Integer> {
   private BenchmarkOptions createOptions() {
     Instant startAt = startAtSeconds == null ? null : Instant.ofEpochSecond(startAtSeconds);
     return new BenchmarkOptions(
-        workload,
+        Workloads.requireKnown(workload),
         rate,
         durationSeconds,
         warmUpSeconds != null ? warmUpSeconds : (int) Math.min(45, 15 + rate / 8_000),
@@ -172,6 +173,6 @@ final class BenchCommand implements Callable<Integer> {
     BenchmarkTarget target =
         new BenchmarkTarget(
             client, client, () -> client.getStatistics().retriedRequests(), cluster);
-    return new BenchmarkRun(options, target, System.err).execute();
+    return new Benchmark(options, target, System.err).execute();
   }
 }

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.not;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -71,6 +72,15 @@ class ModuleBoundariesTest {
         .dependOnClassesThat()
         .resideInAnyPackage("java.net..", "java.nio.channels..", "io.twofold.runtime.system..")
         .check(CLASSES);
+  }
+
+  @Test
+  void benchmarkPackagesHaveNoCycle() {
+    slices()
+        .matching("io.twofold.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CLASSES.that(resideInAPackage("io.twofold.bench..")));
   }
 
   @Test

@@ -3,8 +3,8 @@ package io.twofold.bench.interfaces;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.BenchmarkRun;
-import io.twofold.bench.Reports;
 import io.twofold.bench.fleet.FleetLoader;
+import io.twofold.bench.load.Figures;
 import io.twofold.bench.load.LatencyStatistics;
 import io.twofold.bench.load.LoadGenerator;
 import io.twofold.bench.load.Outcome;
@@ -117,6 +117,6 @@ public final class InterfacesWorkload implements Workload {
     LoadGenerator.sleepUntil(System.nanoTime() + IDLE_NANOS);
     long cpuBeforeMicros = run.sampleNodeCpuMicros();
     LoadGenerator.sleepUntil(System.nanoTime() + IDLE_NANOS);
-    return Reports.round((run.sampleNodeCpuMicros() - cpuBeforeMicros) * 1000.0 / IDLE_NANOS);
+    return Figures.round((run.sampleNodeCpuMicros() - cpuBeforeMicros) * 1000.0 / IDLE_NANOS);
   }
 }

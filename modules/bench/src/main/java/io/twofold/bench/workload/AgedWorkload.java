@@ -5,7 +5,7 @@ import io.twofold.bench.fleet.FleetLoader;
 import io.twofold.bench.fleet.TripAger;
 
 /** Check-ins on trips that are already under way, a few of them megabytes long. */
-class AgedWorkload implements Workload {
+public class AgedWorkload implements Workload {
   @Override
   public void load(BenchmarkRun run, FleetLoader loader) {
     new TripAger(run.getFleet(), run.getLedger(), run.getTarget().transactions())

@@ -1,9 +1,9 @@
 package io.twofold.bench.workload;
 
 import io.twofold.bench.BenchmarkRun;
-import io.twofold.bench.Reports;
 import io.twofold.bench.fleet.FleetLoader;
 import io.twofold.bench.load.BulkRunner;
+import io.twofold.bench.load.Figures;
 import io.twofold.bench.load.LatencyStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
  * Check-ins, beside 2,000 interactive transactions that are always open and lock rows and documents
  * in random order.
  */
-final class DeadlockWorkload implements Workload {
+public final class DeadlockWorkload implements Workload {
   private static final int SESSION_COUNT = 2_000;
 
   private final List<LockGroup> groups = new ArrayList<>();
@@ -46,7 +46,7 @@ final class DeadlockWorkload implements Workload {
     groups.forEach(LockGroup::stopSessions);
     sessions.forEach(CompletableFuture::join);
     report.put(
-        "cycles_per_second", Reports.round((double) statistics.cycles.getTotalCount() / seconds));
+        "cycles_per_second", Figures.round((double) statistics.cycles.getTotalCount() / seconds));
     report.put("cycle_break_time", LatencyStatistics.summarize(statistics.cycles.getHistogram()));
     report.put("interactive_sessions", sessions.size());
     report.put("interactive", statistics.transactions.summarize());

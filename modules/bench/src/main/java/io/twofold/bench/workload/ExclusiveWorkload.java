@@ -6,7 +6,7 @@ import io.twofold.bench.load.Traffic;
 import java.util.List;
 
 /** Each check-in is interactive: it reads its depot for update, then writes the new stock. */
-final class ExclusiveWorkload implements Workload {
+public final class ExclusiveWorkload implements Workload {
   @Override
   public List<Traffic> createTraffic(BenchmarkRun run) {
     FleetTransactions transactions = run.getTransactions();

@@ -14,7 +14,7 @@ import java.util.Map;
  * Check-ins while one node is paused, killed or isolated. The fault begins a sixth into the
  * measured window and lasts 20 s, or half of the window if that is shorter.
  */
-final class FailoverWorkload implements Workload {
+public final class FailoverWorkload implements Workload {
   private static final int MAX_FAULT_SECONDS = 20;
 
   private record FaultActions(Runnable begin, Runnable end) {}

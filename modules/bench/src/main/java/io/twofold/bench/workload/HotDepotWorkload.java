@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 
 /** The busy vehicles share 12 depots, which are also read and restocked, and sometimes run out. */
-final class HotDepotWorkload implements Workload {
+public final class HotDepotWorkload implements Workload {
   private static final double DEPOT_READ_RATE = 0.005;
   private static final double RESTOCK_RATE = 0.001;
 

@@ -7,7 +7,7 @@ import io.twofold.bench.load.Traffic;
 import java.util.List;
 
 /** A real day: aged trips, uneven depots, more reads, interactive corrections and duplicates. */
-final class MixedWorkload extends AgedWorkload {
+public final class MixedWorkload extends AgedWorkload {
   private static final double DUPLICATE_RATE = 0.05;
   private static final double MIXED_READ_RATE = 0.10;
   private static final double CORRECTION_RATE = 0.02;

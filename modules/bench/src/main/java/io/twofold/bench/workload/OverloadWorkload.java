@@ -3,8 +3,8 @@ package io.twofold.bench.workload;
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.PhaseResult;
-import io.twofold.bench.Reports;
 import io.twofold.bench.fleet.FleetTransactions;
+import io.twofold.bench.load.Figures;
 import io.twofold.bench.load.LatencyStatistics;
 import io.twofold.bench.load.Phase;
 import io.twofold.bench.load.Traffic;
@@ -16,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Takes the run's rate as the highest sustainable one, and offers twice that, with duplicate sends
  * and a flood of one key. Then it drops to half the rate and times the return to normal latency.
  */
-final class OverloadWorkload implements Workload {
+public final class OverloadWorkload implements Workload {
   private static final double DUPLICATE_RATE = 0.05;
   private static final double FLOOD_RATE = 0.02;
   private static final int RECOVERY_SECONDS = 12;
@@ -49,7 +49,7 @@ final class OverloadWorkload implements Workload {
             });
 
     Map<String, Object> report = result.summarize();
-    report.put("goodput_ratio", Reports.round(result.measurement().getCommittedPerSecond() / rate));
+    report.put("goodput_ratio", Figures.round(result.measurement().getCommittedPerSecond() / rate));
     report.put("recovery_seconds", countAbnormalSeconds(recovery.join(), options.maxP99Ms()));
     return report;
   }

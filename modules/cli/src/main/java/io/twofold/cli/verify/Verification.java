@@ -3,6 +3,7 @@ package io.twofold.cli.verify;
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.BenchmarkTarget;
+import io.twofold.bench.fleet.Fleet;
 import io.twofold.bench.fleet.FleetTransactions;
 import io.twofold.bench.load.Traffic;
 import io.twofold.checker.History;
@@ -71,8 +72,9 @@ public record Verification(
         new BenchmarkRun(
             BenchmarkOptions.of("checkin", rate, 1, 0, rate * VEHICLES_PER_RATE, seed),
             new BenchmarkTarget(client, client, () -> 0, cluster),
+            Fleet.DepotLayout.EVEN,
             progress);
-    checkIns.load();
+    checkIns.loadFleet();
     workload.start();
     FleetTransactions transactions = checkIns.getTransactions();
     List<Traffic> traffic =
@@ -100,7 +102,7 @@ public record Verification(
                       failure);
                 })
             .join();
-    long checkInCount = checkIns.audit();
+    long checkInCount = checkIns.auditFleet();
     List<String> violations = new ArrayList<>(checkIns.getLedger().getViolations());
     HistoryChecker.check(history).forEach(violation -> violations.add(violation.toString()));
     return new Report(

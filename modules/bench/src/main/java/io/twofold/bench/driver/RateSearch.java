@@ -1,5 +1,8 @@
-package io.twofold.bench;
+package io.twofold.bench.driver;
 
+import io.twofold.bench.BenchmarkOptions;
+import io.twofold.bench.BenchmarkRun;
+import io.twofold.bench.PhaseResult;
 import io.twofold.bench.load.Phase;
 import io.twofold.bench.load.Traffic;
 import io.twofold.bench.workload.Workload;

@@ -1,8 +1,16 @@
-package io.twofold.bench.workload;
+package io.twofold.bench.driver;
 
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.interfaces.InterfacesWorkload;
+import io.twofold.bench.workload.AgedWorkload;
+import io.twofold.bench.workload.DeadlockWorkload;
+import io.twofold.bench.workload.ExclusiveWorkload;
+import io.twofold.bench.workload.FailoverWorkload;
+import io.twofold.bench.workload.HotDepotWorkload;
+import io.twofold.bench.workload.MixedWorkload;
+import io.twofold.bench.workload.OverloadWorkload;
+import io.twofold.bench.workload.Workload;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +38,16 @@ public final class Workloads {
     return List.copyOf(FACTORIES.keySet());
   }
 
-  public static Workload create(String name) {
-    return requireNonNull(FACTORIES.get(name), name).get();
+  /** Returns {@code name}, or throws if no workload has it. */
+  public static String requireKnown(String name) {
+    if (!FACTORIES.containsKey(name)) {
+      throw new IllegalArgumentException(
+          "unknown workload '" + name + "'; expected one of " + listNames());
+    }
+    return name;
+  }
+
+  static Workload create(String name) {
+    return requireNonNull(FACTORIES.get(requireKnown(name))).get();
   }
 }

@@ -1,0 +1,39 @@
+package io.twofold.bench.resources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class ProcessMonitorTest {
+  @Test
+  void sumsLabelsAndBridgesAFailedScrape() {
+    Iterator<String> scrapes =
+        List.of(
+                "jvm_gc_pause_seconds_count{cause=\"a b\"} 2\ntwofold_raft_elections_total 7.0\n",
+                "",
+                """
+                # TYPE jvm_gc_pause_seconds summary
+                jvm_gc_pause_seconds_count{cause="a b"} 3
+                jvm_gc_pause_seconds_count{cause="c"} 4
+                twofold_raft_elections_total 1.0E1
+                """)
+            .iterator();
+    ProcessMonitor monitor =
+        new ProcessMonitor(
+            "node",
+            "row",
+            () -> Optional.of(ProcessHandle.current()),
+            () -> JvmCounters.parse(scrapes.next()));
+    try (monitor) {
+      for (int i = 0; i < 3; i++) {
+        monitor.requestSample(false);
+      }
+    }
+    assertThat(monitor.getTotal(Counter.GC_PAUSES)).isEqualTo(5);
+    assertThat(monitor.getInterval(1).get(Counter.ELECTIONS)).isZero();
+    assertThat(monitor.getInterval(2).get(Counter.ELECTIONS)).isEqualTo(3);
+  }
+}

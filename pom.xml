@@ -29,6 +29,7 @@
     <module>modules/topology</module>
     <module>modules/row-store</module>
     <module>modules/document-store</module>
+    <module>modules/mongodb</module>
     <module>modules/document-participant</module>
     <module>modules/coordinator</module>
     <module>modules/backup</module>

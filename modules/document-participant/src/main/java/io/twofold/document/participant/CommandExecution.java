@@ -8,11 +8,13 @@ import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.PatchValidator;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ExecutionBudget;
@@ -20,9 +22,13 @@ import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -101,7 +107,7 @@ final class CommandExecution {
     while (isResumed && attempt.isActive()) {
       isResumed = false;
       if (results.size() == commands.size()) {
-        finish(new Participant.Execution(results, null));
+        validateAndFinish();
       } else if (!budget.deferIfExhausted(participant.loop(), resumeTask)) {
         lockAndRun(decodedCommands[results.size()]);
       }
@@ -113,6 +119,11 @@ final class CommandExecution {
     ByteKey key = command.key();
     if (participant.collections().isDropped(DocumentKeys.getCollectionId(key))) {
       refuse(ErrorCode.UNAVAILABLE, key, "belongs to a dropped collection");
+      return;
+    }
+    String outage = participant.store().findOutage();
+    if (outage != null) {
+      refuse(ErrorCode.UNAVAILABLE, key, "is unavailable: " + outage);
       return;
     }
     boolean isExclusive = command.isExclusive() || exclusiveKeys.contains(key);
@@ -360,6 +371,52 @@ final class CommandExecution {
 
   private void refuse(ErrorCode code, ByteKey key, String predicate) {
     attempt.refuse(new TransactionError(code, participant.describeKey(key) + " " + predicate));
+  }
+
+  /** Rejects the request's last write to a document that the store cannot hold afterwards (R9). */
+  private void validateAndFinish() {
+    if (!(participant.store() instanceof PatchValidator validator)) {
+      finish(new Participant.Execution(results, null));
+      return;
+    }
+    Map<ByteKey, Integer> lastWrites = new HashMap<>();
+    for (int index = 0; index < decodedCommands.length; index++) {
+      if (decodedCommands[index] instanceof DocumentCommand.Write write) {
+        lastWrites.put(write.key(), commands.get(index).operationIndex());
+      }
+    }
+    NavigableMap<Integer, TransactionError> rejections = new TreeMap<>();
+    Countdown.runAll(
+        attempt.accesses,
+        (access, onValidated) -> {
+          Integer index = lastWrites.get(access.key);
+          if (index == null) {
+            onValidated.run();
+            return;
+          }
+          validator.validatePatch(
+              access.key,
+              access.version,
+              List.copyOf(access.draft.getEdits()),
+              obstacle -> {
+                if (obstacle != null) {
+                  String message =
+                      participant.describeKey(access.key)
+                          + " cannot be changed: "
+                          + obstacle.getMessage();
+                  rejections.put(index, new TransactionError(obstacle.getCode(), message, index));
+                }
+                onValidated.run();
+              });
+        },
+        () -> {
+          if (attempt.isActive()) {
+            finish(
+                rejections.isEmpty()
+                    ? new Participant.Execution(results, null)
+                    : new Participant.Execution(List.of(), rejections.firstEntry().getValue()));
+          }
+        });
   }
 
   private void finish(Participant.Execution execution) {

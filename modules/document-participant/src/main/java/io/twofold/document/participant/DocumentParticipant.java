@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.participant.DocumentAttempt.Access;
 import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;

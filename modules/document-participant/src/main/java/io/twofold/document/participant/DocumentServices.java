@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.participant.DocumentSettings.Placement;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
@@ -12,6 +14,10 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.ForwardingStore;
+import io.twofold.runtime.Invariants;
 import java.util.concurrent.Executor;
 
 /** Assembles document stores and participants according to {@link DocumentSettings#PLACEMENT}. */
@@ -35,15 +41,27 @@ public final class DocumentServices {
   /** Returns the service of a document shard: its store, with its participant or its server. */
   public LeaderService forDocumentShard() {
     return host ->
-        ReplicatedDocumentStore.open(
-            host,
-            createWorker(host),
-            store -> {
-              switch (placement) {
-                case STORE -> startParticipant(host, host.shard(), store);
-                case COORDINATOR -> DocumentStoreServer.register(host.loop(), host.shard(), store);
-              }
-            });
+        ReplicatedDocumentStore.open(host, createWorker(host), store -> serveStore(host, store));
+  }
+
+  /**
+   * Starts the service of a document shard whose documents are in {@code database}.
+   *
+   * @return {@code host}, with views that show those documents
+   */
+  public ReplicatedStore startExternalShard(
+      ReplicatedStore host, DocumentDatabase database, DatabaseMonitor monitor) {
+    Invariants.check(
+        placement == Placement.STORE, "an external store has its participant beside it");
+    ExternalDocumentStore store =
+        new ExternalDocumentStore(host, database, context.catalog(), createWorker(host));
+    store.start(monitor, () -> serveStore(host, store));
+    return new ForwardingStore(host) {
+      @Override
+      public ShardView openView() {
+        return store.openView();
+      }
+    };
   }
 
   /** Returns the service that runs beside a coordinator: the participants that it hosts, if any. */
@@ -61,6 +79,13 @@ public final class DocumentServices {
         }
       }
     };
+  }
+
+  private void serveStore(ReplicatedStore host, DocumentStore store) {
+    switch (placement) {
+      case STORE -> startParticipant(host, host.shard(), store);
+      case COORDINATOR -> DocumentStoreServer.register(host.loop(), host.shard(), store);
+    }
   }
 
   private BodyWorker createWorker(ReplicatedStore host) {

@@ -4,6 +4,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.List;
 
 /** One change to a document's body. Values are compact text, and paths are valid pointers. */
 public sealed interface Edit extends Message {
@@ -61,6 +62,23 @@ public sealed interface Edit extends Message {
       case 4 -> new Unset(paths.readPath(reader));
       default -> throw new DecodingException("unknown edit type " + type);
     };
+  }
+
+  /** Returns an upper bound of a patch's encoded size. */
+  static long estimateSize(List<Edit> patch) {
+    long byteCount = 0;
+    for (int i = 0; i < patch.size(); i++) {
+      Edit edit = patch.get(i);
+      int valueBytes =
+          switch (edit) {
+            case Replace(byte[] value) -> value.length;
+            case Assign(_, byte[] value) -> value.length;
+            case Append(_, byte[] value) -> value.length;
+            case Unset _, Delete _ -> 0;
+          };
+      byteCount += Long.BYTES + 3L * edit.path().length() + valueBytes;
+    }
+    return byteCount;
   }
 
   /** Returns the location that this edit changes. */

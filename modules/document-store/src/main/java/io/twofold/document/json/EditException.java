@@ -6,7 +6,7 @@ import io.twofold.model.ErrorCode;
 public final class EditException extends RuntimeException {
   private final ErrorCode code;
 
-  EditException(ErrorCode code, String message) {
+  public EditException(ErrorCode code, String message) {
     super(message, null, false, false);
     this.code = code;
   }

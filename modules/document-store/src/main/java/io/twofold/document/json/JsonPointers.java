@@ -38,7 +38,7 @@ public final class JsonPointers {
     return tokenCount;
   }
 
-  static List<String> splitTokens(String path) {
+  public static List<String> splitTokens(String path) {
     List<String> tokens = new ArrayList<>();
     for (int start = 1; start <= path.length(); ) {
       int separator = path.indexOf('/', start);
@@ -78,7 +78,7 @@ public final class JsonPointers {
   }
 
   /** Returns an array index, which saturates at {@link Integer#MAX_VALUE}, or NOT_AN_INDEX. */
-  static int parseIndex(String token) {
+  public static int parseIndex(String token) {
     if (!INDEX.matcher(token).matches()) {
       return NOT_AN_INDEX;
     }

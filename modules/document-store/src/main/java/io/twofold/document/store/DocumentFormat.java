@@ -33,6 +33,12 @@ public final class DocumentFormat {
   /** The key of the shard's format version and latest epoch. */
   static final byte[] EPOCH_KEY = {0};
 
+  /** With an external database, holds the fence that the database must have reached. */
+  public static final byte FENCE_KEYSPACE = 4;
+
+  /** Holds no records, only cache entries of an external database's. */
+  public static final byte EXTERNAL_CACHE_KEYSPACE = 5;
+
   private static final int FORMAT_VERSION = 1;
 
   /** In a body record, an append to the same path as the append before it. */
@@ -140,11 +146,12 @@ public final class DocumentFormat {
     }
   }
 
-  static byte[] encodeEpoch(long epoch) {
+  /** Encodes an epoch or a fence, with the format version. */
+  public static byte[] encodeEpoch(long epoch) {
     return new ByteWriter().writeByte(FORMAT_VERSION).writeVarint(epoch).toByteArray();
   }
 
-  static long decodeEpoch(byte @Nullable [] record) {
+  public static long decodeEpoch(byte @Nullable [] record) {
     if (record == null) {
       return 0;
     }

@@ -11,7 +11,6 @@ import io.twofold.document.store.DocumentFormat.Attachment;
 import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,13 +23,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The document store on a shard's leader. See {@link DocumentFormat} for its records.
  *
- * <p>A deleted document leaves no record. To keep its version from repeating (R7), the keys without
- * any record share {@link #absentVersions}, which each deletion raises. That array is not stored,
- * since the next instance starts above all of it, in a new epoch.
+ * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
 public final class ReplicatedDocumentStore implements DocumentStore {
-  private static final int ABSENT_VERSION_BUCKETS = 1 << 13;
-
   /** Sparse, because each other key in a bucket costs a cache miss. */
   private static final float ATTACHMENTS_LOAD_FACTOR = 0.25f;
 
@@ -41,7 +36,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   private final BodyWorker worker;
   private final RecordReader reader;
   private final long firstVersion;
-  private final long[] absentVersions = new long[ABSENT_VERSION_BUCKETS];
+  private final AbsentVersions absentVersions;
   private final Map<ByteKey, Attached> attachments = new HashMap<>(16, ATTACHMENTS_LOAD_FACTOR);
   private final MessageEncoder encoder = new MessageEncoder();
 
@@ -58,7 +53,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     this.reader = new RecordReader(records, worker);
     this.records = records;
     this.firstVersion = Versions.getFirstVersion(epoch);
-    Arrays.fill(absentVersions, firstVersion);
+    this.absentVersions = new AbsentVersions(firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */
@@ -158,7 +153,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     } else if (result != null) {
       applyResult(update, head, result);
     } else {
-      long patchBytes = countValueBytes(update.patch);
+      long patchBytes = Edit.estimateSize(update.patch);
       if (worker.isInline(patchBytes)) {
         applyResult(
             update, head, PatchResult.compute(head, null, update.patch, update.version, encoder));
@@ -195,20 +190,6 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     return PatchResult.compute(head, body, update.patch, update.version, new MessageEncoder());
   }
 
-  private static long countValueBytes(List<Edit> patch) {
-    long byteCount = 0;
-    for (int i = 0; i < patch.size(); i++) {
-      byteCount +=
-          switch (patch.get(i)) {
-            case Edit.Replace(byte[] value) -> value.length;
-            case Edit.Assign(_, byte[] value) -> value.length;
-            case Edit.Append(_, byte[] value) -> value.length;
-            case Edit.Unset _, Edit.Delete _ -> 0;
-          };
-    }
-    return byteCount;
-  }
-
   private void writeRecords(ByteKey key, PatchResult.Present result) {
     byte[] bodyBytes = result.bodyBytes();
     if (bodyBytes != null && result.isSuffix()) {
@@ -221,8 +202,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   }
 
   private void deleteRecords(ByteKey key, Head head, long version) {
-    int bucket = getBucket(key);
-    absentVersions[bucket] = Math.max(absentVersions[bucket], version);
+    absentVersions.raise(key, version);
     if (head.outline().exists()) {
       records.delete(toRecordKey(HEAD_KEYSPACE, key));
       records.delete(toRecordKey(BODY_KEYSPACE, key));
@@ -299,10 +279,6 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     if (attached != null) {
       return attached.version;
     }
-    return head.outline().exists() ? head.version() : absentVersions[getBucket(key)];
-  }
-
-  private static int getBucket(ByteKey key) {
-    return (key.hashCode() ^ key.hashCode() >>> 16) & (ABSENT_VERSION_BUCKETS - 1);
+    return head.outline().exists() ? head.version() : absentVersions.get(key);
   }
 }

@@ -14,7 +14,7 @@ public final class Versions {
 
   private Versions() {}
 
-  static long getFirstVersion(long epoch) {
+  public static long getFirstVersion(long epoch) {
     return Math.multiplyExact(epoch, 1L << COUNTER_BITS);
   }
 

@@ -1,4 +1,4 @@
-package io.twofold.document.participant;
+package io.twofold.document.store;
 
 import io.twofold.model.Catalog;
 import java.util.BitSet;
@@ -7,28 +7,32 @@ import java.util.Map;
 import java.util.function.Supplier;
 
 /** The collections of the node's newest catalog, by id. */
-final class CollectionDirectory {
+public final class CollectionDirectory {
   private final Supplier<Catalog> catalogSupplier;
   private final Map<Integer, String> names = new HashMap<>();
   private final BitSet liveIds = new BitSet();
   private Catalog catalog = Catalog.EMPTY;
 
-  CollectionDirectory(Supplier<Catalog> catalogSupplier) {
+  public CollectionDirectory(Supplier<Catalog> catalogSupplier) {
     this.catalogSupplier = catalogSupplier;
   }
 
-  boolean isDropped(int collectionId) {
+  public Catalog getCatalog() {
+    return catalogSupplier.get();
+  }
+
+  public boolean isDropped(int collectionId) {
     refreshNames();
     return collectionId < catalog.nextId() && !liveIds.get(collectionId);
   }
 
   /** Returns the number of tables and collections that were ever dropped. */
-  int countDroppedIds() {
+  public int countDroppedIds() {
     refreshNames();
     return catalog.nextId() - Catalog.EMPTY.nextId() - catalog.tables().size() - names.size();
   }
 
-  String getName(int collectionId) {
+  public String getName(int collectionId) {
     refreshNames();
     String name = names.get(collectionId);
     return name != null ? name : "#" + collectionId;

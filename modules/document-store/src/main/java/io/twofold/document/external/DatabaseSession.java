@@ -1,0 +1,306 @@
+package io.twofold.document.external;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.external.DocumentDatabase.ReadResult;
+import io.twofold.document.external.DocumentDatabase.Write;
+import io.twofold.document.external.DocumentDatabase.WriteResult;
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.Versions;
+import io.twofold.model.Catalog;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.EventLoop;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * One leader's calls to its database: a batch of reads and a batch of writes in turn, never two at
+ * once, so that the cache receives each record's states in order.
+ *
+ * <p>Each batch of writes ends by raising the shard's fence in the database, and counts only once
+ * the shard's log has the new fence too. That gives three guarantees.
+ *
+ * <ul>
+ *   <li>A database that lacks an acknowledged write has a lower fence than the log, and is not
+ *       used.
+ *   <li>A fence contains the term, so no write of a replaced leader is acknowledged.
+ *   <li>Hence what this leader has read or cached lacks only writes that nobody was told of, and
+ *       becomes a linearizable read with the next fence.
+ * </ul>
+ */
+final class DatabaseSession {
+  private static final int MAX_BATCH_COUNT = 1000;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int MAX_QUEUED_COUNT = 2 * MAX_BATCH_COUNT;
+  private static final long HEARTBEAT_INTERVAL_MS = 1_000;
+  private static final byte[] FENCE_KEY = {DocumentFormat.FENCE_KEYSPACE};
+  static final long RETRY_DELAY_MS = 100;
+
+  /** How a write or a confirmation ended. */
+  enum Outcome {
+    DURABLE,
+    /** A write may or may not have been applied. Reads before a confirmation prove nothing. */
+    UNKNOWN
+  }
+
+  private record QueuedRead(boolean needsBody, Consumer<RecordState> callback) {}
+
+  private record QueuedWrite(
+      Write write, RecordState result, long queuedAtMs, Consumer<Outcome> callback) {
+    int countBytes() {
+      return write.attachment().length + (write.patch() == null ? 0 : write.patch().requestSize());
+    }
+  }
+
+  private final ReplicatedStore log;
+  private final EventLoop loop;
+  private final DocumentDatabase database;
+  private final CollectionDirectory collections;
+  private final DatabaseHealth health;
+  private final RecordCache cache;
+  private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
+  private final Queue<QueuedWrite> writes = new ArrayDeque<>();
+  private List<Consumer<Outcome>> confirmations = new ArrayList<>();
+  private List<QueuedWrite> sentWrites = List.of();
+  private long lastVersion;
+  private long fence;
+  private long snapshotTime = DatabaseView.NOT_READY;
+  private long lastWriteMs;
+
+  /** Whether a call is running or scheduled. */
+  private boolean isBusy = true;
+
+  /** Whether the fence was raised since the start and since the last failure. */
+  private boolean isVerified;
+
+  DatabaseSession(
+      ReplicatedStore log,
+      DocumentDatabase database,
+      CollectionDirectory collections,
+      DatabaseHealth health) {
+    this.log = log;
+    this.loop = log.loop();
+    this.database = database;
+    this.collections = collections;
+    this.health = health;
+    this.lastVersion = Versions.getFirstVersion(log.term());
+    this.cache = new RecordCache(log.getCache(), lastVersion);
+  }
+
+  void start() {
+    log.get(
+        FENCE_KEY,
+        stored -> {
+          fence = DocumentFormat.decodeEpoch(stored);
+          sendWrites();
+        });
+    loop.scheduleRepeating(
+        HEARTBEAT_INTERVAL_MS,
+        () -> {
+          if (!isBusy && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
+            confirmReads(_ -> {});
+          }
+        });
+  }
+
+  /** Returns a number above all that this or an earlier leader has issued (R7). */
+  long issueVersion() {
+    return ++lastVersion;
+  }
+
+  /** Reads a record's state, which may be outdated, from the cache or else from the database. */
+  void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+    RecordState state = needsBody ? cache.findWithBody(key) : cache.find(key);
+    if (state != null) {
+      callback.accept(state);
+    } else if (DocumentKeys.getCollectionId(key) >= collections.getCatalog().nextId()) {
+      loop.schedule(RETRY_DELAY_MS, () -> read(key, needsBody, callback));
+    } else {
+      reads.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new QueuedRead(needsBody, callback));
+      scheduleCalls();
+    }
+  }
+
+  /** Sends a write, after which the record has the state {@code result}. */
+  void write(Write write, RecordState result, Consumer<Outcome> callback) {
+    writes.add(new QueuedWrite(write, result, loop.nowMs(), callback));
+    scheduleCalls();
+  }
+
+  /** Makes the state that {@link #read} has just returned linearizable. */
+  void confirmReads(Consumer<Outcome> callback) {
+    confirmations.add(callback);
+    scheduleCalls();
+  }
+
+  boolean isCongested() {
+    return reads.size() + writes.size() > MAX_QUEUED_COUNT || log.isCongested();
+  }
+
+  /** Returns when each change to a body that the database has not acknowledged was queued. */
+  LongSummaryStatistics summarizeQueueTimes() {
+    return Stream.concat(sentWrites.stream(), writes.stream())
+        .filter(queued -> queued.write.patch() != null)
+        .mapToLong(QueuedWrite::queuedAtMs)
+        .summaryStatistics();
+  }
+
+  long getFence() {
+    return fence;
+  }
+
+  /** Returns the time of the last fence, at which the database has every acknowledged write. */
+  long getSnapshotTime() {
+    return snapshotTime;
+  }
+
+  private void scheduleCalls() {
+    if (!isBusy && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty())) {
+      isBusy = true;
+      loop.runAtIterationEnd(this::sendReads);
+    }
+  }
+
+  private void sendReads() {
+    Catalog catalog = collections.getCatalog();
+    List<ByteKey> keys = reads.keySet().stream().limit(MAX_BATCH_COUNT).toList();
+    if (keys.isEmpty()) {
+      sendWrites();
+    } else {
+      await(database.read(catalog, keys, DocumentDatabase.LATEST), read -> onRead(keys, read));
+    }
+  }
+
+  private void onRead(List<ByteKey> keys, ReadResult result) {
+    if (result.fence() < fence) {
+      // A replaced primary has answered, or the database has lost data. A write tells which.
+      restart();
+      return;
+    }
+    for (ByteKey key : keys) {
+      StoredDocument document = result.documents().get(key);
+      if (document != null) {
+        List<QueuedRead> waiting = requireNonNull(reads.remove(key));
+        RecordState state = RecordState.of(document);
+        cache.put(key, state, false);
+        for (QueuedRead read : waiting) {
+          if (read.needsBody) {
+            cache.putBody(key, document);
+          }
+          read.callback.accept(state);
+        }
+      }
+    }
+    sendWrites();
+  }
+
+  private void sendWrites() {
+    if (isVerified && writes.isEmpty() && confirmations.isEmpty()) {
+      isBusy = false;
+      scheduleCalls();
+      return;
+    }
+    sentWrites = isVerified ? takeBatch() : List.of();
+    int confirmationCount = confirmations.size();
+    long newFence = issueVersion();
+    lastWriteMs = loop.nowMs();
+    await(
+        database.write(
+            collections.getCatalog(),
+            sentWrites.stream().map(QueuedWrite::write).toList(),
+            fence,
+            newFence),
+        result -> {
+          if (result.fence() == newFence) {
+            onWritten(result, confirmationCount);
+            return;
+          }
+          if (result.fence() < fence) {
+            health.recordLoss(result.fence(), fence);
+          }
+          restart();
+        });
+  }
+
+  private List<QueuedWrite> takeBatch() {
+    List<QueuedWrite> batch = new ArrayList<>();
+    long byteCount = 0;
+    while (!writes.isEmpty() && batch.size() < MAX_BATCH_COUNT) {
+      byteCount += writes.element().countBytes();
+      if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
+        break;
+      }
+      batch.add(writes.remove());
+    }
+    return batch;
+  }
+
+  private void onWritten(WriteResult result, int confirmationCount) {
+    List<QueuedWrite> batch = sentWrites;
+    List<Consumer<Outcome>> confirmed = List.copyOf(confirmations.subList(0, confirmationCount));
+    confirmations.subList(0, confirmationCount).clear();
+    for (int index = 0; index < batch.size(); index++) {
+      QueuedWrite queued = batch.get(index);
+      if (result.applied().get(index)) {
+        cache.put(queued.write.key(), queued.result, queued.write.patch() == null);
+      } else {
+        cache.invalidate(queued.write.key());
+      }
+    }
+    sentWrites = List.of();
+    fence = result.fence();
+    snapshotTime = result.snapshotTime();
+    isVerified = true;
+    isBusy = false;
+    health.recordSuccess();
+    scheduleCalls();
+    log.put(FENCE_KEY, DocumentFormat.encodeEpoch(fence));
+    log.whenDurable(
+        () -> {
+          for (int index = 0; index < batch.size(); index++) {
+            Outcome outcome = result.applied().get(index) ? Outcome.DURABLE : Outcome.UNKNOWN;
+            batch.get(index).callback.accept(outcome);
+          }
+          confirmed.forEach(callback -> callback.accept(Outcome.DURABLE));
+        });
+  }
+
+  /** Discards all that the fence has not confirmed, and then tries to raise the fence alone. */
+  private void restart() {
+    List<Consumer<Outcome>> failed = confirmations;
+    sentWrites.forEach(queued -> failed.add(queued.callback));
+    confirmations = new ArrayList<>();
+    sentWrites = List.of();
+    isVerified = false;
+    cache.invalidateAll();
+    loop.schedule(RETRY_DELAY_MS, this::sendWrites);
+    failed.forEach(callback -> callback.accept(Outcome.UNKNOWN));
+  }
+
+  private <T> void await(CompletableFuture<T> call, Consumer<T> onResult) {
+    health.recordCallStart();
+    DatabaseCalls.await(
+        loop,
+        call,
+        result -> {
+          health.recordCallEnd();
+          onResult.accept(result);
+        },
+        problem -> {
+          health.recordCallEnd();
+          health.recordFailure(problem);
+          restart();
+        });
+  }
+}

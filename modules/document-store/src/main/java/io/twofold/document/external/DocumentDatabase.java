@@ -1,0 +1,101 @@
+package io.twofold.document.external;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.model.Catalog;
+import io.twofold.runtime.ByteKey;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's documents in an external database, and its <em>fence</em>: a number that starts at 0
+ * and that every batch of writes raises.
+ *
+ * <p>Futures complete on any thread. They fail with a message that is fit for an operator, and a
+ * call that has failed may still take effect later, once at most. Each call first brings the
+ * database up to its {@code catalog}. A key outside that catalog has no record and is not written.
+ */
+public interface DocumentDatabase {
+  /** The version of a key that has no record. */
+  long NO_RECORD = 0;
+
+  /** The snapshot time that selects the latest durable state. */
+  long LATEST = 0;
+
+  /** A change to a body, in the database's format. */
+  interface EncodedPatch {
+    /** Returns an upper bound of the stored body's size after the change; 0 if it is absent. */
+    int storedSize();
+
+    /** Returns the number of bytes that the change adds to a request. */
+    int requestSize();
+  }
+
+  /**
+   * A compare-and-set on one record.
+   *
+   * @param expectedVersion {@link #NO_RECORD} to create the record
+   * @param version {@link #NO_RECORD} to delete the record
+   * @param patch null to leave the body as it is
+   * @param hasBody whether the record has a body afterwards
+   */
+  record Write(
+      ByteKey key,
+      long expectedVersion,
+      long version,
+      @Nullable EncodedPatch patch,
+      byte[] attachment,
+      boolean hasBody) {}
+
+  /**
+   * The result of {@link #read}.
+   *
+   * @param fence read before the documents, from the same server
+   * @param documents of the first key, and of as many others as fit in one reply
+   */
+  record ReadResult(long fence, Map<ByteKey, StoredDocument> documents) {}
+
+  /**
+   * The result of {@link #write}, which is durable.
+   *
+   * @param fence the new fence, or else the current one, read linearizably
+   * @param applied the indexes of the writes that are known to precede the new fence
+   * @param snapshotTime selects the state just after the call
+   */
+  record WriteResult(long fence, BitSet applied, long snapshotTime) {}
+
+  /** Returns the database's URL, without any secret. */
+  String getName();
+
+  /**
+   * Encodes a patch that applies to a body. May be called on any thread.
+   *
+   * @param storedSize an upper bound of the body's stored size
+   * @param document the document, or null if it has not been read
+   * @return null if that needs {@code document}
+   * @throws EditException if the database cannot store the result
+   */
+  @Nullable EncodedPatch encodePatch(
+      List<Edit> patch, int storedSize, @Nullable StoredDocument document);
+
+  /** Returns the limit on the sum of a body's stored size and the length of its attachment. */
+  int getMaxRecordSize();
+
+  /** Reads durable, but possibly outdated, documents. */
+  CompletableFuture<ReadResult> read(Catalog catalog, List<ByteKey> keys, long snapshotTime);
+
+  /**
+   * Tries each write in order. Then sets the fence to {@code newFence}, provided that it is at
+   * least {@code minFence} and lower than that, and that no collection of {@code catalog} was
+   * dropped.
+   */
+  CompletableFuture<WriteResult> write(
+      Catalog catalog, List<Write> writes, long minFence, long newFence);
+
+  /** Lists up to {@code limit} keys from {@code fromKey} on, in order; none only at the end. */
+  CompletableFuture<List<ByteKey>> scanKeys(
+      Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime);
+}

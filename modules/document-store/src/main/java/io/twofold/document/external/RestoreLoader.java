@@ -1,0 +1,119 @@
+package io.twofold.document.external;
+
+import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves the documents that a restore has put in a shard's own storage to its database. The shard
+ * serves nothing until they are deleted there, so a new leader can simply begin again.
+ */
+final class RestoreLoader {
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreLoader.class);
+  private static final int PAGE_RECORDS = 1000;
+  private static final int PAGE_BYTES = 4 << 20;
+  private static final byte[] END_KEY = {BODY_KEYSPACE + 1};
+
+  private final ReplicatedStore log;
+  private final ExternalDocumentStore store;
+  private final Runnable onLoaded;
+  private final Consumer<String> onFailure;
+  private int pendingCount;
+  private boolean hasLoadedAny;
+
+  RestoreLoader(
+      ReplicatedStore log,
+      ExternalDocumentStore store,
+      Runnable onLoaded,
+      Consumer<String> onFailure) {
+    this.log = log;
+    this.store = store;
+    this.onLoaded = onLoaded;
+    this.onFailure = onFailure;
+  }
+
+  void start() {
+    loadPage(DocumentKeys.MIN_KEY);
+  }
+
+  private void loadPage(ByteKey fromKey) {
+    byte[] recordKey = DocumentFormat.toRecordKey(BODY_KEYSPACE, fromKey);
+    log.scan(recordKey, END_KEY, PAGE_RECORDS, PAGE_BYTES, this::onPage);
+  }
+
+  private void onPage(List<ReplicatedStore.Entry> page) {
+    if (page.isEmpty()) {
+      if (hasLoadedAny) {
+        log.deleteRange(new byte[] {HEAD_KEYSPACE}, END_KEY);
+      }
+      log.whenDurable(onLoaded);
+      return;
+    }
+    hasLoadedAny = true;
+    pendingCount = page.size();
+    ByteKey nextKey = DocumentKeys.getSuccessor(DocumentFormat.toDocumentKey(page.getLast().key()));
+    Runnable onWritten =
+        () -> {
+          if (--pendingCount == 0) {
+            loadPage(nextKey);
+          }
+        };
+    for (ReplicatedStore.Entry entry : page) {
+      byte[] text = requireNonNull(DocumentFormat.decodeBody(entry.value()).read(""));
+      writeIfAbsent(
+          DocumentFormat.toDocumentKey(entry.key()), List.of(new Edit.Replace(text)), onWritten);
+    }
+  }
+
+  private void writeIfAbsent(ByteKey key, List<Edit> patch, Runnable onWritten) {
+    store.get(
+        key,
+        null,
+        DocumentStore.Consistency.LINEARIZABLE,
+        document -> {
+          if (document.outline().exists()) {
+            onWritten.run();
+          } else {
+            writeVersion(key, document.version(), patch, onWritten);
+          }
+        });
+  }
+
+  private void writeVersion(ByteKey key, long version, List<Edit> patch, Runnable onWritten) {
+    store.compareAndSet(
+        key,
+        version,
+        patch,
+        DocumentStore.NO_ATTACHMENT,
+        result -> {
+          if (result == DocumentStore.INVALID_PATCH) {
+            store.validatePatch(key, version, patch, obstacle -> reportFailure(key, obstacle));
+          } else if (result == DocumentStore.CONFLICT && !store.isDropped(key)) {
+            writeIfAbsent(key, patch, onWritten);
+          } else {
+            onWritten.run();
+          }
+        });
+  }
+
+  private void reportFailure(ByteKey key, @Nullable EditException obstacle) {
+    String problem =
+        "it cannot store the restored document '%s': %s"
+            .formatted(DocumentKeys.getName(key), obstacle == null ? "" : obstacle.getMessage());
+    LOG.error("shard {} cannot use its database: {}", log.shard(), problem);
+    onFailure.accept(problem);
+  }
+}

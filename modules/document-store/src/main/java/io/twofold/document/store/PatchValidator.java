@@ -1,0 +1,19 @@
+package io.twofold.document.store;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.runtime.ByteKey;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Implemented by a {@link DocumentStore} that cannot hold every JSON document. */
+public interface PatchValidator {
+  /**
+   * Checks that the store can attach {@code patch} to a version, and then apply it (R9).
+   *
+   * @param callback receives the obstacle; null if there is none, or if {@code version} is outdated
+   */
+  void validatePatch(
+      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable EditException> callback);
+}

@@ -1,0 +1,95 @@
+package io.twofold.mongodb;
+
+import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
+
+import io.twofold.document.external.DocumentDatabase.Write;
+import io.twofold.document.store.DocumentKeys;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonArray;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Builds an ordered {@code bulkWrite} command. The driver's own API would split it, or retry it,
+ * which could separate the writes from the fence that follows them.
+ */
+final class BulkWrite {
+  private static final BsonDocument WRITE_CONCERN = MongoConnection.WRITE_CONCERN.asDocument();
+
+  private final String databaseName;
+  private final Map<String, BsonInt32> namespaceIndexes = new HashMap<>();
+  private final BsonArray namespaces = new BsonArray();
+  private final BsonArray operations = new BsonArray();
+
+  BulkWrite(String databaseName) {
+    this.databaseName = databaseName;
+  }
+
+  void addCompareAndSet(String collection, Write write, int shardIndex) {
+    String name = DocumentKeys.getName(write.key());
+    BsonDocument metadata = RecordFormat.encodeMetadata(write, shardIndex);
+    if (write.expectedVersion() == NO_RECORD) {
+      addOperation("insert", collection).put("document", createRecord(name, metadata));
+      return;
+    }
+    BsonDocument filter = RecordFormat.encodeFilter(name, write.expectedVersion());
+    if (write.version() == NO_RECORD) {
+      addOperation("delete", collection).put("filter", filter);
+    } else {
+      addUpdate(collection, filter, encodeUpdate(name, metadata, (MongoPatch) write.patch()));
+    }
+  }
+
+  void addUpdate(String collection, BsonDocument filter, BsonValue update) {
+    addOperation("update", collection).append("filter", filter).put("updateMods", update);
+  }
+
+  BsonDocument toCommand() {
+    return new BsonDocument("bulkWrite", new BsonInt32(1))
+        .append("ops", operations)
+        .append("nsInfo", namespaces)
+        .append("ordered", BsonBoolean.TRUE)
+        .append("cursor", new BsonDocument("batchSize", new BsonInt32(operations.size())))
+        .append("writeConcern", WRITE_CONCERN);
+  }
+
+  private static BsonValue encodeUpdate(
+      String name, BsonDocument metadata, @Nullable MongoPatch patch) {
+    if (patch instanceof MongoPatch.Replacement replacement) {
+      BsonDocument record = createRecord(name, metadata);
+      record.putAll(replacement.fields());
+      // A plain replacement may not have names that start with '$'.
+      return new BsonArray(
+          List.of(new BsonDocument("$replaceWith", new BsonDocument("$literal", record))));
+    }
+    BsonDocument update =
+        new BsonDocument("$set", new BsonDocument(RecordFormat.METADATA, metadata));
+    if (patch instanceof MongoPatch.Push push) {
+      update.put("$push", new BsonDocument(push.field(), push.each()));
+    }
+    return update;
+  }
+
+  private static BsonDocument createRecord(String name, BsonDocument metadata) {
+    return new BsonDocument(RecordFormat.ID, new BsonString(name))
+        .append(RecordFormat.METADATA, metadata);
+  }
+
+  private BsonDocument addOperation(String kind, String collection) {
+    BsonDocument operation =
+        new BsonDocument(kind, namespaceIndexes.computeIfAbsent(collection, this::addNamespace));
+    operations.add(operation);
+    return operation;
+  }
+
+  private BsonInt32 addNamespace(String collection) {
+    namespaces.add(new BsonDocument("ns", new BsonString(databaseName + "." + collection)));
+    return new BsonInt32(namespaces.size() - 1);
+  }
+}

@@ -1,0 +1,70 @@
+package io.twofold.mongodb;
+
+import com.mongodb.ReadConcern;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.UpdateOneModel;
+import com.mongodb.client.model.UpdateOptions;
+import com.mongodb.client.model.Updates;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
+import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion}} in the collection
+ * {@link Registration#COLLECTION}.
+ */
+record Fences(MongoCollection<BsonDocument> collection) {
+  private static final String FENCE = "fence";
+  private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
+
+  /** Below every fence, so that a database without the document has lost data. */
+  static final long MISSING = -1;
+
+  static BsonDocument createFilter(String foundingId, int shardIndex) {
+    return new BsonDocument(RecordFormat.ID, new BsonString(foundingId + "/" + shardIndex));
+  }
+
+  static long decodeFence(@Nullable BsonDocument document) {
+    return document == null ? MISSING : document.getNumber(FENCE).longValue();
+  }
+
+  /** Adds the operation that {@link DocumentDatabase#write} ends with. */
+  static void addRaise(
+      BulkWrite bulk, BsonDocument filter, long minFence, long newFence, long catalogVersion) {
+    BsonDocument range =
+        new BsonDocument("$gte", new BsonInt64(minFence)).append("$lt", new BsonInt64(newFence));
+    bulk.addUpdate(
+        Registration.COLLECTION,
+        filter
+            .append(FENCE, range)
+            .append(MIN_CATALOG_VERSION, new BsonDocument("$lte", new BsonInt64(catalogVersion))),
+        new BsonDocument("$set", new BsonDocument(FENCE, new BsonInt64(newFence))));
+  }
+
+  void createIfMissing(String foundingId, List<Integer> shardIndexes) {
+    Bson update =
+        Updates.combine(
+            Updates.setOnInsert(FENCE, 0L), Updates.setOnInsert(MIN_CATALOG_VERSION, 0L));
+    UpdateOptions upsert = new UpdateOptions().upsert(true);
+    collection.bulkWrite(
+        shardIndexes.stream()
+            .map(
+                index ->
+                    new UpdateOneModel<BsonDocument>(
+                        createFilter(foundingId, index), update, upsert))
+            .toList());
+  }
+
+  /** Stops every leader whose catalog is older than {@code version}, until it has the newer one. */
+  void requireCatalogVersion(long version) {
+    collection.updateMany(Filters.exists(FENCE), Updates.max(MIN_CATALOG_VERSION, version));
+  }
+
+  long readLinearizably(BsonDocument filter) {
+    return decodeFence(collection.withReadConcern(ReadConcern.LINEARIZABLE).find(filter).first());
+  }
+}

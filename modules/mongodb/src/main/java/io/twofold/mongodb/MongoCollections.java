@@ -1,0 +1,210 @@
+package io.twofold.mongodb;
+
+import com.mongodb.MongoCommandException;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.IndexOptions;
+import com.mongodb.client.model.Indexes;
+import com.mongodb.client.model.Projections;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.mongodb.bson.BsonToJson;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonType;
+import org.bson.BsonValue;
+import org.bson.conversions.Bson;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Creates, inspects and drops the collections of one database. Every method can be repeated.
+ *
+ * @param database has the timeout for work that grows with a collection
+ */
+record MongoCollections(MongoConnection connection, MongoDatabase database) {
+  static final String INTENT_INDEX = "twofold_intents";
+  private static final int COLLECTION_UUID_MISMATCH = 361;
+
+  /** The collection options that reject, reorder or delete nothing. */
+  private static final Set<String> HARMLESS_OPTIONS =
+      Set.of(
+          "storageEngine",
+          "indexOptionDefaults",
+          "changeStreamPreAndPostImages",
+          "validationLevel",
+          "validationAction");
+
+  /** Matches a top-level name that {@link RecordFormat} reserves. */
+  private static final Bson HAS_RESERVED_FIELD =
+      BsonDocument.parse(
+          """
+          {$expr: {$anyElementTrue: {$map: {
+            input: {$objectToArray: "$$ROOT"},
+            in: {$regexMatch: {input: "$$this.k", regex: "^_twofold"}}}}}}
+          """);
+
+  private static final Bson HAS_INVALID_KEY_LENGTH =
+      BsonDocument.parse(
+          "{_id: {$type: 'string'}, $expr: {$or: [{$eq: ['$_id', '']}, {$gt: [{$bsonSize: {k: '$_id'}}, "
+              + (Limits.MAX_KEY_BYTES
+                  + RecordFormat.toBytes(new BsonDocument("k", new BsonString(""))).length)
+              + "]}]}}");
+
+  private static final Bson IS_TOO_LARGE =
+      BsonDocument.parse(
+          "{$expr: {$gt: [{$bsonSize: '$$ROOT'}, " + RecordFormat.MAX_BODY_SIZE + "]}}");
+
+  /** Creates a collection unless it exists, with the index that finds its intents. */
+  ManagedCollection create(Catalog.DocumentCollection collection) {
+    createIntentIndex(collection.name());
+    BsonDocument description = findDescription(collection.name());
+    if (description == null) {
+      throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
+    }
+    return new ManagedCollection(
+        collection.id(), collection.name(), description.getDocument("info").getBinary("uuid"));
+  }
+
+  /** Drops a collection, but never a later one of the same name, however long this is delayed. */
+  void drop(ManagedCollection collection) {
+    try {
+      MongoConnection.requireDurable(
+          connection.runCommand(
+              new BsonDocument("drop", new BsonString(collection.name()))
+                  .append("collectionUUID", collection.uuid())
+                  .append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument())));
+    } catch (MongoCommandException e) {
+      if (e.getErrorCode() != COLLECTION_UUID_MISMATCH) {
+        throw e;
+      }
+    }
+  }
+
+  /** Throws unless a new collection can have {@code name}. */
+  void requireUnused(String name) {
+    BsonDocument description = findDescription(name);
+    if (description == null) {
+      return;
+    }
+    if (findId(name, Filters.exists(RecordFormat.ABSENT_PATH, false)) != null) {
+      throw TwofoldException.invalid(
+          ErrorCode.ALREADY_EXISTS,
+          "collection %s already holds documents; take it over with `collection attach %s`"
+              .formatted(name, name));
+    }
+    requireNoObstacle(name, listDefinitionObstacles(name, description));
+  }
+
+  /** Prepares an existing collection for the catalog, or throws naming every obstacle. */
+  void attach(String name) {
+    BsonDocument description = findDescription(name);
+    if (description == null) {
+      throw TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name);
+    }
+    List<String> obstacles = listDefinitionObstacles(name, description);
+    addDocumentObstacle(
+        obstacles,
+        name,
+        Filters.not(Filters.type(RecordFormat.ID, BsonType.STRING)),
+        "has an _id that is not a string");
+    addDocumentObstacle(
+        obstacles, name, HAS_RESERVED_FIELD, "has a field that starts with _twofold");
+    addDocumentObstacle(
+        obstacles,
+        name,
+        HAS_INVALID_KEY_LENGTH,
+        "has an _id that is empty or exceeds " + Limits.MAX_KEY_BYTES + " bytes");
+    addDocumentObstacle(
+        obstacles, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
+    requireNoObstacle(name, obstacles);
+    createIntentIndex(name);
+  }
+
+  private List<String> listDefinitionObstacles(String name, BsonDocument description) {
+    String type = description.getString("type").getValue();
+    requireNoObstacle(name, type.equals("collection") ? List.of() : List.of("it is a " + type));
+    List<String> obstacles = new ArrayList<>();
+    description
+        .getDocument("options")
+        .forEach(
+            (option, value) -> {
+              if (!HARMLESS_OPTIONS.contains(option) && !value.equals(new BsonDocument())) {
+                obstacles.add("it has the option " + option);
+              }
+            });
+    for (BsonDocument index : getCollection(name).listIndexes(BsonDocument.class)) {
+      String defect = findIndexDefect(index);
+      if (defect != null) {
+        obstacles.add("index " + index.getString("name").getValue() + " " + defect);
+      }
+    }
+    return obstacles;
+  }
+
+  /** Returns how an index could reject a commit (R9) or delete a document, or null. */
+  private static @Nullable String findIndexDefect(BsonDocument index) {
+    BsonDocument key = index.getDocument("key");
+    if (index.containsKey("unique") && !BsonBoolean.FALSE.equals(index.get("unique"))) {
+      return "is unique, so it could reject a commit";
+    }
+    if (index.containsKey("expireAfterSeconds")) {
+      return "is a TTL index, which deletes documents";
+    }
+    if (!key.values().stream().allMatch(BsonValue::isNumber)) {
+      return "has the key " + key.toJson() + ", a type that rejects some values";
+    }
+    return key.keySet().stream().filter(field -> !field.equals(RecordFormat.ID)).count() > 1
+        ? "is compound, so it rejects a document with arrays in two of its fields"
+        : null;
+  }
+
+  private void addDocumentObstacle(
+      List<String> obstacles, String name, Bson filter, String predicate) {
+    BsonValue id = findId(name, filter);
+    if (id != null) {
+      obstacles.add(
+          "document %.200s (%s) %s".formatted(BsonToJson.format(id), id.getBsonType(), predicate));
+    }
+  }
+
+  private static void requireNoObstacle(String name, List<String> obstacles) {
+    if (!obstacles.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot manage collection " + name + ": " + String.join("; ", obstacles));
+    }
+  }
+
+  private void createIntentIndex(String name) {
+    getCollection(name)
+        .createIndex(
+            Indexes.ascending(RecordFormat.SHARD_PATH),
+            new IndexOptions().name(INTENT_INDEX).sparse(true));
+  }
+
+  private @Nullable BsonValue findId(String name, Bson filter) {
+    BsonDocument document =
+        getCollection(name).find(filter).projection(Projections.include(RecordFormat.ID)).first();
+    return document == null ? null : document.get(RecordFormat.ID);
+  }
+
+  private @Nullable BsonDocument findDescription(String name) {
+    return connection
+        .database()
+        .listCollections(BsonDocument.class)
+        .filter(Filters.eq("name", name))
+        .first();
+  }
+
+  private MongoCollection<BsonDocument> getCollection(String name) {
+    return database.getCollection(name, BsonDocument.class);
+  }
+}

@@ -1,0 +1,153 @@
+package io.twofold.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.mongodb.ConnectionString;
+import com.mongodb.MongoClientSettings;
+import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
+import com.mongodb.MongoSecurityException;
+import com.mongodb.ReadConcern;
+import com.mongodb.ReadPreference;
+import com.mongodb.WriteConcern;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.twofold.model.TwofoldException;
+import java.io.File;
+import java.net.URLDecoder;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import org.bson.BsonDocument;
+
+/**
+ * A driver's client for one URL. What safety rests on overrides the URL's options.
+ *
+ * @param name the URL without user, password or options
+ */
+record MongoConnection(String name, MongoClient client, MongoDatabase database)
+    implements AutoCloseable {
+  static final WriteConcern WRITE_CONCERN = WriteConcern.MAJORITY.withJournal(true);
+  private static final int SNAPSHOT_TOO_OLD = 239;
+  private static final long TIMEOUT_MS = 5_000;
+
+  /** How soon the driver learns that a silent primary has been replaced. */
+  private static final long HEARTBEAT_INTERVAL_MS = 1_000;
+
+  /** Standard URL options, in lower case, that the Java driver does not implement. */
+  private static final String CA_FILE = "tlscafile";
+
+  private static final String CERTIFICATE_KEY_FILE = "tlscertificatekeyfile";
+
+  /** Connects lazily. Throws {@link IllegalArgumentException} if {@code url} is invalid. */
+  static MongoConnection open(String url) {
+    Map<String, File> tlsFiles = new HashMap<>();
+    ConnectionString parsed = parseUrl(url, tlsFiles);
+    MongoClientSettings.Builder settings =
+        MongoClientSettings.builder()
+            .applicationName("twofold")
+            .timeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
+            .applyToServerSettings(
+                server -> server.heartbeatFrequency(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS))
+            .applyConnectionString(parsed)
+            .readPreference(ReadPreference.primary())
+            .readConcern(ReadConcern.MAJORITY)
+            .writeConcern(WRITE_CONCERN)
+            .retryWrites(false);
+    if (!tlsFiles.isEmpty()) {
+      SSLContext context = createSslContext(tlsFiles);
+      settings.applyToSslSettings(ssl -> ssl.enabled(true).context(context));
+    }
+    String databaseName = requireNonNull(parsed.getDatabase());
+    String scheme = parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://";
+    MongoClient client = MongoClients.create(settings.build());
+    return new MongoConnection(
+        scheme + String.join(",", parsed.getHosts()) + "/" + databaseName,
+        client,
+        client.getDatabase(databaseName));
+  }
+
+  /** Returns the database without a timeout, for work that grows with a collection's size. */
+  MongoDatabase getUntimedDatabase() {
+    return database.withTimeout(0, TimeUnit.MILLISECONDS);
+  }
+
+  BsonDocument runCommand(BsonDocument command) {
+    return database.runCommand(command, BsonDocument.class);
+  }
+
+  BsonDocument runAdminCommand(BsonDocument command) {
+    return client.getDatabase("admin").runCommand(command, BsonDocument.class);
+  }
+
+  /** Returns a write command's reply. The driver does not inspect that of a raw command. */
+  static BsonDocument requireDurable(BsonDocument reply) {
+    if (reply.get("writeConcernError") instanceof BsonDocument error) {
+      throw TwofoldException.unavailable(
+          "a write did not reach a majority: " + error.getString("errmsg").getValue());
+    }
+    return reply;
+  }
+
+  /** Returns a message that is the same for each recurrence of a failure. */
+  static String describeFailure(MongoException failure) {
+    return switch (failure) {
+      case MongoSecurityException _ -> "authentication failed";
+      case MongoCommandException error when error.getErrorCode() == SNAPSHOT_TOO_OLD ->
+          "the snapshot has expired; raise the server's minSnapshotHistoryWindowInSeconds";
+      case MongoCommandException error -> error.getErrorCodeName() + ": " + error.getErrorMessage();
+      default -> String.valueOf(failure.getMessage());
+    };
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static ConnectionString parseUrl(String url, Map<String, File> tlsFiles) {
+    String[] parts = url.split("\\?", 2);
+    StringJoiner rest = new StringJoiner("&", parts[0] + "?", "").setEmptyValue(parts[0]);
+    try {
+      for (String option : parts.length == 1 ? new String[0] : parts[1].split("&", -1)) {
+        String[] pair = option.split("=", 2);
+        String key = pair[0].toLowerCase(Locale.ROOT);
+        if (pair.length == 2 && (key.equals(CA_FILE) || key.equals(CERTIFICATE_KEY_FILE))) {
+          tlsFiles.put(key, new File(URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8)));
+        } else {
+          rest.add(option);
+        }
+      }
+      return new ConnectionString(rest.toString());
+    } catch (IllegalArgumentException | UnsupportedOperationException e) {
+      // The driver's message can quote any part of the URL, so it is dropped.
+      throw new IllegalArgumentException(
+          "a MongoDB URL is invalid; check its ports, database name and options, and percent-encode"
+              + " any of :/?#[]@% in its user name and password");
+    }
+  }
+
+  private static SSLContext createSslContext(Map<String, File> tlsFiles) {
+    SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
+    if (tlsFiles.containsKey(CA_FILE)) {
+      builder.trustManager(tlsFiles.get(CA_FILE));
+    }
+    if (tlsFiles.containsKey(CERTIFICATE_KEY_FILE)) {
+      builder.keyManager(tlsFiles.get(CERTIFICATE_KEY_FILE), tlsFiles.get(CERTIFICATE_KEY_FILE));
+    }
+    try {
+      return ((JdkSslContext) builder.build()).context();
+    } catch (SSLException e) {
+      throw new IllegalArgumentException("cannot use " + tlsFiles.values() + " for TLS: " + e, e);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.twofold.mongodb;
+
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.StoredDocument;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonPointers;
+import io.twofold.model.ErrorCode;
+import io.twofold.mongodb.bson.BsonEdits;
+import io.twofold.mongodb.bson.JsonToBson;
+import java.util.List;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.jspecify.annotations.Nullable;
+
+/** A change to a body, as MongoDB executes it. */
+sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
+  /** An array index takes up to this many more bytes than the first one does. */
+  int MAX_EXTRA_INDEX_BYTES = 6;
+
+  /** Appends to one array, which needs no read of the body. */
+  record Push(String field, RawBsonDocument each, int storedSize, int requestSize)
+      implements MongoPatch {}
+
+  /** Replaces all of a body's top-level fields. */
+  record Replacement(BsonDocument fields, int storedSize) implements MongoPatch {
+    @Override
+    public int requestSize() {
+      return storedSize;
+    }
+  }
+
+  /** See {@link DocumentDatabase#encodePatch}. */
+  static @Nullable MongoPatch encode(
+      List<Edit> patch, int storedSize, @Nullable StoredDocument document) {
+    // Without the document, the caller's outline has shown that the array exists or is created.
+    Push push = document == null ? tryEncodePush(patch, storedSize) : null;
+    if (push != null || (document == null && storedSize > 0 && !patch.getFirst().discardsBody())) {
+      return push;
+    }
+    BsonValue body = document == null ? null : RecordFormat.decodeBody(document);
+    for (Edit edit : patch) {
+      body = BsonEdits.apply(body, edit);
+    }
+    if (body == null) {
+      return new Replacement(new BsonDocument(), 0);
+    }
+    BsonDocument fields = RecordFormat.toFields(body);
+    int size = RecordFormat.toBytes(fields).length;
+    if (size > RecordFormat.MAX_BODY_SIZE) {
+      throw new EditException(
+          ErrorCode.TOO_LARGE,
+          "the size in MongoDB would be %d bytes, the limit is %d"
+              .formatted(size, RecordFormat.MAX_BODY_SIZE));
+    }
+    return new Replacement(fields, size);
+  }
+
+  private static @Nullable Push tryEncodePush(List<Edit> patch, int storedSize) {
+    String path = patch.getFirst().path();
+    List<String> tokens = JsonPointers.splitTokens(path);
+    if (tokens.isEmpty() || RecordFormat.isReserved(tokens.getFirst())) {
+      return null;
+    }
+    BsonArray values = new BsonArray(patch.size());
+    for (Edit edit : patch) {
+      if (!(edit instanceof Edit.Append append) || !append.path().equals(path)) {
+        return null;
+      }
+      values.add(JsonToBson.parse(append.value()));
+    }
+    BsonValue emptyBody = new BsonArray();
+    for (String token : tokens.reversed()) {
+      if (!isPlainName(token)) {
+        return null;
+      }
+      emptyBody = new BsonDocument(token, emptyBody);
+    }
+    byte[] each = RecordFormat.toBytes(new BsonDocument("$each", values));
+    int baseSize =
+        storedSize > 0 ? storedSize : RecordFormat.toBytes(emptyBody.asDocument()).length;
+    long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * values.size();
+    return size <= RecordFormat.MAX_BODY_SIZE && hasOnlyPlainNames(values)
+        ? new Push(String.join(".", tokens), new RawBsonDocument(each), (int) size, each.length)
+        : null;
+  }
+
+  /** Returns whether update operators treat {@code name} as nothing but a name. */
+  private static boolean isPlainName(String name) {
+    return !name.isEmpty()
+        && name.charAt(0) != '$'
+        && name.indexOf('.') < 0
+        && name.indexOf('\0') < 0;
+  }
+
+  private static boolean hasOnlyPlainNames(BsonValue value) {
+    return switch (value) {
+      case BsonArray array -> array.stream().allMatch(MongoPatch::hasOnlyPlainNames);
+      case BsonDocument object ->
+          object.entrySet().stream()
+              .allMatch(
+                  member -> isPlainName(member.getKey()) && hasOnlyPlainNames(member.getValue()));
+      default -> true;
+    };
+  }
+}

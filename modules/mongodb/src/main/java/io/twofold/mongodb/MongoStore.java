@@ -1,0 +1,148 @@
+package io.twofold.mongodb;
+
+import com.mongodb.MongoException;
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabases;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** A node's connections to its cluster's MongoDB databases. Shard i is in database i mod n. */
+public final class MongoStore implements DocumentDatabases {
+  /**
+   * The cluster that the databases belong to.
+   *
+   * @param foundingId called only once the cluster serves
+   */
+  public record Owner(String clusterId, Supplier<String> foundingId, ShardCounts shardCounts) {}
+
+  private final Owner owner;
+  private final List<ManagedDatabase> databases = new ArrayList<>();
+
+  /** Each shard has only a few calls at a time, which bounds the number of threads. */
+  private final ExecutorService executor =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("mongodb-", 0).daemon().factory());
+
+  /** Connects lazily. Throws {@link IllegalArgumentException} if a URL is invalid. */
+  public MongoStore(List<String> urls, Owner owner) {
+    this.owner = owner;
+    int shardCount = owner.shardCounts().document();
+    if (urls.size() > shardCount) {
+      throw new IllegalArgumentException(
+          "%d document shards cannot use %d MongoDB databases".formatted(shardCount, urls.size()));
+    }
+    for (int serverIndex = 0; serverIndex < urls.size(); serverIndex++) {
+      List<Integer> shardIndexes =
+          IntStream.iterate(serverIndex, index -> index < shardCount, index -> index + urls.size())
+              .boxed()
+              .toList();
+      MongoConnection connection = MongoConnection.open(urls.get(serverIndex));
+      databases.add(new ManagedDatabase(connection, owner, serverIndex, shardIndexes));
+    }
+  }
+
+  /**
+   * Throws {@link TwofoldException} unless a new cluster can use the database of {@code url}.
+   *
+   * @param isDisposable whether to drop the collections of the cluster with a given id, if that has
+   *     used the database
+   */
+  public static void prepareDatabase(String url, Predicate<String> isDisposable) {
+    try (MongoConnection connection = MongoConnection.open(url)) {
+      runTask(
+          connection,
+          () -> {
+            ManagedDatabase.requireSupported(connection);
+            Registration previous = Registration.read(connection);
+            if (previous == null) {
+              return;
+            }
+            if (!isDisposable.test(previous.clusterId())) {
+              throw ManagedDatabase.createOwnershipError(previous);
+            }
+            previous
+                .collections()
+                .forEach(new MongoCollections(connection, connection.database())::drop);
+            Registration.getCollection(connection).drop();
+          });
+    }
+  }
+
+  @Override
+  public DocumentDatabase getDatabase(ShardId shard) {
+    return new MongoShard(
+        databases.get(shard.index() % databases.size()), shard, owner.shardCounts(), executor);
+  }
+
+  @Override
+  public CompletableFuture<?> checkCatalog(Catalog current, Catalog next) {
+    return runOnAll(database -> database.checkCatalog(current, next));
+  }
+
+  @Override
+  public CompletableFuture<?> applyCatalog(Catalog catalog) {
+    return runOnAll(database -> database.applyCatalog(catalog));
+  }
+
+  @Override
+  public CompletableFuture<SchemaChange> attach(String name) {
+    if (databases.size() > 1) {
+      return CompletableFuture.failedFuture(
+          TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "a collection can be attached only with one MongoDB database, because its documents"
+                  + " are not on their shards' servers; import it instead"));
+    }
+    SchemaChange change = new SchemaChange.CreateCollection(name);
+    return runOnAll(
+            database -> {
+              Catalog.EMPTY.apply(change);
+              MongoConnection connection = database.getConnection();
+              new MongoCollections(connection, connection.getUntimedDatabase()).attach(name);
+            })
+        .thenApply(_ -> change);
+  }
+
+  @Override
+  public void close() {
+    executor.shutdownNow();
+    databases.forEach(database -> database.getConnection().close());
+  }
+
+  private CompletableFuture<?> runOnAll(Consumer<ManagedDatabase> task) {
+    return CompletableFuture.allOf(
+        databases.stream()
+            .map(
+                database ->
+                    CompletableFuture.runAsync(
+                        () -> runTask(database.getConnection(), () -> task.accept(database)),
+                        executor))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Runs a task, and names the database in its failure. */
+  private static void runTask(MongoConnection connection, Runnable task) {
+    String prefix = connection.name() + ": ";
+    try {
+      task.run();
+    } catch (MongoException e) {
+      throw TwofoldException.unavailable(prefix + MongoConnection.describeFailure(e));
+    } catch (TwofoldException e) {
+      throw new TwofoldException(
+          e.getStatus(), new TransactionError(e.getError().code(), prefix + e.getMessage()));
+    }
+  }
+}

@@ -1,0 +1,134 @@
+package io.twofold.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.StoredDocument;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.mongodb.bson.BsonToJson;
+import java.util.Arrays;
+import org.bson.BsonBinary;
+import org.bson.BsonBinaryWriter;
+import org.bson.BsonBoolean;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
+import org.bson.codecs.BsonDocumentCodec;
+import org.bson.codecs.EncoderContext;
+import org.bson.io.BasicOutputBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The MongoDB document of a record: {@code {_id: KEY, _twofold: {version}, MEMBERS...}}.
+ *
+ * <ul>
+ *   <li>With an attachment, {@code _twofold} also has {@code intent} and the indexed {@code shard}.
+ *       Without a body, it has {@code absent}. An attached document lacks it until its first write.
+ *   <li>A body that is not an object is the field {@code _twofold_value}.
+ *   <li>A top-level member whose name MongoDB or this format reserves has the prefix {@code
+ *       _twofold:}.
+ * </ul>
+ */
+final class RecordFormat {
+  static final String ID = "_id";
+  static final String METADATA = "_twofold";
+  static final String VERSION_PATH = METADATA + ".version";
+  static final String SHARD_PATH = METADATA + ".shard";
+  static final String ABSENT_PATH = METADATA + ".absent";
+
+  /** Leaves room for the key and the metadata within MongoDB's 16 MiB. */
+  static final int MAX_RECORD_SIZE = (16 << 20) - (16 << 10);
+
+  /** Also leaves room for an intent that shrinks or deletes the document. */
+  static final int MAX_BODY_SIZE = (16 << 20) - (64 << 10);
+
+  /** Below every version that a leader issues. */
+  private static final long ATTACHED_VERSION = 1;
+
+  private static final String VALUE = METADATA + "_value";
+  private static final String ESCAPE_PREFIX = METADATA + ":";
+  private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
+
+  private RecordFormat() {}
+
+  /** Decodes a document that the caller no longer needs. */
+  static StoredDocument decodeRecord(BsonDocument record) {
+    record.remove(ID);
+    BsonDocument metadata =
+        record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
+    long version = metadata.getNumber("version", new BsonInt64(ATTACHED_VERSION)).longValue();
+    byte[] attachment =
+        metadata.getBinary("intent", new BsonBinary(DocumentStore.NO_ATTACHMENT)).getData();
+    if (metadata.containsKey("absent")) {
+      return new StoredDocument(version, attachment, null, new byte[0]);
+    }
+    byte[] text = BsonToJson.format(toBody(record)).getBytes(UTF_8);
+    return new StoredDocument(version, attachment, text, toBytes(record));
+  }
+
+  static @Nullable BsonValue decodeBody(StoredDocument document) {
+    return document.text() == null
+        ? null
+        : toBody(new RawBsonDocument(document.encodedBody()).decode(CODEC));
+  }
+
+  /** Returns the filter of a compare-and-set. */
+  static BsonDocument encodeFilter(String name, long version) {
+    BsonDocument filter = new BsonDocument(ID, new BsonString(name));
+    return version == ATTACHED_VERSION
+        ? filter.append(VERSION_PATH, new BsonDocument("$exists", BsonBoolean.FALSE))
+        : filter.append(VERSION_PATH, new BsonInt64(version));
+  }
+
+  static BsonDocument encodeMetadata(DocumentDatabase.Write write, int shardIndex) {
+    BsonDocument metadata = new BsonDocument("version", new BsonInt64(write.version()));
+    if (write.attachment().length > 0) {
+      metadata.put("shard", new BsonInt32(shardIndex));
+      metadata.put("intent", new BsonBinary(write.attachment()));
+    }
+    if (!write.hasBody()) {
+      metadata.put("absent", BsonBoolean.TRUE);
+    }
+    return metadata;
+  }
+
+  /** Returns the top-level fields that hold a body. */
+  static BsonDocument toFields(BsonValue body) {
+    if (!(body instanceof BsonDocument object)) {
+      return new BsonDocument(VALUE, body);
+    }
+    BsonDocument fields = new BsonDocument();
+    object.forEach(
+        (name, value) -> fields.put(isReserved(name) ? ESCAPE_PREFIX + name : name, value));
+    return fields;
+  }
+
+  static boolean isReserved(String topLevelName) {
+    return topLevelName.equals(ID)
+        || topLevelName.startsWith(METADATA)
+        || topLevelName.startsWith("$");
+  }
+
+  static byte[] toBytes(BsonDocument document) {
+    BasicOutputBuffer buffer = new BasicOutputBuffer(256);
+    CODEC.encode(new BsonBinaryWriter(buffer), document, EncoderContext.builder().build());
+    return Arrays.copyOf(buffer.getInternalBuffer(), buffer.getSize());
+  }
+
+  private static BsonValue toBody(BsonDocument fields) {
+    BsonValue value = fields.get(VALUE);
+    if (value != null) {
+      return value;
+    }
+    BsonDocument object = new BsonDocument();
+    fields.forEach(
+        (name, member) ->
+            object.put(
+                name.startsWith(ESCAPE_PREFIX) ? name.substring(ESCAPE_PREFIX.length()) : name,
+                member));
+    return object;
+  }
+}

@@ -1,0 +1,88 @@
+package io.twofold.mongodb;
+
+import com.mongodb.ReadConcern;
+import com.mongodb.client.MongoCollection;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
+import java.util.List;
+import org.bson.BsonArray;
+import org.bson.BsonBinary;
+import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonInt64;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The document that ties a database to one cluster, and lists the collections that it manages.
+ *
+ * @param serverIndex the position of the database's URL among the cluster's
+ */
+record Registration(
+    String clusterId,
+    String foundingId,
+    int serverIndex,
+    long catalogVersion,
+    List<ManagedCollection> collections) {
+  /** No name in a catalog has a dot. */
+  static final String COLLECTION = "twofold.metadata";
+
+  static final BsonDocument FILTER = new BsonDocument(RecordFormat.ID, new BsonString("cluster"));
+  private static final int FORMAT_VERSION = 1;
+
+  /** A collection of the catalog, and the UUID by which MongoDB tells it from a later namesake. */
+  record ManagedCollection(int id, String name, BsonBinary uuid) {}
+
+  static MongoCollection<BsonDocument> getCollection(MongoConnection connection) {
+    return connection.database().getCollection(COLLECTION, BsonDocument.class);
+  }
+
+  /** Returns a database's current registration, or null. */
+  static @Nullable Registration read(MongoConnection connection) {
+    BsonDocument document =
+        getCollection(connection).withReadConcern(ReadConcern.LINEARIZABLE).find(FILTER).first();
+    return document == null ? null : decode(document);
+  }
+
+  BsonDocument encode() {
+    BsonArray entries = new BsonArray();
+    for (ManagedCollection collection : collections) {
+      entries.add(
+          new BsonDocument("id", new BsonInt32(collection.id))
+              .append("name", new BsonString(collection.name))
+              .append("uuid", collection.uuid));
+    }
+    return FILTER
+        .clone()
+        .append("formatVersion", new BsonInt32(FORMAT_VERSION))
+        .append("clusterId", new BsonString(clusterId))
+        .append("foundingId", new BsonString(foundingId))
+        .append("serverIndex", new BsonInt32(serverIndex))
+        .append("catalogVersion", new BsonInt64(catalogVersion))
+        .append("collections", entries);
+  }
+
+  private static Registration decode(BsonDocument document) {
+    int formatVersion = document.getNumber("formatVersion").intValue();
+    if (formatVersion != FORMAT_VERSION) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "its format version is %d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+    }
+    return new Registration(
+        document.getString("clusterId").getValue(),
+        document.getString("foundingId").getValue(),
+        document.getNumber("serverIndex").intValue(),
+        document.getNumber("catalogVersion").longValue(),
+        document.getArray("collections").stream()
+            .map(BsonValue::asDocument)
+            .map(
+                entry ->
+                    new ManagedCollection(
+                        entry.getNumber("id").intValue(),
+                        entry.getString("name").getValue(),
+                        entry.getBinary("uuid")))
+            .toList());
+  }
+}

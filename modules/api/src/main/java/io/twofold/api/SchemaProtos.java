@@ -24,6 +24,19 @@ public final class SchemaProtos {
     } else if (change instanceof SchemaChange.AddColumn add) {
       proto.setAddColumn(
           Proto.AddColumn.newBuilder().setTable(add.table()).setColumn(toProto(add.column())));
+    } else if (change instanceof SchemaChange.RenameColumn rename) {
+      proto
+          .getRenameColumnBuilder()
+          .setTable(rename.table())
+          .setColumn(rename.column())
+          .setNewName(rename.newName());
+    } else if (change instanceof SchemaChange.DropColumn drop) {
+      proto.getDropColumnBuilder().setTable(drop.table()).setColumn(drop.column());
+    } else if (change instanceof SchemaChange.SetBounds bounds) {
+      Proto.SetBounds.Builder builder =
+          proto.getSetBoundsBuilder().setTable(bounds.table()).setColumn(bounds.column());
+      Optional.ofNullable(bounds.min()).map(ValueWire::toProto).ifPresent(builder::setMin);
+      Optional.ofNullable(bounds.max()).map(ValueWire::toProto).ifPresent(builder::setMax);
     } else if (change instanceof SchemaChange.DropTable drop) {
       proto.setDropTable(drop.name());
     } else {
@@ -58,7 +71,9 @@ public final class SchemaProtos {
         Proto.Column.newBuilder()
             .setName(column.name())
             .setType(Proto.Column.Type.valueOf(column.type().name()))
-            .setNullable(column.nullable());
+            .setNullable(column.nullable())
+            .setPrecision(column.precision())
+            .setScale(column.scale());
     Optional.ofNullable(column.defaultValue())
         .map(ValueWire::toProto)
         .ifPresent(proto::setDefaultValue);
@@ -74,6 +89,22 @@ public final class SchemaProtos {
       case ADD_COLUMN ->
           new SchemaChange.AddColumn(
               proto.getAddColumn().getTable(), fromProto(proto.getAddColumn().getColumn()));
+      case RENAME_COLUMN -> {
+        Proto.RenameColumn rename = proto.getRenameColumn();
+        yield new SchemaChange.RenameColumn(
+            rename.getTable(), rename.getColumn(), rename.getNewName());
+      }
+      case DROP_COLUMN ->
+          new SchemaChange.DropColumn(
+              proto.getDropColumn().getTable(), proto.getDropColumn().getColumn());
+      case SET_BOUNDS -> {
+        Proto.SetBounds bounds = proto.getSetBounds();
+        yield new SchemaChange.SetBounds(
+            bounds.getTable(),
+            bounds.getColumn(),
+            bounds.hasMin() ? ValueWire.fromProto(bounds.getMin()) : null,
+            bounds.hasMax() ? ValueWire.fromProto(bounds.getMax()) : null);
+      }
       case DROP_TABLE -> new SchemaChange.DropTable(proto.getDropTable());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
       case KIND_NOT_SET -> throw ValueProtos.malformed("schema change has no known kind");
@@ -116,6 +147,8 @@ public final class SchemaProtos {
         proto.getNullable(),
         ValueWire.fromProto(proto.getDefaultValue()),
         ValueWire.fromProto(proto.getMin()),
-        ValueWire.fromProto(proto.getMax()));
+        ValueWire.fromProto(proto.getMax()),
+        proto.getPrecision(),
+        proto.getScale());
   }
 }

@@ -132,7 +132,8 @@ class HttpApiTest {
     String columns =
         Arrays.stream(ColumnType.values())
             .map(type -> "{'name':'%1$s','type':'%1$s'}".formatted(type.getLabel()))
-            .collect(Collectors.joining(","));
+            .collect(Collectors.joining(","))
+            .replace("'type':'decimal'", "'type':'decimal','precision':3,'scale':2");
     assertThat(
             cluster
                 .post(
@@ -141,7 +142,8 @@ class HttpApiTest {
                 .statusCode())
         .isEqualTo(200);
     String values =
-        "'float64':0.1,'string':'é🚚\\u0000','bool':true,'bytes':'AP8=','timestamp':'2027-01-07T12:00:00.000000001Z'";
+        "'float64':0.1,'string':'é🚚\\u0000','bool':true,'bytes':'AP8=','timestamp':'2027-01-07T12:00:00.000000001Z'"
+            + ",'decimal':'-1.50','date':'2027-01-07','uuid':'f23e4567-e89b-12d3-a456-426614174000'";
     String document =
         "[1.10,1e400,123456789012345678901234567890,'🚚'," + "[".repeat(99) + "]".repeat(99) + "]";
     String row = "'table':'types','key':{'int64':9223372036854775807}";

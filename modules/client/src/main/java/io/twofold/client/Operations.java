@@ -2,9 +2,15 @@ package io.twofold.client;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.OffsetDateTime;
+import java.time.ZonedDateTime;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,20 +49,39 @@ public final class Operations {
     return columns;
   }
 
-  /** Converts null, Long, Integer, Double, String, Boolean, Instant, byte[] or a {@link Value}. */
+  /**
+   * Converts null, an integer, Double, Float, BigDecimal, String, Boolean, byte[], UUID, LocalDate,
+   * Instant, OffsetDateTime, ZonedDateTime or a {@link Value}.
+   */
   public static Value toValue(@Nullable Object value) {
     if (value == null) {
       return Value.NULL;
-    } else if (value instanceof Long || value instanceof Integer) {
+    } else if (value instanceof Long
+        || value instanceof Integer
+        || value instanceof Short
+        || value instanceof Byte) {
       return Value.of(((Number) value).longValue());
-    } else if (value instanceof Double number) {
-      return Value.of(number.doubleValue());
+    } else if (value instanceof Double || value instanceof Float) {
+      return Value.of(((Number) value).doubleValue());
+    } else if (value instanceof BigDecimal number) {
+      return Value.of(number);
+    } else if (value instanceof UUID uuid) {
+      return Value.of(uuid);
     } else if (value instanceof String text) {
       return Value.of(text);
     } else if (value instanceof Boolean bool) {
       return Value.of(bool.booleanValue());
     } else if (value instanceof Instant instant) {
       return Value.of(instant);
+    } else if (value instanceof OffsetDateTime time) {
+      return Value.of(time.toInstant());
+    } else if (value instanceof ZonedDateTime time) {
+      return Value.of(time.toInstant());
+    } else if (value instanceof LocalDate date) {
+      return Value.of(date);
+    } else if (value instanceof LocalDateTime) {
+      throw new IllegalArgumentException(
+          "a LocalDateTime names no instant; convert it with atZone or atOffset");
     } else if (value instanceof byte[] bytes) {
       return Value.of(bytes);
     } else if (value instanceof Value converted) {

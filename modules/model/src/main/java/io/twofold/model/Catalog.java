@@ -1,7 +1,7 @@
 package io.twofold.model;
 
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -26,7 +26,43 @@ public record Catalog(
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]{0,63}");
 
-  public record Table(int id, TableSchema schema) {}
+  /**
+   * A table. A <em>value index</em> is the position in stored rows of a column outside the key. It
+   * never changes, and is never reused.
+   *
+   * @param droppedIndexes the value indexes of dropped columns
+   * @param alteredVersion the version that last dropped a column or changed a bound, or 0
+   */
+  public record Table(
+      int id, TableSchema schema, List<Integer> droppedIndexes, long alteredVersion) {
+    public Table {
+      droppedIndexes = List.copyOf(droppedIndexes);
+    }
+
+    public Table(int id, TableSchema schema) {
+      this(id, schema, List.of(), 0);
+    }
+
+    public Table withSchema(TableSchema newSchema) {
+      return new Table(id, newSchema, droppedIndexes, alteredVersion);
+    }
+
+    /** Returns the value indexes by column name. */
+    public Map<String, Integer> mapValueIndexes() {
+      Set<Integer> dropped = new HashSet<>(droppedIndexes);
+      Map<String, Integer> indexes = new HashMap<>();
+      int index = 0;
+      for (Column column : schema.columns()) {
+        while (dropped.contains(index)) {
+          index++;
+        }
+        if (!schema.isKeyColumn(column.name())) {
+          indexes.put(column.name(), index++);
+        }
+      }
+      return indexes;
+    }
+  }
 
   public record DocumentCollection(int id, String name) {}
 
@@ -47,7 +83,9 @@ public record Catalog(
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
   public Set<Integer> listIdsUnchangedSince(long since) {
     Set<Integer> ids = new HashSet<>();
-    tables.values().forEach(table -> ids.add(table.id));
+    tables.values().stream()
+        .filter(table -> table.alteredVersion <= since)
+        .forEach(table -> ids.add(table.id));
     collections.values().forEach(collection -> ids.add(collection.id));
     return ids;
   }
@@ -95,8 +133,9 @@ public record Catalog(
     } else if (change instanceof SchemaChange.CreateCollection create) {
       requireValidName(create.name(), "collection");
       newCollections.putIfAbsent(create.name(), new DocumentCollection(nextId, create.name()));
-    } else if (change instanceof SchemaChange.AddColumn add) {
-      newTables.put(add.table(), addColumn(getTable(add.table()), add.column()));
+    } else if (change instanceof SchemaChange.ColumnChange alter) {
+      newTables.put(
+          alter.table(), ColumnChanges.apply(getTable(alter.table()), alter, version + 1));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
     } else if (change instanceof SchemaChange.DropCollection drop) {
@@ -110,27 +149,7 @@ public record Catalog(
         version + 1, usedId ? nextId + 1 : nextId, newTables, newCollections, importedCatalogs);
   }
 
-  private static Table addColumn(Table table, Column column) {
-    TableSchema schema = table.schema;
-    for (Column existing : schema.columns()) {
-      if (existing.name().equals(column.name())) {
-        requireSameDefinition(existing.equals(column), "column " + column.name());
-        return table;
-      }
-    }
-    if (!column.nullable() && column.defaultValue() == null) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED,
-          "added column " + column.name() + " must be nullable or have a default");
-    }
-    List<Column> columns = new ArrayList<>(schema.columns());
-    columns.add(column);
-    return new Table(
-        table.id,
-        new TableSchema(schema.name(), schema.partitionKey(), schema.clusteringKey(), columns));
-  }
-
-  private static void requireSameDefinition(boolean isSame, String subject) {
+  static void requireSameDefinition(boolean isSame, String subject) {
     if (!isSame) {
       throw TwofoldException.invalid(
           ErrorCode.ALREADY_EXISTS, subject + " already exists with a different definition");

@@ -2,14 +2,19 @@ package io.twofold.model;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A column of a table. The constructor converts the default and the bounds to the column's type,
  * and throws an INVALID {@link TwofoldException} if they contradict each other.
  *
- * @param min the inclusive lower bound of a numeric or timestamp column
+ * @param min the inclusive lower bound of a numeric, timestamp or date column
+ * @param precision the digits of a decimal, from 1 to 18; 0 for any other type
+ * @param scale the digits of a decimal that follow the point
  */
 public record Column(
     String name,
@@ -17,14 +22,33 @@ public record Column(
     boolean nullable,
     @Nullable Value defaultValue,
     @Nullable Value min,
-    @Nullable Value max) {
+    @Nullable Value max,
+    int precision,
+    int scale) {
+  private static final int MAX_PRECISION = 18;
+
   public Column {
     Catalog.requireValidName(name, "column");
-    defaultValue = convert(defaultValue, type, name);
-    min = convert(min, type, name);
-    max = convert(max, type, name);
-    if ((min != null || max != null)
-        && !List.of(ColumnType.INT64, ColumnType.FLOAT64, ColumnType.TIMESTAMP).contains(type)) {
+    boolean isDecimal = type == ColumnType.DECIMAL;
+    if (isDecimal != (precision != 0)
+        || precision > MAX_PRECISION
+        || scale < 0
+        || scale > precision) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "column %s of type %s %s"
+              .formatted(
+                  name,
+                  type.getLabel(),
+                  isDecimal
+                      ? "needs a precision from 1 to 18 and a scale from 0 to the precision"
+                      : "cannot have precision or scale"));
+    }
+    ValueConverter converter = new ValueConverter(name, type, precision, scale);
+    defaultValue = convertOptional(converter, defaultValue);
+    min = convertOptional(converter, min);
+    max = convertOptional(converter, max);
+    if ((min != null || max != null) && !type.allowsBounds()) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "column %s of type %s cannot have min or max".formatted(name, type.getLabel()));
@@ -44,25 +68,92 @@ public record Column(
     }
   }
 
+  /** Creates a column of any type but decimal. */
+  public Column(
+      String name,
+      ColumnType type,
+      boolean nullable,
+      @Nullable Value defaultValue,
+      @Nullable Value min,
+      @Nullable Value max) {
+    this(name, type, nullable, defaultValue, min, max, 0, 0);
+  }
+
   /** Returns a NOT NULL column with no default and no bounds. */
   public static Column of(String name, ColumnType type) {
     return new Column(name, type, false, null, null, null);
   }
 
+  /** Like {@link #of}, for a decimal. */
+  public static Column ofDecimal(String name, int precision, int scale) {
+    return new Column(name, ColumnType.DECIMAL, false, null, null, null, precision, scale);
+  }
+
+  public Column withName(String newName) {
+    return new Column(newName, type, nullable, defaultValue, min, max, precision, scale);
+  }
+
   public Column withNullable() {
-    return new Column(name, type, true, defaultValue, min, max);
+    return new Column(name, type, true, defaultValue, min, max, precision, scale);
   }
 
   public Column withDefault(Value value) {
-    return new Column(name, type, nullable, value, min, max);
+    return new Column(name, type, nullable, value, min, max, precision, scale);
   }
 
   public Column withMin(Value value) {
-    return new Column(name, type, nullable, defaultValue, value, max);
+    return new Column(name, type, nullable, defaultValue, value, max, precision, scale);
   }
 
   public Column withMax(Value value) {
-    return new Column(name, type, nullable, defaultValue, min, value);
+    return new Column(name, type, nullable, defaultValue, min, value, precision, scale);
+  }
+
+  /** Returns the type's label, with a decimal's precision and scale. */
+  public String describeType() {
+    return new ValueConverter(name, type, precision, scale).describeType();
+  }
+
+  /**
+   * Returns {@code value} as this column's type. Exact numbers convert to float64 and decimal, and
+   * a string to each type that JSON writes as one. Null stays null.
+   *
+   * @throws TwofoldException INVALID if there is no such conversion
+   */
+  public Value convert(Value value) {
+    return new ValueConverter(name, type, precision, scale).convert(value);
+  }
+
+  /**
+   * Returns a converted value as rows and keys store it, in the same order: a decimal as its
+   * unscaled int64, a date as the int64 of its days since 1970, and a uuid as 16 bytes.
+   */
+  public Value toStored(Value value) {
+    if (value instanceof Value.Decimal decimal) {
+      return Value.of(decimal.value().unscaledValue().longValueExact());
+    } else if (value instanceof Value.Date date) {
+      return Value.of(date.value().toEpochDay());
+    } else if (value instanceof Value.Uuid uuid) {
+      return Value.of(
+          ByteBuffer.allocate(2 * Long.BYTES)
+              .putLong(uuid.value().getMostSignificantBits())
+              .putLong(uuid.value().getLeastSignificantBits())
+              .array());
+    }
+    return value;
+  }
+
+  /** Reverses {@link #toStored}. */
+  public Value fromStored(Value stored) {
+    if (type == ColumnType.DECIMAL && stored instanceof Value.Int64 unscaled) {
+      return Value.of(BigDecimal.valueOf(unscaled.value(), scale));
+    } else if (type == ColumnType.DATE && stored instanceof Value.Int64 day) {
+      return Value.of(LocalDate.ofEpochDay(day.value()));
+    } else if (type == ColumnType.UUID && stored instanceof Value.Bytes bytes) {
+      ByteBuffer buffer = ByteBuffer.wrap(bytes.value());
+      return Value.of(new UUID(buffer.getLong(), buffer.getLong()));
+    }
+    return stored;
   }
 
   /** Returns whether a value of this column's type, or null, respects the bounds. */
@@ -82,8 +173,12 @@ public record Column(
     return value instanceof Value.Bytes bytes ? bytes.value().length : 0;
   }
 
-  private static @Nullable Value convert(@Nullable Value value, ColumnType type, String name) {
-    return value == null || value instanceof Value.Null ? null : type.convert(value, name);
+  /** A timestamp of any year passes, because catalogs of release 0.1.0 may hold one. */
+  private static @Nullable Value convertOptional(ValueConverter converter, @Nullable Value value) {
+    if (value instanceof Value.Timestamp && converter.type() == ColumnType.TIMESTAMP) {
+      return value;
+    }
+    return value == null || value instanceof Value.Null ? null : converter.convert(value);
   }
 
   private static boolean isOrdered(@Nullable Value lower, @Nullable Value upper) {
@@ -94,6 +189,12 @@ public record Column(
       return low.value() <= high.value();
     }
     if (lower instanceof Value.Timestamp low && upper instanceof Value.Timestamp high) {
+      return !low.value().isAfter(high.value());
+    }
+    if (lower instanceof Value.Decimal low && upper instanceof Value.Decimal high) {
+      return low.value().compareTo(high.value()) <= 0;
+    }
+    if (lower instanceof Value.Date low && upper instanceof Value.Date high) {
       return !low.value().isAfter(high.value());
     }
     return true;

@@ -1,70 +1,49 @@
 package io.twofold.model;
 
-import java.time.DateTimeException;
-import java.time.OffsetDateTime;
-import java.util.Base64;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** The type of a column. Ordinals are stored. */
 public enum ColumnType {
-  INT64,
-  FLOAT64,
-  STRING,
-  BOOL,
-  BYTES,
-  TIMESTAMP;
+  INT64("an integer of 64 bits, without a point or quotes"),
+  FLOAT64("a finite number, without quotes"),
+  STRING("text in quotes"),
+  BOOL("true or false"),
+  BYTES("a base64 string"),
+  TIMESTAMP("an RFC 3339 time in the UTC years 0000 to 9999, such as \"2027-01-07T10:00:00Z\""),
+  /** An exact number, with the precision and scale of its {@link Column}. */
+  DECIMAL("an exact number or a string"),
+  DATE("a day of the years 0000 to 9999, such as \"2027-01-07\""),
+  UUID("a string such as \"123e4567-e89b-12d3-a456-426614174000\"");
+
+  private final String format;
+
+  ColumnType(String format) {
+    this.format = format;
+  }
 
   /** Returns the name used in schemas and messages. */
   public String getLabel() {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /**
-   * Returns {@code value} as this type. An integer converts to float64, and a string to bytes (from
-   * base64) or a timestamp (from RFC 3339), which is how JSON carries them. Null stays null.
-   *
-   * @throws TwofoldException INVALID, naming {@code columnName}, if there is no such conversion
-   */
-  public Value convert(Value value, String columnName) {
-    Value converted;
-    try {
-      converted = value instanceof Value.Null ? value : convertOrNull(value, columnName);
-    } catch (IllegalArgumentException | DateTimeException e) {
-      converted = null;
-    }
-    if (converted == null) {
-      String actual = value.toString();
-      throw TwofoldException.invalid(
-          ErrorCode.TYPE_MISMATCH,
-          "column %s expects %s, got %s"
-              .formatted(
-                  columnName, getLabel(), actual.substring(0, Math.min(actual.length(), 80))));
-    }
-    return converted;
+  /** Returns whether {@code row.add} accepts the type. */
+  public boolean isNumeric() {
+    return this == INT64 || this == FLOAT64 || this == DECIMAL;
   }
 
-  private @Nullable Value convertOrNull(Value value, String columnName) {
-    if (value instanceof Value.Text text) {
-      return switch (this) {
-        case STRING -> Value.of(Limits.requireWellFormed(text.value(), columnName));
-        case BYTES -> Value.of(Base64.getDecoder().decode(text.value()));
-        case TIMESTAMP -> Value.of(OffsetDateTime.parse(text.value()).toInstant());
-        case INT64, FLOAT64, BOOL -> null;
-      };
-    }
-    if (this == FLOAT64 && value instanceof Value.Int64 integer) {
-      return Value.of((double) integer.value());
-    }
-    boolean matches =
-        switch (this) {
-          case INT64 -> value instanceof Value.Int64;
-          case FLOAT64 -> value instanceof Value.Float64 number && Double.isFinite(number.value());
-          case BOOL -> value instanceof Value.Bool;
-          case BYTES -> value instanceof Value.Bytes;
-          case TIMESTAMP -> value instanceof Value.Timestamp;
-          case STRING -> false;
-        };
-    return matches ? value : null;
+  /**
+   * Returns what {@code text} stands for in this type, or else a string, which a column refuses.
+   */
+  public Value parseValue(String text) {
+    Value parsed = ValueText.parse(this, text);
+    return parsed != null ? parsed : Value.of(text);
+  }
+
+  boolean allowsBounds() {
+    return isNumeric() || this == TIMESTAMP || this == DATE;
+  }
+
+  String describeFormat() {
+    return format;
   }
 }

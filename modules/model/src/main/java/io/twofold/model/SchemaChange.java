@@ -1,13 +1,33 @@
 package io.twofold.model;
 
+import org.jspecify.annotations.Nullable;
+
 /** A change to the {@link Catalog}. Repeating a creation or an addition succeeds. */
 public sealed interface SchemaChange {
   record CreateTable(TableSchema schema) implements SchemaChange {}
 
   record CreateCollection(String name) implements SchemaChange {}
 
+  /** A change to one column of a table that stays in use. */
+  sealed interface ColumnChange extends SchemaChange {
+    String table();
+  }
+
   /** Adds a column that is nullable or has a default, which existing rows take. */
-  record AddColumn(String table, Column column) implements SchemaChange {}
+  record AddColumn(String table, Column column) implements ColumnChange {}
+
+  record RenameColumn(String table, String column, String newName) implements ColumnChange {}
+
+  /** Removes a column outside the key. Its values never reappear, even if its name does. */
+  record DropColumn(String table, String column) implements ColumnChange {}
+
+  /**
+   * Changes a column's bounds, unless a row violates the new ones.
+   *
+   * @param min null to keep the bound, or {@link Value#NULL} to remove it; likewise {@code max}
+   */
+  record SetBounds(String table, String column, @Nullable Value min, @Nullable Value max)
+      implements ColumnChange {}
 
   record DropTable(String name) implements SchemaChange {}
 

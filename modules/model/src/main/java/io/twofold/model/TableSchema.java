@@ -3,6 +3,7 @@ package io.twofold.model;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -11,7 +12,7 @@ import java.util.stream.Stream;
  */
 public record TableSchema(
     String name, List<String> partitionKey, List<String> clusteringKey, List<Column> columns) {
-  private static final int MAX_COLUMNS = 1000;
+  static final int MAX_COLUMNS = 1000;
 
   public TableSchema {
     Catalog.requireValidName(name, "table");
@@ -36,7 +37,24 @@ public record TableSchema(
     }
   }
 
-  private static void require(boolean condition, String tableName, String problem) {
+  /** Returns a column, or throws an INVALID {@link TwofoldException}. */
+  public Column getColumn(String columnName) {
+    return findColumn(columnName)
+        .orElseThrow(
+            () ->
+                TwofoldException.invalid(
+                    ErrorCode.UNKNOWN_COLUMN, "table " + name + ": unknown column " + columnName));
+  }
+
+  public Optional<Column> findColumn(String columnName) {
+    return columns.stream().filter(column -> column.name().equals(columnName)).findFirst();
+  }
+
+  public boolean isKeyColumn(String columnName) {
+    return partitionKey.contains(columnName) || clusteringKey.contains(columnName);
+  }
+
+  static void require(boolean condition, String tableName, String problem) {
     if (!condition) {
       throw TwofoldException.invalid(ErrorCode.MALFORMED, "table " + tableName + ": " + problem);
     }

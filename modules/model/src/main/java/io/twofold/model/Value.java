@@ -1,8 +1,11 @@
 package io.twofold.model;
 
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The value of one column. */
@@ -23,12 +26,27 @@ public sealed interface Value {
 
   record Float64(double value) implements Value {}
 
-  /** A string. It is also accepted for bytes (as base64) and timestamp (as RFC 3339) columns. */
+  /** A string. It is also accepted for each type that JSON writes as a string. */
   record Text(String value) implements Value {}
 
   record Bool(boolean value) implements Value {}
 
   record Timestamp(Instant value) implements Value {}
+
+  record Decimal(BigDecimal value) implements Value {
+    private static final int MAX_PLAIN_SCALE = 40;
+
+    /** Returns the digits, with an exponent only if no column has such a scale. */
+    public String format() {
+      return Math.abs((long) value.scale()) <= MAX_PLAIN_SCALE
+          ? value.toPlainString()
+          : value.toString();
+    }
+  }
+
+  record Date(LocalDate value) implements Value {}
+
+  record Uuid(UUID value) implements Value {}
 
   record Bytes(byte[] value) implements Value {
     @Override
@@ -71,6 +89,18 @@ public sealed interface Value {
     return new Bytes(value);
   }
 
+  static Value of(BigDecimal value) {
+    return new Decimal(value);
+  }
+
+  static Value of(LocalDate value) {
+    return new Date(value);
+  }
+
+  static Value of(UUID value) {
+    return new Uuid(value);
+  }
+
   /** Returns the value of an int64 column. */
   default long asLong() {
     return ((Int64) this).value();
@@ -79,5 +109,30 @@ public sealed interface Value {
   /** Returns the value of a string column. */
   default String asString() {
     return ((Text) this).value();
+  }
+
+  /** Returns the value of a decimal column, with the column's scale. */
+  default BigDecimal asDecimal() {
+    return ((Decimal) this).value();
+  }
+
+  /** Returns the value of a timestamp column. */
+  default Instant asInstant() {
+    return ((Timestamp) this).value();
+  }
+
+  /** Returns the value of a date column. */
+  default LocalDate asDate() {
+    return ((Date) this).value();
+  }
+
+  /** Returns the value of a uuid column. */
+  default UUID asUuid() {
+    return ((Uuid) this).value();
+  }
+
+  /** Formats the value for an error message. Long strings are cut. */
+  default String describe() {
+    return ValueText.describe(this);
   }
 }

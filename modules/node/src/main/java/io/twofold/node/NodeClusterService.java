@@ -8,16 +8,11 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Inspection;
-import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
-import io.twofold.model.TwofoldException;
 import io.twofold.rowstore.RowBinder;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.topology.CatalogCodec;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
 import java.util.concurrent.CompletableFuture;
@@ -28,7 +23,7 @@ final class NodeClusterService implements ClusterService {
   private final ClusterInspector inspector;
   private final ShardCounts shardCounts;
   private final Topology topology;
-  private final Gateway gateway;
+  private final SchemaChanger schemaChanger;
   private final BackupDriver backupDriver;
   private final RowBinder rowBinder;
   private final DocumentBinder documentBinder;
@@ -44,7 +39,7 @@ final class NodeClusterService implements ClusterService {
     this.inspector = inspector;
     this.shardCounts = shardCounts;
     this.topology = topology;
-    this.gateway = gateway;
+    this.schemaChanger = new SchemaChanger(topology, gateway);
     this.backupDriver = backupDriver;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
@@ -57,16 +52,7 @@ final class NodeClusterService implements ClusterService {
 
   @Override
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
-    return topology
-        .getAdministration()
-        .applyOnce(
-            token,
-            change,
-            describeSubject(change),
-            metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
-        .thenApply(ClusterMetadata::catalog)
-        .thenCompose(
-            catalog -> gateway.requireCatalogVersion(catalog.version()).thenApply(_ -> catalog));
+    return schemaChanger.apply(change, token);
   }
 
   @Override
@@ -104,29 +90,6 @@ final class NodeClusterService implements ClusterService {
   @Override
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     return backupDriver.handleRequest(message);
-  }
-
-  private static String describeSubject(SchemaChange change) {
-    return switch (change) {
-      case SchemaChange.CreateTable create -> "table " + create.schema().name();
-      case SchemaChange.AddColumn add -> "table " + add.table();
-      case SchemaChange.DropTable drop -> "table " + drop.name();
-      case SchemaChange.CreateCollection create -> "collection " + create.name();
-      case SchemaChange.DropCollection drop -> "collection " + drop.name();
-    };
-  }
-
-  /** The whole catalog travels in one message between nodes. */
-  static Catalog requireWithinLimit(Catalog catalog) {
-    ByteWriter encoded = new ByteWriter();
-    CatalogCodec.encode(catalog, encoded);
-    if (encoded.size() > Limits.MAX_CATALOG_BYTES) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE,
-          "the schemas would have %d bytes, the limit is %d"
-              .formatted(encoded.size(), Limits.MAX_CATALOG_BYTES));
-    }
-    return catalog;
   }
 
   private ShardId findShard(Target target, Catalog catalog) {

@@ -44,7 +44,7 @@ record OutcomeImporter(Topology topology, Gateway gateway) {
         .updateMetadata(
             metadata ->
                 metadata.withCatalog(
-                    NodeClusterService.requireWithinLimit(metadata.catalog().withImported(source))))
+                    SchemaChanger.requireWithinLimit(metadata.catalog().withImported(source))))
         .thenCompose(metadata -> gateway.requireCatalogVersion(metadata.catalog().version()));
   }
 

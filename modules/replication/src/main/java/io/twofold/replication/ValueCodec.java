@@ -6,7 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import java.time.Instant;
 
-/** A self-describing encoding of a column {@link Value}. It does not preserve order. */
+/** A self-describing encoding of a {@link Value} in its stored form. It does not preserve order. */
 public final class ValueCodec {
   private static final int NULL = 0;
   private static final int INT64 = 1;
@@ -27,6 +27,8 @@ public final class ValueCodec {
       case Value.Text(String text) -> writer.writeByte(TEXT).writeString(text);
       case Value.Bool(boolean flag) -> writer.writeByte(BOOL).writeBoolean(flag);
       case Value.Bytes(byte[] bytes) -> writer.writeByte(BYTES).writeBytes(bytes);
+      case Value.Decimal _, Value.Date _, Value.Uuid _ ->
+          throw new IllegalArgumentException(value + " is not in its stored form");
       case Value.Timestamp(Instant time) ->
           writer
               .writeByte(TIMESTAMP)

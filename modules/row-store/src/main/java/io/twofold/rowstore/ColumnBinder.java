@@ -116,7 +116,7 @@ final class ColumnBinder {
       throw createError(
           layout, ErrorCode.TYPE_MISMATCH, "column " + column.name() + " cannot be null here");
     }
-    return column.type().convert(value, column.name());
+    return column.toStored(column.convert(value));
   }
 
   private static void requireKnownColumn(TableLayout layout, String columnName) {

@@ -62,14 +62,13 @@ record EscrowAdd(TableLayout layout, RowCommand.Add add, LockedRow row, PendingW
   }
 
   private BoundCheck evaluateDelta(ColumnValue delta) {
-    Column column = layout.getValueColumns().get(delta.index());
     Reservation reservation = getReservation(delta);
     return row.getEscrowColumn(delta.index())
         .evaluate(
             reservation,
             reservation.sum + delta.value().asLong(),
-            column.min() == null ? Long.MIN_VALUE : column.min().asLong(),
-            column.max() == null ? Long.MAX_VALUE : column.max().asLong());
+            layout.getMinInteger(delta.index()),
+            layout.getMaxInteger(delta.index()));
   }
 
   private Reservation getReservation(ColumnValue delta) {
@@ -80,9 +79,9 @@ record EscrowAdd(TableLayout layout, RowCommand.Add add, LockedRow row, PendingW
     Column column = layout.getValueColumns().get(delta.index());
     Value bound = check == BoundCheck.BELOW_MIN ? column.min() : column.max();
     if (bound == null) {
-      return "would overflow int64";
+      return "would overflow " + column.describeType();
     }
     return (check == BoundCheck.BELOW_MIN ? "would go below its min " : "would go above its max ")
-        + bound.asLong();
+        + bound.describe();
   }
 }

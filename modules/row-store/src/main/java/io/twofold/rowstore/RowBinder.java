@@ -2,7 +2,6 @@ package io.twofold.rowstore;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
-import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
@@ -49,7 +48,9 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
     byte[] key = bindRowKey(operation, layout);
     RowCommand command = createCommand(operation, layout, key);
     byte[] bytes = command.toBytes();
-    if (bytes.length > Limits.MAX_ROW_BYTES) {
+    if (bytes.length > Limits.MAX_ROW_BYTES
+        && !(command instanceof RowCommand.Write write
+            && RowEvaluator.fitsRow(layout, write.values()))) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
           "the values for "
@@ -139,7 +140,7 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
     List<ColumnValue> bound = ColumnBinder.bindValues(layout, "deltas", deltas, null);
     for (ColumnValue delta : bound) {
       Column column = layout.getValueColumns().get(delta.index());
-      if (column.type() != ColumnType.INT64 && column.type() != ColumnType.FLOAT64) {
+      if (!column.type().isNumeric()) {
         throw ColumnBinder.createError(
             layout,
             ErrorCode.TYPE_MISMATCH,

@@ -11,6 +11,7 @@ import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import java.util.List;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The effect of commands on one row, as pure functions of that row. Null is an absent row. */
@@ -27,6 +28,11 @@ final class RowEvaluator {
     Value[] values;
     if (write.kind() == RowCommand.WriteKind.UPDATE) {
       values = layout.decodeValues(requirePresent(layout, write.key(), row));
+      for (int index = 0; index < values.length; index++) {
+        if (layout.isDropped(index)) {
+          values[index] = Value.NULL;
+        }
+      }
     } else {
       values = layout.createDefaultValues();
       List<Value> keyValues = layout.decodeKey(write.key());
@@ -41,12 +47,36 @@ final class RowEvaluator {
       values[assignment.index()] = assignment.value();
     }
     byte[] newRow = RowCodec.encode(values);
-    if (newRow.length > Limits.MAX_ROW_BYTES) {
+    if (newRow.length > Limits.MAX_ROW_BYTES
+        && !fitsRow(
+            layout,
+            IntStream.range(0, values.length)
+                .mapToObj(index -> new ColumnValue(index, values[index]))
+                .toList())) {
       throw new Rejection(
           ErrorCode.TOO_LARGE,
           layout.describeKey(write.key()) + " would exceed " + Limits.MAX_ROW_BYTES + " bytes");
     }
     return newRow;
+  }
+
+  /**
+   * Returns whether values are within the limit of a row. Only strings and bytes that differ from
+   * their default count, so neither an add nor a new column can make a row impossible to write
+   * again.
+   */
+  static boolean fitsRow(TableLayout layout, List<ColumnValue> values) {
+    Value[] defaults = layout.createDefaultValues();
+    Value[] counted =
+        values.stream()
+            .filter(
+                column ->
+                    column.index() >= defaults.length
+                        || !column.value().equals(defaults[column.index()]))
+            .map(ColumnValue::value)
+            .filter(value -> value instanceof Value.Text || value instanceof Value.Bytes)
+            .toArray(Value[]::new);
+    return RowCodec.encode(counted).length <= Limits.MAX_ROW_BYTES;
   }
 
   /** Returns the row after an add under an exclusive lock. */
@@ -57,10 +87,15 @@ final class RowEvaluator {
     for (ColumnValue delta : add.deltas()) {
       Column column = layout.getValueColumns().get(delta.index());
       Value sum = addValues(values[delta.index()], delta.value());
-      if (sum == null) {
-        throw rejectAdd(layout, add, delta, "would overflow " + column.type().getLabel());
+      if (sum != null) {
+        requireWithinBounds(layout, add.key(), column, sum);
       }
-      requireWithinBounds(layout, add.key(), column, sum);
+      if (sum == null
+          || (sum instanceof Value.Int64(long number)
+              && (number < layout.getMinInteger(delta.index())
+                  || number > layout.getMaxInteger(delta.index())))) {
+        throw rejectAdd(layout, add, delta, "would overflow " + column.describeType());
+      }
       values[delta.index()] = sum;
     }
     return RowCodec.encode(values);
@@ -110,7 +145,7 @@ final class RowEvaluator {
     return new Rejection(
         ErrorCode.BOUND_VIOLATED,
         "adding "
-            + TableLayout.describeValue(delta.value())
+            + describeValue(layout, delta.index(), delta.value())
             + " to "
             + describeColumn(layout, add.key(), delta)
             + " "
@@ -149,32 +184,37 @@ final class RowEvaluator {
             "%s is %s, expected %s%s"
                 .formatted(
                     describeColumn(layout, key, condition),
-                    TableLayout.describeValue(actual),
+                    describeValue(layout, condition.index(), actual),
                     relation,
-                    TableLayout.describeValue(expected)));
+                    describeValue(layout, condition.index(), expected)));
       }
     }
   }
 
   private static void requireWithinBounds(
-      TableLayout layout, byte[] key, Column column, Value value) throws Rejection {
+      TableLayout layout, byte[] key, Column column, Value stored) throws Rejection {
+    Value value = column.fromStored(stored);
     if (!column.isWithinBounds(value)) {
-      boolean isBelowMin = column.min() != null && KeyCodec.compareValues(value, column.min()) < 0;
+      boolean isBelowMin =
+          column.min() != null && KeyCodec.compareValues(stored, column.toStored(column.min())) < 0;
       throw new Rejection(
           ErrorCode.BOUND_VIOLATED,
           "column %s of %s would be %s, %s %s"
               .formatted(
                   column.name(),
                   layout.describeKey(key),
-                  TableLayout.describeValue(value),
+                  value.describe(),
                   isBelowMin ? "below its min" : "above its max",
-                  TableLayout.describeValue(
-                      requireNonNull(isBelowMin ? column.min() : column.max()))));
+                  requireNonNull(isBelowMin ? column.min() : column.max()).describe()));
     }
   }
 
   private static String describeColumn(TableLayout layout, byte[] key, ColumnValue column) {
     String name = layout.getValueColumns().get(column.index()).name();
     return "column " + name + " of " + layout.describeKey(key);
+  }
+
+  private static String describeValue(TableLayout layout, int valueIndex, Value stored) {
+    return TableLayout.describeValue(layout.getValueColumns().get(valueIndex), stored);
   }
 }

@@ -45,49 +45,71 @@ public final class Administration {
     return CompletableFuture.supplyAsync(() -> createToken(loop.random().nextLong()), loop);
   }
 
+  /** A received request, which may need other work before it is applied. */
+  public interface Change {
+    /**
+     * Applies {@code update}, and completes with the newest metadata, also for a repeated request.
+     */
+    CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update);
+  }
+
   /**
-   * Applies {@code update}, and completes with the newest metadata, also for a repeated request.
+   * Notes the arrival of a request.
    *
    * @param request a record whose text tells apart the changes that were sent with one token
    * @param subject what the request changes, such as {@code table billing}
    */
+  public Change receive(@Nullable ChangeToken token, Object request, String subject) {
+    int requestHash = request.toString().hashCode();
+    CompletableFuture<ChangeToken> arrival = resolveToken(token);
+    return update ->
+        arrival.thenCompose(
+            known ->
+                topology.updateMetadata(
+                    new Condition(
+                            known.requestId() + requestHash,
+                            known.metadataVersion(),
+                            subject,
+                            token)
+                        .guard(update)));
+  }
+
+  /** Receives a request and applies it at once. */
   public CompletableFuture<ClusterMetadata> applyOnce(
       @Nullable ChangeToken token,
       Object request,
       String subject,
       UnaryOperator<ClusterMetadata> update) {
-    int requestHash = request.toString().hashCode();
-    return resolveToken(token)
-        .thenCompose(
-            known ->
-                topology.updateMetadata(
-                    current -> {
-                      long requestId = known.requestId() + requestHash;
-                      ChangeLog log = current.changeLog();
-                      if (log.contains(requestId)) {
-                        return current;
-                      }
-                      if (known.metadataVersion() < log.forgottenVersion()
-                          || known.metadataVersion() > current.version()) {
-                        throw new TwofoldException(
-                            Status.UNKNOWN,
-                            new TransactionError(
-                                ErrorCode.EXPIRED,
-                                "the change's token is too old, or from another cluster; check whether "
-                                    + subject
-                                    + " has the change"));
-                      }
-                      ClusterMetadata changed = update.apply(current);
-                      if (changed.equals(current)) {
-                        return current;
-                      }
-                      if (log.hasChangedSince(known.metadataVersion(), subject)) {
-                        throw createStaleError(token, subject);
-                      }
-                      return changed.withChangeLog(
-                          log.append(
-                              new ChangeLog.Entry(requestId, current.version() + 1, subject)));
-                    }));
+    return receive(token, request, subject).applyOnce(update);
+  }
+
+  private record Condition(
+      long requestId, long knownVersion, String subject, @Nullable ChangeToken token) {
+    UnaryOperator<ClusterMetadata> guard(UnaryOperator<ClusterMetadata> update) {
+      return current -> {
+        ChangeLog log = current.changeLog();
+        if (log.contains(requestId)) {
+          return current;
+        }
+        if (knownVersion < log.forgottenVersion() || knownVersion > current.version()) {
+          String message =
+              "the change's token is too old, or from another cluster; check whether "
+                  + subject
+                  + " has the change";
+          throw new TwofoldException(
+              Status.UNKNOWN, new TransactionError(ErrorCode.EXPIRED, message));
+        }
+        ClusterMetadata changed = update.apply(current);
+        if (changed.equals(current)) {
+          return current;
+        }
+        if (log.hasChangedSince(knownVersion, subject)) {
+          throw createStaleError(token, subject);
+        }
+        return changed.withChangeLog(
+            log.append(new ChangeLog.Entry(requestId, current.version() + 1, subject)));
+      };
+    }
   }
 
   /** Completes once the change is recorded. Replicas move afterwards. */

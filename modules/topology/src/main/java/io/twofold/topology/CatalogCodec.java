@@ -4,13 +4,16 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The encoding of a {@link Catalog}. Format 1 has no version of its own, so later formats put a
@@ -50,7 +53,7 @@ public final class CatalogCodec {
     }
     Map<String, Catalog.Table> tables = new LinkedHashMap<>();
     reader
-        .readList(CatalogCodec::decodeTable)
+        .readList(input -> decodeTable(input, isFormat1))
         .forEach(table -> tables.put(table.schema().name(), table));
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     reader
@@ -72,36 +75,50 @@ public final class CatalogCodec {
         .writeString(schema.name())
         .writeList(schema.partitionKey(), (name, output) -> output.writeString(name))
         .writeList(schema.clusteringKey(), (name, output) -> output.writeString(name))
-        .writeList(schema.columns(), CatalogCodec::encodeColumn);
+        .writeList(schema.columns(), CatalogCodec::encodeColumn)
+        .writeList(table.droppedIndexes(), (index, output) -> output.writeVarint(index))
+        .writeVarint(table.alteredVersion());
   }
 
-  private static Catalog.Table decodeTable(ByteReader reader) {
+  private static Catalog.Table decodeTable(ByteReader reader, boolean isFormat1) {
     return new Catalog.Table(
         reader.readVarintAsInt(),
         new TableSchema(
             reader.readString(),
             reader.readList(ByteReader::readString),
             reader.readList(ByteReader::readString),
-            reader.readList(CatalogCodec::decodeColumn)));
+            reader.readList(CatalogCodec::decodeColumn)),
+        isFormat1 ? List.of() : reader.readList(ByteReader::readVarintAsInt),
+        isFormat1 ? 0 : reader.readVarint());
   }
 
   private static void encodeColumn(Column column, ByteWriter writer) {
-    writer
-        .writeString(column.name())
-        .writeEnum(column.type())
-        .writeBoolean(column.nullable())
-        .writeOptional(column.defaultValue(), ValueCodec::encode)
-        .writeOptional(column.min(), ValueCodec::encode)
-        .writeOptional(column.max(), ValueCodec::encode);
+    writer.writeString(column.name()).writeEnum(column.type());
+    if (column.type() == ColumnType.DECIMAL) {
+      writer.writeByte(column.precision()).writeByte(column.scale());
+    }
+    writer.writeBoolean(column.nullable());
+    for (Value value : Arrays.asList(column.defaultValue(), column.min(), column.max())) {
+      writer.writeOptional(value == null ? null : column.toStored(value), ValueCodec::encode);
+    }
   }
 
   private static Column decodeColumn(ByteReader reader) {
+    String name = reader.readString();
+    ColumnType type = reader.readEnum(TYPES);
+    Column plain =
+        type == ColumnType.DECIMAL
+            ? Column.ofDecimal(name, reader.readByte(), reader.readByte())
+            : Column.of(name, type);
+    Function<ByteReader, Value> decoder = input -> plain.fromStored(ValueCodec.decode(input));
     return new Column(
-        reader.readString(),
-        reader.readEnum(TYPES),
+        name,
+        type,
         reader.readBoolean(),
-        reader.readOptional(ValueCodec::decode),
-        reader.readOptional(ValueCodec::decode),
-        reader.readOptional(ValueCodec::decode));
+        reader.readOptional(decoder),
+        reader.readOptional(decoder),
+        reader.readOptional(decoder),
+        plain.precision(),
+        plain.scale());
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.api.wire;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.twofold.api.v1.Proto;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -18,6 +19,9 @@ public final class ValueWire {
   private static final int BOOL = Proto.Value.BOOL_VALUE_FIELD_NUMBER;
   private static final int BYTES = Proto.Value.BYTES_VALUE_FIELD_NUMBER;
   private static final int TIMESTAMP = Proto.Value.TIMESTAMP_VALUE_FIELD_NUMBER;
+  private static final int DECIMAL = Proto.Value.DECIMAL_VALUE_FIELD_NUMBER;
+  private static final int DATE = Proto.Value.DATE_VALUE_FIELD_NUMBER;
+  private static final int UUID = Proto.Value.UUID_VALUE_FIELD_NUMBER;
 
   private ValueWire() {}
 
@@ -87,6 +91,12 @@ public final class ValueWire {
       writer.writeOptionalBoolean(BOOL, bool.value());
     } else if (value instanceof Value.Bytes bytes) {
       writer.writeBytes(BYTES, bytes.value());
+    } else if (value instanceof Value.Decimal decimal) {
+      writer.writeString(DECIMAL, decimal.format());
+    } else if (value instanceof Value.Date date) {
+      writer.writeString(DATE, date.value().toString());
+    } else if (value instanceof Value.Uuid uuid) {
+      writer.writeString(UUID, uuid.value().toString());
     } else if (value instanceof Value.Timestamp timestamp) {
       Instant instant = timestamp.value();
       writer.writeBytes(
@@ -110,6 +120,9 @@ public final class ValueWire {
             case BOOL -> Value.of(reader.readBoolean());
             case BYTES -> Value.of(reader.readBytes());
             case TIMESTAMP -> Value.of(toInstant(Proto.Timestamp.parseFrom(reader.readBytes())));
+            case DECIMAL -> ColumnType.DECIMAL.parseValue(reader.readString());
+            case DATE -> ColumnType.DATE.parseValue(reader.readString());
+            case UUID -> ColumnType.UUID.parseValue(reader.readString());
             default -> throw reader.createUnknownFieldException("Value");
           };
     }

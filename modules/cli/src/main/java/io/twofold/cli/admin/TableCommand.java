@@ -13,6 +13,8 @@ import io.twofold.model.Value;
 import io.twofold.server.json.ReplyJson;
 import io.twofold.server.json.SchemaJson;
 import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,9 +22,12 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code twofold table}. */
-@Command(name = "table", description = "List, describe, create, extend and drop tables.")
+@Command(name = "table", description = "List, describe, create, alter and drop tables.")
 public final class TableCommand {
   private static final String TABLE_HELP = "The table's name.";
+  private static final String COLUMN_HELP = "The column's name.";
+  private static final Pattern DECIMAL_TYPE =
+      Pattern.compile("decimal\\((\\d{1,9})(?:, ?(\\d{1,9}))?\\)");
 
   @Command(name = "list", description = "List the tables.")
   void listTables(@Mixin AdminOptions options) {
@@ -70,8 +75,16 @@ public final class TableCommand {
       @Parameters(paramLabel = "COLUMN", description = "The new column's name.") String name,
       @Parameters(
               paramLabel = "TYPE",
-              description = "int64, float64, string, bool, bytes or timestamp.")
+              description =
+                  "int64, float64, decimal(PRECISION,SCALE), string, bool, bytes, timestamp, date or uuid.")
           String typeLabel,
+      @Option(
+              names = "--precision",
+              paramLabel = "N",
+              description = "The digits of a decimal, up to 18.")
+          int precision,
+      @Option(names = "--scale", paramLabel = "N", description = "The digits after its point.")
+          int scale,
       @Option(names = "--nullable", description = "Allow null. Required without --default.")
           boolean nullable,
       @Option(
@@ -84,7 +97,9 @@ public final class TableCommand {
       @Option(names = "--max", paramLabel = "VALUE", description = "The inclusive upper bound.")
           @Nullable String max,
       @Mixin AdminOptions options) {
-    ColumnType type = SchemaJson.parseType(typeLabel);
+    Matcher decimal = DECIMAL_TYPE.matcher(typeLabel);
+    boolean hasArguments = decimal.matches();
+    ColumnType type = hasArguments ? ColumnType.DECIMAL : SchemaJson.parseType(typeLabel);
     Column column =
         new Column(
             name,
@@ -92,11 +107,60 @@ public final class TableCommand {
             nullable,
             parseValue("--default", type, defaultValue),
             parseValue("--min", type, min),
-            parseValue("--max", type, max));
-    printTable(
+            parseValue("--max", type, max),
+            hasArguments ? Integer.parseInt(decimal.group(1)) : precision,
+            hasArguments && decimal.group(2) != null ? Integer.parseInt(decimal.group(2)) : scale);
+    changeColumn(options, new SchemaChange.AddColumn(tableName, column));
+  }
+
+  @Command(name = "rename-column", description = "Rename a column while the table is in use.")
+  void renameColumn(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(paramLabel = "OLD", description = COLUMN_HELP) String oldName,
+      @Parameters(paramLabel = "NEW", description = "Its new name.") String newName,
+      @Mixin AdminOptions options) {
+    changeColumn(options, new SchemaChange.RenameColumn(tableName, oldName, newName));
+  }
+
+  @Command(
+      name = "drop-column",
+      description = "Delete a column and its values while the table is in use.")
+  void dropColumn(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(paramLabel = "COLUMN", description = COLUMN_HELP) String name,
+      @Option(names = "--yes", description = "Confirm the deletion.") boolean isConfirmed,
+      @Mixin AdminOptions options) {
+    if (!isConfirmed) {
+      throw new CommandException(
+          "dropping column " + name + " deletes its values; add --yes to confirm");
+    }
+    changeColumn(options, new SchemaChange.DropColumn(tableName, name));
+  }
+
+  @Command(
+      name = "set-bounds",
+      description =
+          "Change a column's min or max while the table is in use, unless a row violates them.")
+  void setBounds(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String tableName,
+      @Parameters(paramLabel = "COLUMN", description = COLUMN_HELP) String name,
+      @Option(
+              names = "--min",
+              paramLabel = "VALUE",
+              description = "The inclusive lower bound, or 'none'. Default: unchanged.")
+          @Nullable String min,
+      @Option(
+              names = "--max",
+              paramLabel = "VALUE",
+              description = "The inclusive upper bound, or 'none'. Default: unchanged.")
+          @Nullable String max,
+      @Mixin AdminOptions options) {
+    ColumnType type =
+        options.call(TwofoldClient::getCatalog).getTable(tableName).schema().getColumn(name).type();
+    changeColumn(
         options,
-        options.call(client -> client.changeSchema(new SchemaChange.AddColumn(tableName, column))),
-        tableName);
+        new SchemaChange.SetBounds(
+            tableName, name, parseBound("--min", type, min), parseBound("--max", type, max)));
   }
 
   @Command(name = "drop", description = "Delete a table and all of its rows.")
@@ -112,6 +176,17 @@ public final class TableCommand {
     options.print(SchemaJson.encodeName(name), "Dropped table " + name);
   }
 
+  private static void changeColumn(AdminOptions options, SchemaChange.ColumnChange change) {
+    printTable(options, options.call(client -> client.changeSchema(change)), change.table());
+  }
+
+  private static @Nullable Value parseBound(
+      String optionName, ColumnType type, @Nullable String text) {
+    return "none".equals(text) || "null".equals(text)
+        ? Value.NULL
+        : parseValue(optionName, type, text);
+  }
+
   private static @Nullable Value parseValue(
       String optionName, ColumnType type, @Nullable String text) {
     return text == null ? null : SchemaJson.parseUnquotedValue(optionName, type, text);
@@ -124,7 +199,7 @@ public final class TableCommand {
       String keyKind = schema.clusteringKey().contains(column.name()) ? "clustering" : "";
       text.addRow(
           column.name(),
-          column.type().getLabel(),
+          column.describeType(),
           schema.partitionKey().contains(column.name()) ? "partition" : keyKind,
           column.nullable() ? "yes" : "no",
           formatValue(column.defaultValue()),

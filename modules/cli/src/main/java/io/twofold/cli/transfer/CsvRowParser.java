@@ -124,7 +124,7 @@ final class CsvRowParser implements RecordParser {
       case BOOL -> Value.of(Boolean.parseBoolean(requireMatch(column, BOOLEAN, text, "true")));
       // RFC 3339 allows a space between the date and the time.
       case TIMESTAMP -> Value.of(text.replaceFirst("^(\\d{4}-\\d\\d-\\d\\d) ", "$1T"));
-      case STRING, BYTES -> Value.of(text);
+      case STRING, BYTES, DECIMAL, DATE, UUID -> Value.of(text);
     };
   }
 

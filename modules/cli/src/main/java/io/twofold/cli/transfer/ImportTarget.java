@@ -9,7 +9,6 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
-import io.twofold.rowstore.format.TableLayout;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import java.util.HashMap;
@@ -84,14 +83,13 @@ sealed interface ImportTarget {
       row.forEach(
           (name, given) -> {
             Column column = getColumn(name);
-            Value value = column.type().convert(given, name);
+            Value value = column.convert(given);
             if (!column.isWithinBounds(value)) {
               throw TwofoldException.invalid(
                   ErrorCode.BOUND_VIOLATED,
-                  "value %s is outside the bounds of column %s"
-                      .formatted(TableLayout.describeValue(value), name));
+                  "value %s is outside the bounds of column %s".formatted(value.describe(), name));
             }
-            (keyNames.contains(name) ? key : values).put(name, value);
+            (keyNames.contains(name) ? key : values).put(name, given);
           });
       String name = table.schema().name();
       return replaces

@@ -40,15 +40,17 @@ public final class KeyCodec {
         encodeInteger(time.getEpochSecond(), writer);
         encodeInteger(time.getNano(), writer);
       }
+      case Value.Decimal _, Value.Date _, Value.Uuid _ ->
+          throw new IllegalArgumentException(value + " is not in its stored form");
       case Value.Null _ -> throw new IllegalArgumentException("a key value cannot be null");
     }
   }
 
   public static Value decode(ColumnType type, ByteReader reader) {
     return switch (type) {
-      case INT64 -> Value.of(decodeInteger(reader));
+      case INT64, DECIMAL, DATE -> Value.of(decodeInteger(reader));
       case STRING -> Value.of(new String(decodeBytes(reader), UTF_8));
-      case BYTES -> Value.of(decodeBytes(reader));
+      case BYTES, UUID -> Value.of(decodeBytes(reader));
       case BOOL -> Value.of(reader.readBoolean());
       case FLOAT64 -> {
         long bits = reader.readLong();

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
-import io.twofold.model.Limits;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -12,33 +12,41 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Base64;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
- * How one version of a table maps to stored keys and rows. A <em>value index</em> counts the
- * columns outside the key, and never changes because columns are only added at the end.
+ * How one version of a table maps to stored keys and rows. Values are in their stored form ({@link
+ * Column#toStored}), except those of {@link #decodeColumns}.
  */
 public final class TableLayout {
   /** Above the tags and lengths around one column in a reply. */
   private static final int FRAMING_BYTES_PER_COLUMN = 16;
 
+  private static final Column DROPPED = Column.of("dropped", ColumnType.BYTES).withNullable();
+
+  private final Catalog.Table table;
   private final TableSchema schema;
   private final ByteKey prefix;
   private final List<Column> keyColumns = new ArrayList<>();
   private final List<Column> valueColumns = new ArrayList<>();
   private final Map<String, Integer> keyIndexes = new HashMap<>();
-  private final Map<String, Integer> valueIndexes = new HashMap<>();
+  private final Map<String, Integer> valueIndexes;
+  private final BitSet droppedIndexes = new BitSet();
+  private final long[] minIntegers;
+  private final long[] maxIntegers;
   private final Value[] defaults;
   private final int rowOverheadBytes;
 
   public TableLayout(Catalog.Table table) {
+    this.table = table;
     this.schema = table.schema();
     this.prefix = new ByteKey(RowKeys.encodeTablePrefix(table.id()));
     Map<String, Column> columns = new LinkedHashMap<>();
@@ -49,13 +57,25 @@ public final class TableLayout {
         keyColumns.add(requireNonNull(columns.remove(name)));
       }
     }
-    for (Column column : columns.values()) {
-      valueIndexes.put(column.name(), valueColumns.size());
-      valueColumns.add(column);
-    }
+    this.valueIndexes = table.mapValueIndexes();
+    table.droppedIndexes().forEach(droppedIndexes::set);
+    valueColumns.addAll(
+        Collections.nCopies(columns.size() + table.droppedIndexes().size(), DROPPED));
+    columns.forEach(
+        (name, column) -> valueColumns.set(requireNonNull(valueIndexes.get(name)), column));
+    this.minIntegers =
+        valueColumns.stream()
+            .mapToLong(column -> toIntegerBound(column, column.min(), Long.MIN_VALUE))
+            .toArray();
+    this.maxIntegers =
+        valueColumns.stream()
+            .mapToLong(column -> toIntegerBound(column, column.max(), Long.MAX_VALUE))
+            .toArray();
     this.defaults =
         valueColumns.stream()
-            .map(column -> Objects.requireNonNullElse(column.defaultValue(), Value.NULL))
+            .map(
+                column ->
+                    column.toStored(Objects.requireNonNullElse(column.defaultValue(), Value.NULL)))
             .toArray(Value[]::new);
     this.rowOverheadBytes =
         schema.columns().stream()
@@ -76,23 +96,32 @@ public final class TableLayout {
     return schema.name();
   }
 
-  public int getColumnCount() {
-    return schema.columns().size();
+  /** Returns the catalog version below which a request's binding to this table is outdated. */
+  public long getAlteredVersion() {
+    return table.alteredVersion();
   }
 
-  /** Returns the layout that the table had when it had {@code columnCount} columns. */
+  /** Counts dropped columns too, so the number never falls. */
+  public int getColumnCount() {
+    return keyColumns.size() + valueColumns.size();
+  }
+
+  /** Returns the layout without the columns added since the table had {@code columnCount}. */
   public TableLayout limitColumns(int columnCount) {
     if (columnCount == getColumnCount()) {
       return this;
     }
+    int valueCount = columnCount - keyColumns.size();
+    List<Column> columns =
+        schema.columns().stream()
+            .filter(column -> findValueIndex(column.name()) < valueCount)
+            .toList();
     return new TableLayout(
         new Catalog.Table(
-            RowKeys.decodeTableId(prefix.bytes()),
-            new TableSchema(
-                schema.name(),
-                schema.partitionKey(),
-                schema.clusteringKey(),
-                schema.columns().subList(0, columnCount))));
+            table.id(),
+            new TableSchema(schema.name(), schema.partitionKey(), schema.clusteringKey(), columns),
+            table.droppedIndexes().stream().filter(index -> index < valueCount).toList(),
+            table.alteredVersion()));
   }
 
   /** Returns the prefix of all keys of the table. */
@@ -113,7 +142,22 @@ public final class TableLayout {
     return !schema.clusteringKey().isEmpty();
   }
 
-  /** Returns the columns outside the key, by value index. */
+  public boolean isDropped(int valueIndex) {
+    return droppedIndexes.get(valueIndex);
+  }
+
+  /** Returns the lowest stored value that an int64 or decimal column's min and type allow. */
+  public long getMinInteger(int valueIndex) {
+    return minIntegers[valueIndex];
+  }
+
+  public long getMaxInteger(int valueIndex) {
+    return maxIntegers[valueIndex];
+  }
+
+  /**
+   * Returns the columns outside the key by value index, with a placeholder for each dropped one.
+   */
   public List<Column> getValueColumns() {
     return valueColumns;
   }
@@ -153,10 +197,12 @@ public final class TableLayout {
     List<Value> keyValues = decodeKey(key);
     Value[] values = decodeValues(row);
     Map<String, Value> columns = LinkedHashMap.newLinkedHashMap(schema.columns().size());
-    int valueIndex = 0;
     for (Column column : schema.columns()) {
       int keyIndex = findKeyIndex(column.name());
-      columns.put(column.name(), keyIndex >= 0 ? keyValues.get(keyIndex) : values[valueIndex++]);
+      columns.put(
+          column.name(),
+          column.fromStored(
+              keyIndex >= 0 ? keyValues.get(keyIndex) : values[findValueIndex(column.name())]));
     }
     return columns;
   }
@@ -193,29 +239,23 @@ public final class TableLayout {
       text.append(index == 0 ? " (" : ", ")
           .append(keyColumns.get(index).name())
           .append('=')
-          .append(describeValue(values.get(index)));
+          .append(describeValue(keyColumns.get(index), values.get(index)));
     }
     return text.append(") of table ").append(getName()).toString();
   }
 
-  /** Formats a value for an error message. Long strings are cut. */
-  public static String describeValue(Value value) {
-    return switch (value) {
-      case Value.Null _ -> "null";
-      case Value.Int64(long number) -> Long.toString(number);
-      case Value.Float64(double number) -> Double.toString(number);
-      case Value.Bool(boolean flag) -> Boolean.toString(flag);
-      case Value.Timestamp(Instant time) -> time.toString();
-      case Value.Text(String text) -> quoteText(text);
-      case Value.Bytes(byte[] bytes) -> quoteText(Base64.getEncoder().encodeToString(bytes));
-    };
+  /** Formats a stored value for an error message. */
+  public static String describeValue(Column column, Value stored) {
+    return column.fromStored(stored).describe();
   }
 
-  private static String quoteText(String text) {
-    if (text.codePointCount(0, text.length()) <= Limits.MAX_KEY_BYTES) {
-      return '"' + text + '"';
+  private static long toIntegerBound(Column column, @Nullable Value bound, long widest) {
+    if (bound != null && column.toStored(bound) instanceof Value.Int64(long number)) {
+      return number;
     }
-    return '"' + text.substring(0, text.offsetByCodePoints(0, Limits.MAX_KEY_BYTES)) + "\"...";
+    return column.type() == ColumnType.DECIMAL
+        ? Long.signum(widest) * (Math.powExact(10L, column.precision()) - 1)
+        : widest;
   }
 
   private ByteReader openKey(byte[] key) {

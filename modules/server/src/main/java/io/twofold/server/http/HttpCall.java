@@ -50,6 +50,10 @@ record HttpCall(
     return openSession().changeSchema(change, token);
   }
 
+  String getLastSegment() {
+    return uri.path().substring(uri.path().lastIndexOf('/') + 1);
+  }
+
   boolean hasParameter(String parameterName) {
     return uri.parameters().containsKey(parameterName);
   }

@@ -10,7 +10,6 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
-import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -40,7 +39,7 @@ import java.util.regex.Pattern;
 /** Every HTTP call, by method and path. */
 final class Routes {
   private static final Pattern NAMED_PATH =
-      Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(.*)");
+      Pattern.compile("(/v1/(?:tables|collections)/)([^/]+)(/columns/(?=.)|.*)([^/]*)");
 
   private static final Pattern STEP_PATH = Pattern.compile("/v1/transactions/(?!batch|begin)");
 
@@ -82,7 +81,25 @@ final class Routes {
         "DELETE",
         "/v1/tables/*",
         call -> changeByName(call, call.name(), SchemaChange.DropTable::new));
-    add("POST", "/v1/tables/*/columns", Routes::addColumn);
+    add(
+        "POST",
+        "/v1/tables/*/columns",
+        call ->
+            changeColumn(
+                call,
+                new SchemaChange.AddColumn(call.name(), SchemaJson.readColumn(call.parseBody()))));
+    add(
+        "PATCH",
+        "/v1/tables/*/columns/*",
+        call ->
+            changeColumn(
+                call,
+                SchemaJson.readColumnChange(call.name(), call.getLastSegment(), call.parseBody())));
+    add(
+        "DELETE",
+        "/v1/tables/*/columns/*",
+        call ->
+            changeColumn(call, new SchemaChange.DropColumn(call.name(), call.getLastSegment())));
     add(
         "GET",
         "/v1/collections",
@@ -141,7 +158,10 @@ final class Routes {
     Matcher named = NAMED_PATH.matcher(uri.path());
     boolean isNamed = named.matches();
     Map<String, Handler> handlers =
-        handlersByPath.get(isNamed ? named.group(1) + "*" + named.group(3) : uri.path());
+        handlersByPath.get(
+            isNamed
+                ? named.group(1) + "*" + named.group(3) + (named.group(4).isEmpty() ? "" : "*")
+                : uri.path());
     if (handlers == null) {
       return CompletableFuture.completedFuture(
           Response.ofInvalid(404, "unknown path " + uri.path()));
@@ -216,10 +236,9 @@ final class Routes {
         _ -> SchemaJson.encodeTable(schema));
   }
 
-  private static CompletableFuture<Response> addColumn(HttpCall call) {
-    Column column = SchemaJson.readColumn(call.parseBody());
-    return respondWithTable(
-        call.changeSchema(new SchemaChange.AddColumn(call.name(), column)), call.name());
+  private static CompletableFuture<Response> changeColumn(
+      HttpCall call, SchemaChange.ColumnChange change) {
+    return respondWithTable(call.changeSchema(change), change.table());
   }
 
   private static CompletableFuture<Response> changeByName(

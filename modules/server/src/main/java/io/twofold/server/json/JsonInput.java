@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
@@ -143,7 +144,7 @@ public final class JsonInput {
     return switch (token) {
       case VALUE_NULL -> Value.NULL;
       case VALUE_NUMBER_INT -> toInteger();
-      case VALUE_NUMBER_FLOAT -> Value.of(Double.parseDouble(text));
+      case VALUE_NUMBER_FLOAT -> toDecimal();
       case VALUE_TRUE, VALUE_FALSE -> Value.of(asBoolean());
       case VALUE_STRING -> Value.of(asString());
       default ->
@@ -182,13 +183,21 @@ public final class JsonInput {
     return text.length() <= MAX_QUOTED_CHARS ? text : text.substring(0, MAX_QUOTED_CHARS) + "...";
   }
 
-  /** An integer beyond 64 bits becomes a float64, which an int64 column then refuses. */
+  /** An integer beyond 64 bits becomes a decimal, which an int64 column then refuses. */
   private Value toInteger() {
     try {
       return Value.of(Long.parseLong(text));
     } catch (NumberFormatException e) {
-      return Value.of(Double.parseDouble(text));
+      return toDecimal();
     }
+  }
+
+  /** Keeps a number exact, unless it is too long for any decimal column or is negative zero. */
+  private Value toDecimal() {
+    return ColumnType.DECIMAL.parseValue(text) instanceof Value.Decimal decimal
+            && (decimal.value().signum() != 0 || !text.startsWith("-"))
+        ? decimal
+        : Value.of(Double.parseDouble(text));
   }
 
   private void requireType(boolean matches, String expected) {

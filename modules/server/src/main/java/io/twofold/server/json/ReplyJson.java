@@ -51,6 +51,9 @@ public final class ReplyJson {
       case Value.Text text -> json -> json.writeString(text.value());
       case Value.Bool bool -> json -> json.writeBoolean(bool.value());
       case Value.Bytes bytes -> json -> json.writeBinary(bytes.value());
+      case Value.Decimal decimal -> json -> json.writeString(decimal.format());
+      case Value.Date date -> json -> json.writeString(date.value().toString());
+      case Value.Uuid uuid -> json -> json.writeString(uuid.value().toString());
       case Value.Timestamp timestamp -> json -> json.writeString(timestamp.value().toString());
     };
   }

@@ -4,11 +4,13 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** Reads and writes schemas. What it writes for a table, it can read again. */
 public final class SchemaJson {
@@ -26,14 +28,33 @@ public final class SchemaJson {
 
   public static Column readColumn(JsonInput input) {
     JsonFields fields =
-        input.asObject().allowOnly("name", "type", "nullable", "default", "min", "max");
+        input
+            .asObject()
+            .allowOnly("name", "type", "precision", "scale", "nullable", "default", "min", "max");
     return new Column(
         fields.getString("name"),
         parseType(fields.getString("type")),
         fields.getBooleanOrFalse("nullable"),
         fields.find("default").map(JsonInput::asColumnValue).orElse(null),
         fields.find("min").map(JsonInput::asColumnValue).orElse(null),
-        fields.find("max").map(JsonInput::asColumnValue).orElse(null));
+        fields.find("max").map(JsonInput::asColumnValue).orElse(null),
+        fields.getIntOrZero("precision"),
+        fields.getIntOrZero("scale"));
+  }
+
+  /** Reads either a new name or new bounds, in which null removes a bound. */
+  public static SchemaChange.ColumnChange readColumnChange(
+      String table, String column, JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("name", "min", "max");
+    if (fields.find("name").isPresent()) {
+      return new SchemaChange.RenameColumn(
+          table, column, fields.allowOnly("name").getString("name"));
+    }
+    return new SchemaChange.SetBounds(
+        table,
+        column,
+        fields.findAllowingNull("min").map(JsonInput::asColumnValue).orElse(null),
+        fields.findAllowingNull("max").map(JsonInput::asColumnValue).orElse(null));
   }
 
   public static String readCollectionName(JsonInput input) {
@@ -56,7 +77,7 @@ public final class SchemaJson {
   /** Reads a value that a URL or a command line gives without JSON quoting. */
   public static Value parseUnquotedValue(String columnName, ColumnType type, String text) {
     return switch (type) {
-      case STRING, BYTES, TIMESTAMP -> Value.of(text);
+      case STRING, BYTES, TIMESTAMP, DECIMAL, DATE, UUID -> Value.of(text);
       case INT64, FLOAT64, BOOL -> JsonInput.parse(columnName, text).asColumnValue();
     };
   }
@@ -67,11 +88,7 @@ public final class SchemaJson {
       return JsonInput.parse("key", text).asColumns();
     }
     String name = schema.partitionKey().getFirst();
-    Column column =
-        schema.columns().stream()
-            .filter(candidate -> candidate.name().equals(name))
-            .findAny()
-            .orElseThrow();
+    Column column = schema.getColumn(name);
     return Map.of(name, parseUnquotedValue(name, column.type(), text));
   }
 
@@ -108,6 +125,10 @@ public final class SchemaJson {
         json -> {
           json.writeStringField("name", column.name());
           json.writeStringField("type", column.type().getLabel());
+          if (column.type() == ColumnType.DECIMAL) {
+            json.writeNumberField("precision", column.precision());
+            json.writeNumberField("scale", column.scale());
+          }
           if (column.nullable()) {
             json.writeBooleanField("nullable", true);
           }

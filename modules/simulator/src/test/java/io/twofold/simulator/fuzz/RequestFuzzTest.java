@@ -66,7 +66,7 @@ final class RequestFuzzTest {
       replies.add(node.submit(request).thenApply(this::recordReply));
       node.world.runFor(random.nextInt(4));
       if (random.nextInt(100) == 0) {
-        node.cluster.changeSchema(generator.createSchemaChange());
+        node.cluster.changeSchema(generator.createSchemaChange(node.getCatalog()));
         createMissingStores();
       }
     }

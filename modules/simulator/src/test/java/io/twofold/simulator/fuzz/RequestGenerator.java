@@ -8,7 +8,9 @@ import io.twofold.model.Operation;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -17,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 
 /** Generates operations at the edges of what binds, on few enough keys that they interact. */
 final class RequestGenerator {
@@ -29,7 +32,11 @@ final class RequestGenerator {
   private static final List<String> STRINGS =
       List.of("", "k", "\0", "k\0\1", "%s", "\uffff", "😀".repeat(60), "\0".repeat(500));
   private static final List<Instant> TIMES =
-      List.of(Instant.EPOCH, Instant.MIN, Instant.MAX, Instant.ofEpochSecond(-1, 1));
+      List.of(
+          Instant.EPOCH,
+          Instant.parse("0000-01-01T00:00:00Z"),
+          Instant.parse("9999-12-31T23:59:59.999999999Z"),
+          Instant.ofEpochSecond(-1, 1));
   private static final List<String> PATH_TOKENS =
       List.of("a", "a", "a", "0", "0", "1", "", "-", "00", "~0~1", "\"\\\n", "😀", "9".repeat(20));
   private static final List<String> JSON_VALUES =
@@ -73,10 +80,16 @@ final class RequestGenerator {
     return changes;
   }
 
-  SchemaChange createSchemaChange() {
-    return switch (random.nextInt(4)) {
+  SchemaChange createSchemaChange(Catalog catalog) {
+    TableSchema schema = catalog.getTable(choose(TABLES)).schema();
+    String column = choose(schema.columns()).name();
+    return switch (random.nextInt(7)) {
       case 0 -> new SchemaChange.DropTable(choose(TABLES));
       case 1 -> new SchemaChange.DropCollection(choose(COLLECTIONS));
+      case 2, 3 ->
+          schema.isKeyColumn(column) || random.nextInt(3) == 0
+              ? new SchemaChange.RenameColumn(schema.name(), column, column + "_")
+              : new SchemaChange.DropColumn(schema.name(), column);
       default -> new SchemaChange.AddColumn(choose(TABLES), createValueColumn());
     };
   }
@@ -96,7 +109,7 @@ final class RequestGenerator {
     List<Column> columns = new ArrayList<>();
     List<List<String>> keys = List.of(new ArrayList<>(), new ArrayList<>());
     for (int index = 0, count = 1 + random.nextInt(3); index < count; index++) {
-      columns.add(Column.of("key" + index, choose(List.of(ColumnType.values()))));
+      columns.add(createColumn("key" + index, choose(List.of(ColumnType.values()))));
       keys.get(index == 0 ? 0 : random.nextInt(2)).add("key" + index);
     }
     for (int count = random.nextInt(4); count > 0; count--) {
@@ -106,10 +119,14 @@ final class RequestGenerator {
     return new TableSchema(name, keys.get(0), keys.get(1), columns);
   }
 
+  private static Column createColumn(String name, ColumnType type) {
+    return type == ColumnType.DECIMAL ? Column.ofDecimal(name, 4, 2) : Column.of(name, type);
+  }
+
   private Column createValueColumn() {
     ColumnType type =
         random.nextBoolean() ? ColumnType.INT64 : choose(List.of(ColumnType.values()));
-    Column column = Column.of("value" + columnCount++, type);
+    Column column = createColumn("value" + columnCount++, type);
     if (type == ColumnType.INT64 && random.nextInt(3) == 0) {
       return column.withMin(Value.of(0)).withDefault(Value.of(1));
     }
@@ -178,7 +195,7 @@ final class RequestGenerator {
   private Map<String, Value> createValues(TableSchema schema, boolean isNumeric) {
     Map<String, Value> values = new LinkedHashMap<>();
     for (Column column : schema.columns()) {
-      boolean isNumber = column.type() == ColumnType.INT64 || column.type() == ColumnType.FLOAT64;
+      boolean isNumber = column.type().isNumeric();
       if (column.name().startsWith("value") && (isNumber || !isNumeric) && random.nextBoolean()) {
         boolean isNull = !isNumeric && column.nullable() && random.nextInt(4) == 0;
         values.put(column.name(), isNull ? Value.NULL : createValue(column.type(), 8));
@@ -196,6 +213,9 @@ final class RequestGenerator {
       case STRING -> Value.of(STRINGS.get(index));
       case BOOL -> Value.of(index % 2 == 0);
       case BYTES -> Value.of(new byte[] {(byte) (index - 1), (byte) 0xFF});
+      case DECIMAL -> Value.of(BigDecimal.valueOf(index * 333L - 999, 2));
+      case DATE -> Value.of(LocalDate.of(index * 1111 % 10_000, 2, 28));
+      case UUID -> Value.of(new UUID(-index, index));
       case TIMESTAMP -> Value.of(TIMES.get(index % TIMES.size()));
     };
   }

@@ -7,7 +7,8 @@ import java.util.ArrayDeque;
 /** Feeds committed entries to the state machine, in order and in bounded slices. */
 final class Applier {
   private static final int SLICE_BYTES = 1 << 20;
-  private static final long BACKPRESSURE_POLL_MS = 2;
+  private static final int MAX_BACKLOG_ENTRIES = 256;
+private static final long BACKPRESSURE_POLL_MS = 2;
 
   private final ReplicaState state;
   private final StateMachine stateMachine;
@@ -33,7 +34,10 @@ final class Applier {
     return appliedIndex;
   }
 
-  void pause() {
+  /** Returns whether a backlog of committed entries would delay this replica's service. */
+boolean isBehind() { return state.getCommitIndex() - appliedIndex > MAX_BACKLOG_ENTRIES; }
+
+void pause() {
     paused = true;
   }
 

@@ -27,7 +27,7 @@ import java.util.List;
  * <pre>
  * follower, candidate -> pre-vote candidate   on an election timeout
  * pre-vote candidate  -> candidate            on a quorum of pre-votes
- * follower            -> candidate            on the leader's TimeoutNow
+ * follower            -> candidate            on the leader's TimeoutNow, or to take over
  * candidate           -> leader               on a quorum of votes
  * candidate           -> follower             on a message from this term's leader
  * leader              -> follower             on a silent quorum or a failed handover
@@ -50,6 +50,7 @@ public final class RaftReplica implements RaftGroup {
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
+private boolean campaignDeferred;
 
   /** The elections started since a leader was last known. Each lengthens the next timeout. */
   private int electionCount;
@@ -116,6 +117,18 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
+public void takeOverLeadership() {
+if (role instanceof Follower && role.hasLiveLeader() && canCampaign() && !applier.isBehind()) {
+state.logInfo("campaigning because leader " + role.getLeaderNodeId() + " is impaired");
+state.counters.takeovers().increment();
+becomeCandidate();
+}
+}
+
+@Override
+public void setCampaignDeferred(boolean deferred) { campaignDeferred = deferred; }
+
+@Override
   public void changeMembership(long version, List<Integer> voters) {
     if (role instanceof Leader leader) {
       leader.changeMembership(version, voters, true);
@@ -171,7 +184,8 @@ public final class RaftReplica implements RaftGroup {
 
   private void onTick() {
     state.onTick();
-    recovery.onTick();
+    state.setCampaignDeferred(campaignDeferred || applier.isBehind());
+recovery.onTick();
     role.onTick();
     if (state.isClosed()) {
       return;
@@ -287,7 +301,7 @@ public final class RaftReplica implements RaftGroup {
 
   private void onVoteRequest(int candidateNodeId, VoteRequest request) {
     if (!request.last().reaches(state.getLastPosition())) {
-      campaignOnBehalfOf(candidateNodeId);
+      campaignOnBehalfOf(candidateNodeId, request);
       return;
     }
     if (!recovery.permitsVoteFor(request.last())) {
@@ -312,9 +326,10 @@ public final class RaftReplica implements RaftGroup {
    * too short. A failed node's last frame reaches one peer for all groups alike, so that peer would
    * otherwise get all of the node's leaderships.
    */
-  private void campaignOnBehalfOf(int candidateNodeId) {
-    if (role instanceof Follower follower
-        && follower.hasLostLeader()
+  private void campaignOnBehalfOf(int candidateNodeId, VoteRequest request) {
+// A takeover has no pre-vote, and has already deposed the leader.
+boolean isTermVacant = !request.preVote() && state.getVotedFor() == HardState.NO_VOTE && !role.hasLiveLeader() && !state.isCampaignDeferred();
+if (role instanceof Follower follower && (follower.hasLostLeader() || isTermVacant)
         && state.getTicksSinceSync() <= 1) {
       onElectionTimeout();
       successorNodeId = candidateNodeId;

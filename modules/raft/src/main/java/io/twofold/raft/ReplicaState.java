@@ -44,7 +44,8 @@ final class ReplicaState {
   private long membershipVersion;
   private int pendingSyncCount;
   private int ticksSinceSync;
-  private boolean closed;
+  private boolean campaignDeferred;
+private boolean closed;
 
   ReplicaState(RaftOptions options, EventLoop loop, GroupLog log, MeterRegistry meters) {
     this.nodeId = loop.nodeId();
@@ -129,7 +130,11 @@ final class ReplicaState {
     placement = newPlacement;
   }
 
-  long getTerm() {
+  boolean isCampaignDeferred() { return campaignDeferred; }
+
+void setCampaignDeferred(boolean deferred) { campaignDeferred = deferred; }
+
+long getTerm() {
     return hardState.term;
   }
 

@@ -243,7 +243,11 @@ final class ScriptedReplica implements RaftGroup {
     confirmations.add(callback);
   }
 
-  @Override
+  @Override public void takeOverLeadership() {}
+
+@Override public void setCampaignDeferred(boolean deferred) {}
+
+@Override
   public void transferLeadership(int targetNodeId) {}
 
   @Override

@@ -52,6 +52,7 @@ public final class Topology {
   private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
+private static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
 
   private final NodeRuntime runtime;
   private final ClusterConfig config;
@@ -63,7 +64,8 @@ public final class Topology {
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
-  private final Rebalancer rebalancer;
+  private final LinkMonitor links;
+private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
   private final Administration administration;
@@ -89,7 +91,8 @@ public final class Topology {
     loop = runtime.loops().getFirst();
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
-    rebalancer =
+    links = new LinkMonitor(loop, LINK_REPORT_ADDRESS);
+rebalancer =
         new Rebalancer(
             peers,
             shard -> directory.getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER,
@@ -189,10 +192,12 @@ public final class Topology {
     return peers.isReachable(nodeId);
   }
 
-  /** Returns whether a node is reachable, is not stopping and has disk space. */
+  public LinkMonitor getLinks() { return links; }
+
+/** Returns whether a node is reachable, unimpaired, is not stopping and has disk space. */
   public boolean canLead(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);
-    return heartbeat != null && !heartbeat.declinesLeadership();
+    return heartbeat != null && !heartbeat.declinesLeadership() && !links.isImpaired(nodeId);
   }
 
   /** Returns how many shards a node leads, according to its last heartbeat. */
@@ -293,7 +298,7 @@ public final class Topology {
   private void onHeartbeatInterval() {
     peers.onHeartbeatInterval();
     hasRequestedMetadata = false;
-    directory.onHeartbeatInterval();
+    directory.onHeartbeatInterval(); links.onHeartbeatInterval();
     queueHeartbeat();
     rebalanceIfLeader();
     surveyIfReplicaIsMissing();
@@ -375,6 +380,7 @@ public final class Topology {
       setAddress(member.node());
       peers.addNode(member.id());
     }
+links.setMembers(metadata.members().stream().filter(member -> member.state() != NodeState.REMOVED).map(Member::node).toList());
     requireNonNull(listener).onMetadata(metadata, isMetadataCurrent);
     queueHeartbeat();
   }

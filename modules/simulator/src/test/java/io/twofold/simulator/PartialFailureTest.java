@@ -1,0 +1,158 @@
+package io.twofold.simulator;
+
+import static io.twofold.simulation.CrashMode.POWER_LOSS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.NodeState;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.raft.log.LogSettings;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedNode;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.topology.NodeConfig;
+import io.twofold.topology.TopologySettings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults that leave every Raft leader its quorum. Nodes 0 to 2 coordinate, 6 to 8 hold documents. */
+class PartialFailureTest {
+  private static final List<Integer> COORDINATORS = List.of(0, 1, 2);
+  private static final List<Integer> DOCUMENT_NODES = List.of(6, 7, 8);
+  private static final int GATEWAY = 2;
+  private static final int RECOVERY_MS = 1_500;
+
+  private final SimulatedWorld world = new SimulatedWorld(1);
+  private final SimulatedCluster cluster = startCluster();
+  private int transactionCount;
+
+  @Test
+  void storeNodeThatNoCoordinatorReachesLosesItsLeaderships() {
+    world.network().partition(COORDINATORS, List.of(6));
+    assertThatServiceAvoids(6);
+  }
+
+  @Test
+  void coordinatorNodeThatReachesNoDocumentNodeLosesItsLeaderships() {
+    world.network().partition(List.of(0), DOCUMENT_NODES);
+    assertThatServiceAvoids(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void linkCutInOneDirectionCostsOneEndItsLeaderships(boolean towardStore) {
+    world.network().blockOneWay(towardStore ? 0 : 6, towardStore ? 6 : 0);
+    assertThatServiceAvoids(6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void delayedNodeLosesItsLeaderships(int nodeId) {
+    world.network().setSendDelayMs(nodeId, 150);
+    assertThatServiceAvoids(nodeId);
+  }
+
+  @Test
+  void cutOffLeaderHandsOverWhileTheThirdReplicaIsDown() {
+    world.getNode(8).crash(POWER_LOSS);
+    world.runFor(RECOVERY_MS);
+    world.network().partition(COORDINATORS, List.of(6));
+    world.runFor(2_000);
+    assertThatEveryShardCommitsPromptly();
+  }
+
+  @Test
+  void uniformlySlowNetworkMovesNothing() {
+    List<String> leaders = listLeaders();
+    world.network().setLatencyUs(60_000, 70_000);
+    world.runFor(5_000);
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+    assertThat(listLeaders()).isEqualTo(leaders);
+  }
+
+  @Test
+  void crashAndGradualReturnOfACoordinatorDeposeNoStoreNode() {
+    world.getNode(0).crash(POWER_LOSS);
+    world.runFor(3_000);
+    world.network().partition(List.of(0), List.of(6));
+    world.getNode(0).start();
+    world.runFor(1_500);
+    world.network().heal();
+    cluster.waitUntilSettled();
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
+  @Test
+  void nodeThatIsWarmingUpLetsAWarmOneWinTheElections() {
+    cluster.hosts().get(7).setCompiling(true);
+    world.getNode(7).restart(POWER_LOSS);
+    world.runFor(RECOVERY_MS);
+    world.getNode(6).crash(POWER_LOSS);
+    world.runFor(1_000);
+    assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-7");
+  }
+
+  private SimulatedCluster startCluster() {
+    List<List<Role>> roles =
+        Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)
+            .flatMap(role -> Collections.nCopies(3, List.of(role)).stream())
+            .toList();
+    Settings settings =
+        Settings.DEFAULTS
+            .with(LogSettings.RETENTION_SIZE.key(), "256KiB")
+            .with(LogSettings.DISK_RESERVE.key(), "16KiB");
+    SimulatedCluster started =
+        new SimulatedCluster(
+            world, SimulatedCluster.createConfig(roles, new ShardCounts(3, 3, 6), 3, settings), 2);
+    started.waitUntilSettled();
+    started.changeSchema(new SchemaChange.CreateCollection("items"));
+    return started;
+  }
+
+  /** Checks that exactly the node's leaderships move, stay away, and return after the fault. */
+  private void assertThatServiceAvoids(int nodeId) {
+    long winCount = world.getCounter("twofold.raft.elections.won");
+    int leadershipCount = Collections.frequency(listLeaders(), "node-" + nodeId);
+    world.runFor(RECOVERY_MS);
+    assertThatEveryShardCommitsPromptly();
+    world.runFor(8_000);
+    assertThat(listLeaders()).doesNotContain("node-" + nodeId);
+    assertThat(world.getCounter("twofold.raft.elections.won")).isEqualTo(winCount + leadershipCount);
+
+    world.network().heal();
+    world.network().setSendDelayMs(nodeId, 0);
+    cluster.waitUntilSettled();
+  }
+
+  private void assertThatEveryShardCommitsPromptly() {
+    List<Operation> operations = new ArrayList<>();
+    IntStream.range(0, 30).forEach(key -> operations.add(new Operation.DocumentPut("items", "key-" + key, "{}")));
+    for (int i = 0; i < 12; i++) {
+      long startMs = world.nowMs();
+      Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
+      Reply reply = cluster.waitFor("a reply arrives", cluster.hosts().get(GATEWAY).node().transactions().submit(request));
+      assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
+      assertThat(world.nowMs() - startMs).isLessThan(50);
+    }
+  }
+
+  private List<String> listLeaders() {
+    return cluster.hosts().get(GATEWAY).node().cluster().getStatus().join().shards().stream()
+        .map(shard -> shard.leader())
+        .toList();
+  }
+}

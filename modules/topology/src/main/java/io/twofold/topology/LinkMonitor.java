@@ -1,0 +1,167 @@
+package io.twofold.topology;
+
+import io.twofold.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the <em>impaired</em> nodes, which should not lead because links between coordinators and
+ * participants are cut or slow. Raft cannot notice that, since a shard's replicas may still reach
+ * each other in time.
+ *
+ * <p>Each node reports its impaired links to all others and takes a cover of the reported graph. So
+ * a node's peers reach the verdict without its help. Runs on one loop, except for the queries.
+ */
+public final class LinkMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(LinkMonitor.class);
+
+  /** A slow link exceeds this time, and also a multiple of the cluster's median. */
+  private static final long MIN_SLOW_ROUND_TRIP_MS = 75;
+
+  private static final int SLOW_ROUND_TRIP_FACTOR = 4;
+
+  /** The first reports of a dead node would otherwise count against their senders. */
+  private static final int VERDICT_DELAY_INTERVALS = 3;
+
+  /** For this long a returning node, and not the last peer that it reaches, covers its links. */
+  private static final int SUSPICION_INTERVALS = 30;
+
+  private final EventLoop loop;
+  private final int address;
+  private final Map<Integer, NodeConfig> nodes = new TreeMap<>();
+  private final Map<Integer, Link> links = new TreeMap<>();
+
+  /** For each node of the present cover, the number of consecutive intervals in it. */
+  private final Map<Integer, Integer> coverDurations = new TreeMap<>();
+
+  private final Map<Integer, Long> suspicionEndIntervals = new TreeMap<>();
+  private long interval;
+  private volatile Set<Integer> impairedNodeIds = Set.of();
+  private volatile boolean isCutOff;
+
+  LinkMonitor(EventLoop loop, int address) {
+    this.loop = loop;
+    this.address = address;
+    loop.register(address, (senderNodeId, reader) -> onReport(senderNodeId, LinkReport.decode(reader)));
+  }
+
+  /** Returns whether transactions would suffer if this node led a shard. Thread-safe. */
+  public boolean isImpaired(int nodeId) {
+    return impairedNodeIds.contains(nodeId);
+  }
+
+  /** Returns whether the local node is impaired by cut links, and not by slowness. Thread-safe. */
+  public boolean isCutOff() {
+    return isCutOff;
+  }
+
+  void setMembers(List<NodeConfig> members) {
+    nodes.clear();
+    members.forEach(node -> nodes.put(node.id(), node));
+    links.keySet().retainAll(nodes.keySet());
+    nodes.keySet().forEach(nodeId -> links.computeIfAbsent(nodeId, _ -> new Link(loop.nowMs())));
+    links.remove(loop.nodeId());
+  }
+
+  void onHeartbeatInterval() {
+    interval++;
+    long medianRoundTripMs = computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
+    long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
+    links.values().forEach(link -> link.onInterval(maxRoundTripMs));
+    List<Integer> impairedPeerIds = listImpairedPeers();
+    links.forEach(
+        (nodeId, link) ->
+            loop.send(nodeId, address, link.createReport(loop.nowMs(), medianRoundTripMs, impairedPeerIds)));
+    publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
+  }
+
+  private void onReport(int senderNodeId, LinkReport report) {
+    Link link = links.get(senderNodeId);
+    if (link != null) {
+      link.onReport(report, loop.nowMs());
+    }
+  }
+
+  /** A wide-area or overloaded cluster is slow everywhere, and moving leaders would not help. */
+  private long computeMaxRoundTripMs(long ownMedianMs) {
+    List<Long> medians = new ArrayList<>(List.of(ownMedianMs));
+    for (Link link : links.values()) {
+      LinkReport report = link.findReport();
+      if (report != null) {
+        medians.add(report.medianRoundTripMs());
+      }
+    }
+    return Math.max(MIN_SLOW_ROUND_TRIP_MS, SLOW_ROUND_TRIP_FACTOR * computeMedian(medians));
+  }
+
+  private List<Integer> listImpairedPeers() {
+    NodeConfig self = nodes.get(loop.nodeId());
+    List<Integer> peerIds = new ArrayList<>();
+    for (NodeConfig peer : nodes.values()) {
+      Link link = links.get(peer.id());
+      if (self != null && link != null && link.isImpaired() && ImpairedLinks.carriesTransactions(self, peer)) {
+        peerIds.add(peer.id());
+      }
+    }
+    return peerIds;
+  }
+
+  private ImpairedLinks collectImpairedLinks(List<Integer> impairedPeerIds) {
+    ImpairedLinks graph = new ImpairedLinks(nodes);
+    impairedPeerIds.forEach(peerId -> graph.addLink(loop.nodeId(), peerId));
+    links.forEach(
+        (nodeId, link) -> {
+          LinkReport report = link.findReport();
+          if (report != null) {
+            report.impairedPeerIds().forEach(peerId -> graph.addLink(nodeId, peerId));
+          }
+        });
+    return graph;
+  }
+
+  private Set<Integer> findImpairedNodes(ImpairedLinks graph) {
+    suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
+    Set<Integer> cover = graph.findCover(suspicionEndIntervals.keySet());
+    coverDurations.keySet().retainAll(cover);
+    Set<Integer> verdict = new TreeSet<>();
+    for (int nodeId : cover) {
+      if (coverDurations.merge(nodeId, 1, Integer::sum) >= VERDICT_DELAY_INTERVALS) {
+        verdict.add(nodeId);
+      }
+    }
+    // Only a node's own share renews a suspicion, so all nodes converge on the same cover.
+    for (int nodeId : graph.findCover(Set.of())) {
+      if (verdict.contains(nodeId)) {
+        suspicionEndIntervals.put(nodeId, interval + SUSPICION_INTERVALS);
+      }
+    }
+    return verdict;
+  }
+
+  private void publishVerdict(Set<Integer> verdict, List<Integer> impairedPeerIds) {
+    if (!verdict.equals(impairedNodeIds)) {
+      LOG.info("node {} finds nodes {} impaired by cut or slow links", loop.nodeId(), verdict);
+      impairedNodeIds = verdict;
+    }
+    isCutOff =
+        verdict.contains(loop.nodeId())
+            && impairedPeerIds.stream()
+                .filter(peerId -> !verdict.contains(peerId))
+                .map(links::get)
+                .anyMatch(link -> link != null && link.isCut());
+  }
+
+  /** Returns the lower median, or 0 of no values. */
+  private static long computeMedian(List<Long> values) {
+    List<Long> sorted = new ArrayList<>(values);
+    Collections.sort(sorted);
+    return sorted.isEmpty() ? 0 : sorted.get((sorted.size() - 1) / 2);
+  }
+}

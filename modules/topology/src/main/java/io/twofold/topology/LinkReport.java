@@ -1,0 +1,42 @@
+package io.twofold.topology;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
+import java.util.List;
+
+/**
+ * What a node tells each peer about its links, once in each heartbeat interval. Times are those of
+ * a monotonic clock, and only the node that took one compares it.
+ *
+ * @param echoedSendTimeMs the {@code sendTimeMs} of the receiver's last report
+ * @param echoDelayMs how long ago that report arrived
+ * @param medianRoundTripMs over the sender's links
+ * @param impairedPeerIds the nodes whose links to the sender carry transactions and are impaired
+ */
+record LinkReport(
+    long sendTimeMs,
+    long echoedSendTimeMs,
+    long echoDelayMs,
+    long medianRoundTripMs,
+    List<Integer> impairedPeerIds)
+    implements Message {
+  static LinkReport decode(ByteReader reader) {
+    return new LinkReport(
+        reader.readLong(),
+        reader.readLong(),
+        reader.readVarint(),
+        reader.readVarint(),
+        reader.readList(ByteReader::readVarintAsInt));
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    writer
+        .writeLong(sendTimeMs)
+        .writeLong(echoedSendTimeMs)
+        .writeVarint(echoDelayMs)
+        .writeVarint(medianRoundTripMs)
+        .writeList(impairedPeerIds, (nodeId, output) -> output.writeVarint(nodeId));
+  }
+}

@@ -150,6 +150,17 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R25 | Commit when the body returns, whatever failed in it | `TransactionRunner` | `TransactionRunnerTest.invalidCommitIsNotFollowedByAnEmptyOne` |
 | R25 | A successful step clears an earlier failure | `client.Transaction` | `TransactionRunnerTest.invalidStepThatTheBodyCatchesPreventsTheImplicitCommit` |
 | R25 | A step that throws before it is sent is no failure | `client.Transaction` | `TransactionRunnerTest.stepThatThrowsBeforeItIsSentPreventsTheImplicitCommit` |
+| R21 | Set a floor although a majority is empty | `DiskRecovery` | `DiskRecoveryTest.groupWhoseDisksAreAllEmptyIsNotFoundedAgain` |
+| R22 | Accept an earlier incarnation | `ReplicaState` | `IncarnationTest.formerHostAndStaleReplicaElectNobody` |
+| R22 | Forget the accepted numbers at a restart | `HardState` | `IncarnationTest.acceptedIncarnationSurvivesARestartOfTheVoter` |
+| R22 | Answer a probe before its number is synced | `ProbeResponder` | `IncarnationTest.probeIsAnsweredOnlyOnceItsIncarnationIsDurable` |
+| R22 | Recover without learning the peers' numbers | `DiskRecovery` | `IncarnationTest.voterWithAnEmptyDiskLearnsTheIncarnationsFromAnyPeer` |
+| R22 | Ignore the numbers in a configuration entry | `ReplicaState` | `IncarnationTest.voterThatJoinedAfterTheMoveRefusesTheFormerHost` |
+| R22 | Trust a learner's witness | `DiskRecovery` | `IncarnationTest.learnerProbesDespiteItsWitness` |
+| R22 | Do not probe after a refusal | `DiskRecovery` | `IncarnationTest.formerHostAndStaleReplicaElectNobody` |
+| R22 | Give the witness the number below the floor | `ReplicaState` | `IncarnationTest.witnessDoesNotResumeAnIncarnationBelowItsFloor` |
+| R22 | Trust a witness on a disk | `SharedMemoryWitness` | `SharedMemoryWitnessTest.directoryOnADiskProvesNothing` |
+| R22 | Keep a proposed number that was too low | `DiskRecovery` | None, and none can: its first message is refused, and it probes again |
 
 ## Known kinds of fault
 

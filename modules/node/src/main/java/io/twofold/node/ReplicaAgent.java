@@ -37,7 +37,7 @@ final class ReplicaAgent {
   private static final int MAX_WARM_UP_POLLS = 100;
 
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
-private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
+  private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
 
   private final ShardId shard;
   private final EventLoop loop;
@@ -51,7 +51,7 @@ private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
   private int returnRank;
   private boolean hasRoleMoves;
   private long nextTakeoverMs = Long.MIN_VALUE;
-private int warmUpPolls;
+  private int warmUpPolls;
   private boolean reportingMove;
 
   ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
@@ -131,14 +131,15 @@ private int warmUpPolls;
         .updatePlacement(new KnownPlacement(metadataVersion, leaderOrder, placement.getHolders()));
     RaftStatus status = getRaft().getStatus();
     getRaft().setCampaignDeferred(hasBetterCandidate(status));
-if (status.leaderNodeId() != loop.nodeId()) {
+    if (status.leaderNodeId() != loop.nodeId()) {
       preferredReadyPolls = 0;
-takeOverFromImpairedLeader(status);topology.setWarning(shard, status.stallReason());
+      takeOverFromImpairedLeader(status);
+      topology.setWarning(shard, status.stallReason());
       return;
     }
     topology.setWarning(shard, describeLaggingVoters(status));
     if (topology.isShortOfSpace() || topology.getLinks().isCutOff()) {
-// This leader fails transactions that another voter could serve.
+      // This leader fails transactions that another voter could serve.
       transferToAnyReadyVoter(status);
     }
 
@@ -151,28 +152,36 @@ takeOverFromImpairedLeader(status);topology.setWarning(shard, status.stallReason
   }
 
   private boolean hasBetterCandidate(RaftStatus status) {
-return listOtherVoters(status).stream().anyMatch(nodeId -> rateCandidate(nodeId) > rateCandidate(loop.nodeId()));
-}
+    return listOtherVoters(status).stream()
+        .anyMatch(nodeId -> rateCandidate(nodeId) > rateCandidate(loop.nodeId()));
+  }
 
-/** A node that has just started would run the leader's code interpreted. */
-private int rateCandidate(int nodeId) {
-boolean isCold = topology.isWarmingUp(nodeId) && topology.countLeaderships(nodeId) == 0;
-return !topology.canLead(nodeId) ? 0 : isCold ? 1 : 2;
-}
+  /** A node that has just started would run the leader's code interpreted. */
+  private int rateCandidate(int nodeId) {
+    boolean isCold = topology.isWarmingUp(nodeId) && topology.countLeaderships(nodeId) == 0;
+    return !topology.canLead(nodeId) ? 0 : isCold ? 1 : 2;
+  }
 
-/**
- * The first successor takes over, provided that the leader is the only voter with a fault. After a second fault, a slow leader is more likely overloaded, and its load would overwhelm the successor too.
- */
-private void takeOverFromImpairedLeader(RaftStatus status) {
-if (!topology.getLinks().isImpaired(status.leaderNodeId()) || loop.nowMs() < nextTakeoverMs) { return; }
-List<Integer> successors = leaderOrder.stream().filter(nodeId -> nodeId != status.leaderNodeId()).toList();
-if (successors.size() > 1 && successors.getFirst() == loop.nodeId() && successors.stream().allMatch(topology::canLead)) {
-nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
-getRaft().takeOverLeadership();
-}
-}
+  /**
+   * The first successor takes over, provided that the leader is the only voter with a fault. After
+   * a second fault, a slow leader is more likely overloaded, and its load would overwhelm the
+   * successor too.
+   */
+  private void takeOverFromImpairedLeader(RaftStatus status) {
+    if (!topology.getLinks().isImpaired(status.leaderNodeId()) || loop.nowMs() < nextTakeoverMs) {
+      return;
+    }
+    List<Integer> successors =
+        leaderOrder.stream().filter(nodeId -> nodeId != status.leaderNodeId()).toList();
+    if (successors.size() > 1
+        && successors.getFirst() == loop.nodeId()
+        && successors.stream().allMatch(topology::canLead)) {
+      nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
+      getRaft().takeOverLeadership();
+    }
+  }
 
-private void advanceMove(ShardPlacement.Move move, RaftStatus status) {
+  private void advanceMove(ShardPlacement.Move move, RaftStatus status) {
     if (status.membershipVersion() < move.version()) {
       if (warmUpPolls < MAX_WARM_UP_POLLS && shouldWaitForWarmUp(move, status)) {
         warmUpPolls++;

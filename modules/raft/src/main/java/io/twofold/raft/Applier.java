@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 final class Applier {
   private static final int SLICE_BYTES = 1 << 20;
   private static final int MAX_BACKLOG_ENTRIES = 256;
-private static final long BACKPRESSURE_POLL_MS = 2;
+  private static final long BACKPRESSURE_POLL_MS = 2;
 
   private final ReplicaState state;
   private final StateMachine stateMachine;
@@ -35,9 +35,11 @@ private static final long BACKPRESSURE_POLL_MS = 2;
   }
 
   /** Returns whether a backlog of committed entries would delay this replica's service. */
-boolean isBehind() { return state.getCommitIndex() - appliedIndex > MAX_BACKLOG_ENTRIES; }
+  boolean isBehind() {
+    return state.getCommitIndex() - appliedIndex > MAX_BACKLOG_ENTRIES;
+  }
 
-void pause() {
+  void pause() {
     paused = true;
   }
 

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An election timeout. The followers of a silent leader time out in their order of preference, so
- * that they do not split the vote. Without a leader, the timeout is random. A replica whose campaign is deferred times out after all others.
+ * that they do not split the vote. Without a leader, the timeout is random. A replica whose
+ * campaign is deferred times out after all others.
  */
 final class ElectionTimer {
   private final ReplicaState state;
@@ -33,7 +34,11 @@ final class ElectionTimer {
       elapsedTicks++;
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
-      expiry = state.loop.schedule(drawDelayMs() + (state.isCampaignDeferred() ? timeoutTicks * state.timing.tickMs() : 0), this::expire);
+      expiry =
+          state.loop.schedule(
+              drawDelayMs()
+                  + (state.isCampaignDeferred() ? timeoutTicks * state.timing.tickMs() : 0),
+              this::expire);
     }
   }
 

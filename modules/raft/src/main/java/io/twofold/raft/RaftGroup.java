@@ -21,13 +21,15 @@ public interface RaftGroup {
   /** Hands leadership to a voter once it has caught up. Does nothing on a follower. */
   void transferLeadership(int targetNodeId);
 
-/**
- * Campaigns at once against a live leader, which may be too slow to hand over. If this log is too short, the voter with the longer one wins and hands over. Does nothing unless this replica follows a leader and could serve.
- */
-void takeOverLeadership();
+  /**
+   * Campaigns at once against a live leader, which may be too slow to hand over. If this log is too
+   * short, the voter with the longer one wins and hands over. Does nothing unless this replica
+   * follows a leader and could serve.
+   */
+  void takeOverLeadership();
 
-/** Sets whether this replica lets the others campaign first, since its node would lead badly. */
-void setCampaignDeferred(boolean deferred);
+  /** Sets whether this replica lets the others campaign first, since its node would lead badly. */
+  void setCampaignDeferred(boolean deferred);
 
   /**
    * Moves the group toward {@code voters}: new members join as learners, and once they have caught

@@ -50,7 +50,7 @@ public final class RaftReplica implements RaftGroup {
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
-private boolean campaignDeferred;
+  private boolean campaignDeferred;
 
   /** The elections started since a leader was last known. Each lengthens the next timeout. */
   private int electionCount;
@@ -117,18 +117,20 @@ private boolean campaignDeferred;
   }
 
   @Override
-public void takeOverLeadership() {
-if (role instanceof Follower && role.hasLiveLeader() && canCampaign() && !applier.isBehind()) {
-state.logInfo("campaigning because leader " + role.getLeaderNodeId() + " is impaired");
-state.counters.takeovers().increment();
-becomeCandidate();
-}
-}
+  public void takeOverLeadership() {
+    if (role instanceof Follower && role.hasLiveLeader() && canCampaign() && !applier.isBehind()) {
+      state.logInfo("campaigning because leader " + role.getLeaderNodeId() + " is impaired");
+      state.counters.takeovers().increment();
+      becomeCandidate();
+    }
+  }
 
-@Override
-public void setCampaignDeferred(boolean deferred) { campaignDeferred = deferred; }
+  @Override
+  public void setCampaignDeferred(boolean deferred) {
+    campaignDeferred = deferred;
+  }
 
-@Override
+  @Override
   public void changeMembership(long version, List<Integer> voters) {
     if (role instanceof Leader leader) {
       leader.changeMembership(version, voters, true);
@@ -185,7 +187,7 @@ public void setCampaignDeferred(boolean deferred) { campaignDeferred = deferred;
   private void onTick() {
     state.onTick();
     state.setCampaignDeferred(campaignDeferred || applier.isBehind());
-recovery.onTick();
+    recovery.onTick();
     role.onTick();
     if (state.isClosed()) {
       return;
@@ -327,9 +329,14 @@ recovery.onTick();
    * otherwise get all of the node's leaderships.
    */
   private void campaignOnBehalfOf(int candidateNodeId, VoteRequest request) {
-// A takeover has no pre-vote, and has already deposed the leader.
-boolean isTermVacant = !request.preVote() && state.getVotedFor() == HardState.NO_VOTE && !role.hasLiveLeader() && !state.isCampaignDeferred();
-if (role instanceof Follower follower && (follower.hasLostLeader() || isTermVacant)
+    // A takeover has no pre-vote, and has already deposed the leader.
+    boolean isTermVacant =
+        !request.preVote()
+            && state.getVotedFor() == HardState.NO_VOTE
+            && !role.hasLiveLeader()
+            && !state.isCampaignDeferred();
+    if (role instanceof Follower follower
+        && (follower.hasLostLeader() || isTermVacant)
         && state.getTicksSinceSync() <= 1) {
       onElectionTimeout();
       successorNodeId = candidateNodeId;

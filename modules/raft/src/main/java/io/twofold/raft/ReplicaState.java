@@ -45,7 +45,7 @@ final class ReplicaState {
   private int pendingSyncCount;
   private int ticksSinceSync;
   private boolean campaignDeferred;
-private boolean closed;
+  private boolean closed;
 
   ReplicaState(RaftOptions options, EventLoop loop, GroupLog log, MeterRegistry meters) {
     this.nodeId = loop.nodeId();
@@ -130,11 +130,15 @@ private boolean closed;
     placement = newPlacement;
   }
 
-  boolean isCampaignDeferred() { return campaignDeferred; }
+  boolean isCampaignDeferred() {
+    return campaignDeferred;
+  }
 
-void setCampaignDeferred(boolean deferred) { campaignDeferred = deferred; }
+  void setCampaignDeferred(boolean deferred) {
+    campaignDeferred = deferred;
+  }
 
-long getTerm() {
+  long getTerm() {
     return hardState.term;
   }
 

@@ -273,7 +273,14 @@ class DiskRecoveryTest {
     assertThat(cluster.findLeaders()).isEmpty();
     assertThat(cluster.getStatus(1).stallReason()).contains("lost", "nodes [1, 2] are empty");
 
+    Cancellable survivorRequests =
+        cluster.network.drop(
+            matchMessages(VoteRequest.class).and(sent -> sent.senderNodeId() == 3));
     List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk());
+    cluster.world.runFor(3_000);
+    assertThat(cluster.findLeaders()).isEmpty();
+
+    survivorRequests.cancel();
     cluster.awaitConvergence();
     assertThat(cluster.getStateMachine(1).getCommands()).hasSize(5);
   }

@@ -77,20 +77,24 @@ class IncarnationTest {
     assertThatReturnElectsNobody(formerHost, 1);
   }
 
-  @Test void witnessDoesNotResumeAnIncarnationBelowItsFloor() {
-FormerHost formerHost = moveAndConverge(2);
-commitWithout(3);
-Cancellable lostAppends = cluster.network.drop(matchMessages(Append.class));
-cluster.returnToHost(formerHost);
-cluster.waitUntil("node 2 is below its floor", () -> String.valueOf(cluster.getStatus(2).stallReason()).contains("catching up")); cluster.world.runFor(10);
-cluster.getNode(1).crash(PROCESS_KILL);
-cluster.getNode(2).restart(PROCESS_KILL);
-lostAppends.cancel();
-cluster.world.runFor(3_000);
-assertThat(cluster.findLeaders()).isEmpty();
-}
+  @Test
+  void witnessDoesNotResumeAnIncarnationBelowItsFloor() {
+    FormerHost formerHost = moveAndConverge(2);
+    commitWithout(3);
+    Cancellable lostAppends = cluster.network.drop(matchMessages(Append.class));
+    cluster.returnToHost(formerHost);
+    cluster.waitUntil(
+        "node 2 is below its floor",
+        () -> String.valueOf(cluster.getStatus(2).stallReason()).contains("catching up"));
+    cluster.world.runFor(10);
+    cluster.getNode(1).crash(PROCESS_KILL);
+    cluster.getNode(2).restart(PROCESS_KILL);
+    lostAppends.cancel();
+    cluster.world.runFor(3_000);
+    assertThat(cluster.findLeaders()).isEmpty();
+  }
 
-@Test
+  @Test
   void learnerProbesDespiteItsWitness() {
     cluster.startNode(4);
     cluster.getGroup(1).addLearners(1, List.of(1, 2, 4));

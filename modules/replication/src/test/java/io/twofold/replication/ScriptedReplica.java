@@ -243,11 +243,13 @@ final class ScriptedReplica implements RaftGroup {
     confirmations.add(callback);
   }
 
-  @Override public void takeOverLeadership() {}
+  @Override
+  public void takeOverLeadership() {}
 
-@Override public void setCampaignDeferred(boolean deferred) {}
+  @Override
+  public void setCampaignDeferred(boolean deferred) {}
 
-@Override
+  @Override
   public void transferLeadership(int targetNodeId) {}
 
   @Override

@@ -23,7 +23,7 @@ public final class SimulatedNetwork {
   private final LongOpenHashSet isolatedNodeIds = new LongOpenHashSet();
   private final Long2LongOpenHashMap lastArrivalUsByLink = new Long2LongOpenHashMap();
   private final Long2LongOpenHashMap sendDelaysUsByNode = new Long2LongOpenHashMap();
-private final CRC32C payloadChecksum = new CRC32C();
+  private final CRC32C payloadChecksum = new CRC32C();
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyUs = 100;
   private long maxLatencyUs = 500;
@@ -48,9 +48,11 @@ private final CRC32C payloadChecksum = new CRC32C();
   }
 
   /** Adds a delay to all that one node sends to the others. */
-public void setSendDelayMs(int nodeId, long delayMs) { sendDelaysUsByNode.put(nodeId, delayMs * 1000); }
+  public void setSendDelayMs(int nodeId, long delayMs) {
+    sendDelaysUsByNode.put(nodeId, delayMs * 1000);
+  }
 
-/** Drops the messages of one direction, including those in flight. */
+  /** Drops the messages of one direction, including those in flight. */
   public void blockOneWay(int senderNodeId, int receiverNodeId) {
     blockedLinks.add(toLink(senderNodeId, receiverNodeId));
   }
@@ -123,8 +125,12 @@ public void setSendDelayMs(int nodeId, long delayMs) { sendDelaysUsByNode.put(no
       }
     }
     for (List<Envelope> frame : frames) {
-      int sender = frame.getFirst().senderNodeId(); int receiver = frame.getFirst().receiverNodeId(); long link = toLink(sender, receiver);
-      long latencyUs = random.nextLong(minLatencyUs, maxLatencyUs + 1) + (sender == receiver ? 0 : sendDelaysUsByNode.get(sender));
+      int sender = frame.getFirst().senderNodeId();
+      int receiver = frame.getFirst().receiverNodeId();
+      long link = toLink(sender, receiver);
+      long latencyUs =
+          random.nextLong(minLatencyUs, maxLatencyUs + 1)
+              + (sender == receiver ? 0 : sendDelaysUsByNode.get(sender));
       long arrivalUs = Math.max(events.nowUs() + latencyUs, lastArrivalUsByLink.get(link));
       lastArrivalUsByLink.put(link, arrivalUs);
       events.add(arrivalUs - events.nowUs(), null, () -> frame.forEach(this::arrive));

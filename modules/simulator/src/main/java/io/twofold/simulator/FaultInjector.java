@@ -120,8 +120,8 @@ final class FaultInjector {
       case PARTITION -> network.partition();
       case ONE_WAY_PARTITION -> network.partitionOneWay(host);
       case PARTIAL_PARTITION -> network.cutSomeLinks(host);
-case SLOW_NETWORK -> network.delayMessages(host);
-case UNRELIABLE_NETWORK -> network.degrade();
+      case SLOW_NETWORK -> network.delayMessages(host);
+      case UNRELIABLE_NETWORK -> network.degrade();
       case HOLD_MESSAGES -> network.holdMessages(host);
       case REPLAY_MESSAGES -> network.replayMessages(host);
       case DEPOSE_LEADER -> network.deposeLeader(host, shard);

@@ -61,16 +61,19 @@ final class NetworkFaultInjector {
   }
 
   Runnable cutSomeLinks(Host host) {
-int peers = random.nextInt();
-return block((sender, receiver) -> (sender == host.id() && contains(peers, receiver)) || (receiver == host.id() && contains(peers, sender)));
-}
+    int peers = random.nextInt();
+    return block(
+        (sender, receiver) ->
+            (sender == host.id() && contains(peers, receiver))
+                || (receiver == host.id() && contains(peers, sender)));
+  }
 
-Runnable delayMessages(Host host) {
-network.setSendDelayMs(host.id(), choices.pick(30, 150, 400));
-return () -> network.setSendDelayMs(host.id(), 0);
-}
+  Runnable delayMessages(Host host) {
+    network.setSendDelayMs(host.id(), choices.pick(30, 150, 400));
+    return () -> network.setSendDelayMs(host.id(), 0);
+  }
 
-Runnable degrade() {
+  Runnable degrade() {
     network.setFaults(
         new NetworkFaults(
             choices.pick(0, 2, 20) / 100.0,

@@ -3,23 +3,15 @@ package io.twofold.simulator;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.model.ClusterChange;
-import io.twofold.model.ClusterStatus;
-import io.twofold.model.NodeState;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
-import io.twofold.model.ShardId;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Settings;
-import io.twofold.simulation.CrashMode;
-import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.topology.NodeConfig;
-import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -29,7 +21,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Faults that leave every Raft leader its quorum. Nodes 0 to 2 coordinate, 6 to 8 hold documents. */
+/**
+ * Faults that leave every Raft leader its quorum. Nodes 0 to 2 coordinate, 6 to 8 hold documents.
+ */
 class PartialFailureTest {
   private static final List<Integer> COORDINATORS = List.of(0, 1, 2);
   private static final List<Integer> DOCUMENT_NODES = List.of(6, 7, 8);
@@ -131,7 +125,8 @@ class PartialFailureTest {
     assertThatEveryShardCommitsPromptly();
     world.runFor(8_000);
     assertThat(listLeaders()).doesNotContain("node-" + nodeId);
-    assertThat(world.getCounter("twofold.raft.elections.won")).isEqualTo(winCount + leadershipCount);
+    assertThat(world.getCounter("twofold.raft.elections.won"))
+        .isEqualTo(winCount + leadershipCount);
 
     world.network().heal();
     world.network().setSendDelayMs(nodeId, 0);
@@ -140,11 +135,15 @@ class PartialFailureTest {
 
   private void assertThatEveryShardCommitsPromptly() {
     List<Operation> operations = new ArrayList<>();
-    IntStream.range(0, 30).forEach(key -> operations.add(new Operation.DocumentPut("items", "key-" + key, "{}")));
+    IntStream.range(0, 30)
+        .forEach(key -> operations.add(new Operation.DocumentPut("items", "key-" + key, "{}")));
     for (int i = 0; i < 12; i++) {
       long startMs = world.nowMs();
       Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
-      Reply reply = cluster.waitFor("a reply arrives", cluster.hosts().get(GATEWAY).node().transactions().submit(request));
+      Reply reply =
+          cluster.waitFor(
+              "a reply arrives",
+              cluster.hosts().get(GATEWAY).node().transactions().submit(request));
       assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
       assertThat(world.nowMs() - startMs).isLessThan(50);
     }

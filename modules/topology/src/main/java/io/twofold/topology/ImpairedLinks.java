@@ -32,7 +32,8 @@ final class ImpairedLinks {
   }
 
   private static final Comparator<Vertex> COVER_PRIORITY =
-      Comparator.comparingDouble((Vertex vertex) -> (double) vertex.uncoveredCount / vertex.linkCount)
+      Comparator.comparingDouble(
+              (Vertex vertex) -> (double) vertex.uncoveredCount / vertex.linkCount)
           .thenComparing(vertex -> vertex.node.canHold(Role.COORDINATOR))
           .thenComparingInt(vertex -> vertex.node.id());
 
@@ -54,7 +55,6 @@ final class ImpairedLinks {
         && (participant.canHold(Role.ROW) || participant.canHold(Role.DOCUMENT));
   }
 
-
   /** Adds a link, unless one of its ends is not a member. */
   void addLink(int firstNodeId, int secondNodeId) {
     NodeConfig first = nodes.get(firstNodeId);
@@ -72,7 +72,9 @@ final class ImpairedLinks {
   Set<Integer> findCover(Set<Integer> suspectIds) {
     Set<Integer> cover = new TreeSet<>(suspectIds);
     cover.retainAll(vertices.keySet());
-    vertices.values().forEach(vertex -> vertex.uncoveredCount = vertex.impairedPeerIds.cardinality());
+    vertices
+        .values()
+        .forEach(vertex -> vertex.uncoveredCount = vertex.impairedPeerIds.cardinality());
     List<Vertex> remaining = new ArrayList<>(vertices.values());
     cover.forEach(nodeId -> coverLinksOf(nodeId, remaining));
     while (!remaining.isEmpty()) {
@@ -91,6 +93,11 @@ final class ImpairedLinks {
   }
 
   private Vertex getVertex(NodeConfig node) {
-    return vertices.computeIfAbsent(node.id(), _ -> new Vertex(node, nodes.values().stream().filter(peer -> carriesTransactions(node, peer)).count()));
+    return vertices.computeIfAbsent(
+        node.id(),
+        _ ->
+            new Vertex(
+                node,
+                nodes.values().stream().filter(peer -> carriesTransactions(node, peer)).count()));
   }
 }

@@ -43,7 +43,8 @@ final class Link {
   void onInterval(long maxRoundTripMs) {
     intervalsSinceReport++;
     long overdueMs = (++intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS;
-    slowIntervalCount = Math.max(roundTripMs, overdueMs) > maxRoundTripMs ? slowIntervalCount + 1 : 0;
+    slowIntervalCount =
+        Math.max(roundTripMs, overdueMs) > maxRoundTripMs ? slowIntervalCount + 1 : 0;
   }
 
   LinkReport createReport(long nowMs, long medianRoundTripMs, List<Integer> impairedPeerIds) {

@@ -49,7 +49,8 @@ public final class LinkMonitor {
   LinkMonitor(EventLoop loop, int address) {
     this.loop = loop;
     this.address = address;
-    loop.register(address, (senderNodeId, reader) -> onReport(senderNodeId, LinkReport.decode(reader)));
+    loop.register(
+        address, (senderNodeId, reader) -> onReport(senderNodeId, LinkReport.decode(reader)));
   }
 
   /** Returns whether transactions would suffer if this node led a shard. Thread-safe. */
@@ -72,13 +73,17 @@ public final class LinkMonitor {
 
   void onHeartbeatInterval() {
     interval++;
-    long medianRoundTripMs = computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
+    long medianRoundTripMs =
+        computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
     links.values().forEach(link -> link.onInterval(maxRoundTripMs));
     List<Integer> impairedPeerIds = listImpairedPeers();
     links.forEach(
         (nodeId, link) ->
-            loop.send(nodeId, address, link.createReport(loop.nowMs(), medianRoundTripMs, impairedPeerIds)));
+            loop.send(
+                nodeId,
+                address,
+                link.createReport(loop.nowMs(), medianRoundTripMs, impairedPeerIds)));
     publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
   }
 
@@ -106,7 +111,10 @@ public final class LinkMonitor {
     List<Integer> peerIds = new ArrayList<>();
     for (NodeConfig peer : nodes.values()) {
       Link link = links.get(peer.id());
-      if (self != null && link != null && link.isImpaired() && ImpairedLinks.carriesTransactions(self, peer)) {
+      if (self != null
+          && link != null
+          && link.isImpaired()
+          && ImpairedLinks.carriesTransactions(self, peer)) {
         peerIds.add(peer.id());
       }
     }

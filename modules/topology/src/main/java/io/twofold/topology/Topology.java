@@ -52,7 +52,7 @@ public final class Topology {
   private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
-private static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
+  private static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
 
   private final NodeRuntime runtime;
   private final ClusterConfig config;
@@ -65,7 +65,7 @@ private static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
   private final LinkMonitor links;
-private final Rebalancer rebalancer;
+  private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
   private final Administration administration;
@@ -92,7 +92,7 @@ private final Rebalancer rebalancer;
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
     links = new LinkMonitor(loop, LINK_REPORT_ADDRESS);
-rebalancer =
+    rebalancer =
         new Rebalancer(
             peers,
             shard -> directory.getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER,
@@ -192,9 +192,11 @@ rebalancer =
     return peers.isReachable(nodeId);
   }
 
-  public LinkMonitor getLinks() { return links; }
+  public LinkMonitor getLinks() {
+    return links;
+  }
 
-/** Returns whether a node is reachable, unimpaired, is not stopping and has disk space. */
+  /** Returns whether a node is reachable, unimpaired, is not stopping and has disk space. */
   public boolean canLead(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);
     return heartbeat != null && !heartbeat.declinesLeadership() && !links.isImpaired(nodeId);
@@ -298,7 +300,8 @@ rebalancer =
   private void onHeartbeatInterval() {
     peers.onHeartbeatInterval();
     hasRequestedMetadata = false;
-    directory.onHeartbeatInterval(); links.onHeartbeatInterval();
+    directory.onHeartbeatInterval();
+    links.onHeartbeatInterval();
     queueHeartbeat();
     rebalanceIfLeader();
     surveyIfReplicaIsMissing();
@@ -380,7 +383,11 @@ rebalancer =
       setAddress(member.node());
       peers.addNode(member.id());
     }
-links.setMembers(metadata.members().stream().filter(member -> member.state() != NodeState.REMOVED).map(Member::node).toList());
+    links.setMembers(
+        metadata.members().stream()
+            .filter(member -> member.state() != NodeState.REMOVED)
+            .map(Member::node)
+            .toList());
     requireNonNull(listener).onMetadata(metadata, isMetadataCurrent);
     queueHeartbeat();
   }

@@ -14,8 +14,10 @@ class SharedMemoryWitnessTest {
 
   @Test
   @EnabledOnOs(OS.LINUX)
-  void valueInAMemoryFileSystemOutlivesItsWriter() throws IOException {
+  void valueInAMemoryFileSystemOutlivesItsWriterUntilItIsDeleted() throws IOException {
     assertThat(writeAndReopen(Settings.DEFAULTS)).containsExactly(7);
+    assertThat(SharedMemoryWitness.open(CLUSTER_ID, 1, Settings.DEFAULTS).read()).isNull();
+    SharedMemoryWitness.deleteAll(CLUSTER_ID, Settings.DEFAULTS);
   }
 
   @Test
@@ -29,6 +31,7 @@ class SharedMemoryWitnessTest {
   private static byte[] writeAndReopen(Settings settings) throws IOException {
     try {
       SharedMemoryWitness.open(CLUSTER_ID, 1, settings).write(new byte[] {7});
+      assertThat(SharedMemoryWitness.open(CLUSTER_ID, 2, settings).read()).isNull();
       return SharedMemoryWitness.open(CLUSTER_ID, 1, settings).read();
     } finally {
       SharedMemoryWitness.deleteAll(CLUSTER_ID, settings);

@@ -251,22 +251,6 @@ class SystemRuntimeTest {
         .hasMessageContaining("cannot listen for peers on 127.0.0.1:" + port);
   }
 
-  @Test
-  void keepsTheWitnessAcrossARestartUntilItIsDeleted() throws Exception {
-    SystemRuntime first = startNode(1);
-    assertThat(first.witness().read()).isNull();
-    first.witness().write(new byte[] {4, 2});
-    first.close();
-
-    SystemRuntime second = startNode(1);
-    assertThat(second.witness().read()).containsExactly(4, 2);
-    assertThat(startNode(2).witness().read()).isNull();
-    second.close();
-
-    SystemRuntime.deleteWitnesses("test", createSettings());
-    assertThat(startNode(1).witness().read()).isNull();
-  }
-
   private void assertNothingArrives(SystemRuntime sender, int nodeId) throws Exception {
     Counter rejections = runtimes.getLast().meters().counter("twofold.network.rejections");
     while (rejections.count() < 2) {

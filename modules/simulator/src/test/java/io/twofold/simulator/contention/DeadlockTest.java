@@ -60,6 +60,10 @@ class DeadlockTest {
     for (int index = 0; index < length; index++) {
       int next = (index + 1) % length;
       replies.add(sessions.get(index).submitCommit(Counters.values()[next % 2].write(next, 1)));
+      if (index == 0) {
+        // Otherwise the second session may wound the third and commit before its own wound arrives.
+        cluster.world.runFor(MAX_BREAK_TIME_MS);
+      }
     }
 
     // The detector chooses the youngest, and wound-wait the one that blocks the oldest.

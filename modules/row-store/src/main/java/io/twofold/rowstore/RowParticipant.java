@@ -120,8 +120,13 @@ final class RowParticipant implements Participant<RowAttempt> {
         store.get(
             hold.getLock().getKey().bytes(),
             storedRow -> {
-              LockedRow.getOrAttach(hold).load(storedRow);
-              PrepareRecord.restoreReservations(hold, adds);
+              if (storedRow == null && findLayout(hold.getLock().getKey().bytes()) == null) {
+                // An external database drops a table without waiting for its prepared attempts.
+                hold.setAttachment(null);
+              } else {
+                LockedRow.getOrAttach(hold).load(storedRow);
+                PrepareRecord.restoreReservations(hold, adds);
+              }
               onReadDone.run();
             });
       }

@@ -21,7 +21,17 @@ public final class RowKeys {
    */
   private static final byte RANGE_LOCK_KEYSPACE = 3;
 
+  /** With an external database: one transient record for each row that it may lack. */
+  public static final byte DIRTY_KEYSPACE = 8;
+
+  /** With an external database: how far flushing and loading have come. */
+  public static final byte EXTERNAL_STATE_KEYSPACE = 9;
+
   private RowKeys() {}
+
+  public static boolean isRowKey(byte[] key) {
+    return key.length > 0 && key[0] == ROW_KEYSPACE;
+  }
 
   public static byte[] encodeTablePrefix(int tableId) {
     ByteWriter writer = new ByteWriter(8).writeByte(ROW_KEYSPACE);

@@ -1,0 +1,55 @@
+package io.twofold.rowstore.external;
+
+import io.twofold.model.ShardId;
+import java.util.concurrent.Executor;
+import io.twofold.replication.ClusterContext;
+import io.twofold.model.Catalog;
+import io.twofold.runtime.EventLoop;
+import java.util.function.Predicate;
+import java.util.function.Consumer;
+import io.twofold.rowstore.format.TableLayout;
+/** Carries one shard's calls to its database's workers, and their results back to a loop. */
+record DatabaseLink(DatabaseWorkers workers, String foundingId, ShardId shard, ClusterContext context, EventLoop loop) {
+  /** Runs on a worker. */
+  interface Call<T> {
+    T run() throws DatabaseException;
+  }
+
+  DatabaseLink withLoop(EventLoop otherLoop) {
+    return new DatabaseLink(workers, foundingId, shard, context, otherLoop);
+  }
+
+  RowDatabase getDatabase() {
+    return workers.database();
+  }
+
+  Catalog getCatalog() {
+    return context.catalog().get();
+  }
+
+  RowDatabase.Caller createCaller() {
+    return new RowDatabase.Caller(foundingId, shard.index(), getCatalog());
+  }
+
+  /** Returns the test for this shard's keys in a table that other shards share. */
+  Predicate<byte[]> createKeyFilter(Catalog.Table table) {
+    TableLayout layout = new TableLayout(table);
+    return key -> layout.locateKey(key, context.shardCounts()).equals(shard);
+  }
+
+  String describeProblem(String problem) {
+    return "shard %s cannot use %s: %s".formatted(shard, getDatabase().getName(), problem);
+  }
+
+  <T> void submit(Executor executor, Call<T> call, Consumer<T> onResult, Consumer<DatabaseException> onFailure) {
+    executor.execute(
+        () -> {
+          try {
+            T result = call.run();
+            loop.execute(() -> onResult.accept(result));
+          } catch (DatabaseException e) {
+            loop.execute(() -> onFailure.accept(e));
+          }
+        });
+  }
+}

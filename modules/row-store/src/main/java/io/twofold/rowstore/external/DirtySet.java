@@ -1,0 +1,159 @@
+package io.twofold.rowstore.external;
+
+import io.twofold.runtime.ByteKey;
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.ArrayDeque;
+import java.util.stream.Stream;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.List;
+import io.twofold.rowstore.format.KeyCodec;
+import java.util.HashMap;
+import org.jspecify.annotations.Nullable;
+import io.twofold.replication.ReplicatedStore.Entry;
+
+/**
+ * The committed rows that the database may lack. Each is a transient record of the replicated
+ * store, and the leader also holds them in memory, in the order in which they are due.
+ */
+final class DirtySet {
+  /** The value of a deleted or absent row. A stored row is never empty. */
+  static final byte[] ABSENT = {};
+
+  static final byte[] FIRST_KEY = {RowKeys.DIRTY_KEYSPACE};
+  static final byte[] END_KEY = KeyCodec.getPrefixEnd(FIRST_KEY);
+
+  private static final int MAX_BATCH_ROW_COUNT = 2_000;
+  private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final int OVERHEAD_BYTES_PER_ROW = 160;
+
+  private final ReplicatedStore store;
+  private final Map<ByteKey, Row> rows = new HashMap<>();
+  private final ArrayDeque<Row> queue = new ArrayDeque<>();
+
+  /** The rows that are being flushed. Every other row is in {@link #queue}. */
+  private final List<Row> batch = new ArrayList<>();
+
+  private long batchTimeMs;
+  private long byteCount;
+
+  private static final class Row {
+    final ByteKey key;
+    final byte[] recordKey;
+    byte[] value = ABSENT;
+    long dirtySinceMs;
+    boolean isChangedSinceBatch;
+
+    Row(ByteKey key) {
+      this.key = key;
+      this.recordKey = replaceKeyspace(key.bytes(), RowKeys.DIRTY_KEYSPACE);
+    }
+
+    int getByteCount() {
+      return OVERHEAD_BYTES_PER_ROW + 2 * recordKey.length + value.length;
+    }
+  }
+
+  DirtySet(ReplicatedStore store, List<Entry> records) {
+    this.store = store;
+    records.stream().map(DirtySet::toRow).forEach(row -> putInMemory(row.key(), row.value()));
+  }
+
+  /** Returns the row that a stored record stands for. */
+  static Entry toRow(Entry record) {
+    return new Entry(replaceKeyspace(record.key(), RowKeys.ROW_KEYSPACE), record.value());
+  }
+
+  void put(byte[] key, byte[] value) {
+    store.putTransient(putInMemory(key, value).recordKey, value);
+  }
+
+  /** Returns the value of a dirty row, which may be {@link #ABSENT}, or null for any other. */
+  byte @Nullable [] find(ByteKey key) {
+    Row row = rows.get(key);
+    return row == null ? null : row.value;
+  }
+
+  List<Entry> listRows(RowRange range) {
+    return Stream.concat(batch.stream(), queue.stream())
+        .filter(row -> range.contains(row.key.bytes()))
+        .map(row -> new Entry(row.key.bytes(), row.value))
+        .toList();
+  }
+
+  int getRowCount() {
+    return rows.size();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  boolean hasFullBatch() {
+    return rows.size() >= MAX_BATCH_ROW_COUNT || byteCount >= MAX_BATCH_BYTES;
+  }
+
+  /** Returns for how long the row that is due first has waited. */
+  long getLagMs() {
+    Row first = batch.isEmpty() ? queue.peekFirst() : batch.getFirst();
+    return first == null ? 0 : store.loop().nowMs() - first.dirtySinceMs;
+  }
+
+  /** Returns the rows that are due first. {@link #clearBatch} or {@link #requeueBatch} follows. */
+  List<Entry> takeBatch() {
+    batchTimeMs = store.loop().nowMs();
+    List<Entry> entries = new ArrayList<>();
+    long batchBytes = 0;
+    while (!queue.isEmpty() && batch.size() < MAX_BATCH_ROW_COUNT && batchBytes < MAX_BATCH_BYTES) {
+      Row row = queue.removeFirst();
+      row.isChangedSinceBatch = false;
+      batch.add(row);
+      batchBytes += row.getByteCount();
+      entries.add(new Entry(row.key.bytes(), row.value));
+    }
+    return entries;
+  }
+
+  /** Removes the rows of the batch that the database has confirmed, unless they changed since. */
+  void clearBatch() {
+    for (Row row : batch) {
+      if (row.isChangedSinceBatch) {
+        row.dirtySinceMs = batchTimeMs;
+        queue.addLast(row);
+      } else {
+        rows.remove(row.key);
+        byteCount -= row.getByteCount();
+        store.deleteTransient(row.recordKey);
+      }
+    }
+    batch.clear();
+  }
+
+  void requeueBatch() {
+    batch.reversed().forEach(queue::addFirst);
+    batch.clear();
+  }
+
+  private Row putInMemory(byte[] key, byte[] value) {
+    Row row = rows.computeIfAbsent(new ByteKey(key), this::enqueueRow);
+    byteCount += value.length - row.value.length;
+    row.value = value;
+    row.isChangedSinceBatch = true;
+    return row;
+  }
+
+  private Row enqueueRow(ByteKey key) {
+    Row row = new Row(key);
+    row.dirtySinceMs = store.loop().nowMs();
+    byteCount += row.getByteCount();
+    queue.addLast(row);
+    return row;
+  }
+
+  private static byte[] replaceKeyspace(byte[] key, byte keyspace) {
+    byte[] copy = key.clone();
+    copy[0] = keyspace;
+    return copy;
+  }
+}

@@ -1,0 +1,187 @@
+package io.twofold.rowstore.external;
+
+import org.slf4j.LoggerFactory;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.external.ForwardingStore;
+import io.twofold.replication.ValueCache;
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.runtime.EventLoop;
+import io.twofold.model.Value;
+import io.twofold.model.ClusterStatus;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.List;
+import io.twofold.runtime.ByteKey;
+import java.util.Map;
+import io.twofold.model.TransactionError;
+import org.slf4j.Logger;
+import io.twofold.rowstore.StoreRestrictions;
+import io.twofold.replication.ReplicatedStore;
+import java.util.Objects;
+import io.twofold.rowstore.format.TableLayout;
+/**
+ * A row shard's store for one term, with the row keyspace moved to an external database. A read
+ * tries the cache, which every write updates, then the dirty set, and last the database.
+ */
+final class ExternalRowStore extends ForwardingStore implements StoreRestrictions {
+  private static final Logger LOG = LoggerFactory.getLogger(ExternalRowStore.class);
+  private static final int FLUSH_INTERVAL_MS = 100;
+  private static final long MAX_DIRTY_BYTES = 8 << 20;
+  private static final int MAX_PENDING_READ_COUNT = 8192;
+
+  private final DatabaseLink link;
+  private final EventLoop replicaLoop;
+  private final DatabaseMonitor monitor;
+  private final ValueCache cache;
+  private final DirtySet dirtySet;
+  private final Flusher flusher;
+  private final DatabaseReads reads;
+  private boolean isLoading = true;
+  private @Nullable String loggedProblem;
+
+  ExternalRowStore(ReplicatedStore store, DatabaseLink replicaLink, DatabaseMonitor monitor, FlushState state, List<Entry> dirtyRecords) {
+    super(store);
+    this.link = replicaLink.withLoop(store.loop());
+    this.replicaLoop = replicaLink.loop();
+    this.monitor = monitor;
+    this.cache = store.getCache();
+    this.dirtySet = new DirtySet(store, dirtyRecords);
+    this.flusher = new Flusher(store, link, dirtySet, state);
+    this.reads = new DatabaseReads(link, flusher, dirtySet, cache);
+  }
+
+  /** Starts to flush, and runs {@code onReady} once the store may be used. */
+  void start(Runnable onReady) {
+    onClose(() -> monitor.report(shard(), null));
+    loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
+    onFlushInterval();
+    new RestoredRowLoader(delegate, this, () -> {
+              isLoading = false;
+              onReady.run();
+            }).start();
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    if (RowKeys.isRowKey(key)) {
+      writeRow(key, value);
+    } else {
+      delegate.put(key, value);
+    }
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    if (RowKeys.isRowKey(key)) {
+      writeRow(key, DirtySet.ABSENT);
+    } else {
+      delegate.delete(key);
+    }
+  }
+
+  @Override
+  public void putTransient(byte[] key, byte[] value) {
+    flusher.logCatalogVersion();
+    delegate.putTransient(key, value);
+  }
+
+  @Override
+  public void get(byte[] key, Consumer<byte @Nullable []> callback) {
+    if (!RowKeys.isRowKey(key)) {
+      delegate.get(key, callback);
+      return;
+    }
+    byte[] cached = cache.find(key);
+    byte[] value = cached != null ? cached : dirtySet.find(new ByteKey(key));
+    if (value == null) {
+      reads.get(new ByteKey(key), callback);
+    } else {
+      callback.accept(value.length == 0 ? null : value);
+    }
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    if (RowKeys.isRowKey(fromKey)) {
+      reads.scan(new RowRange(fromKey, toKey, false), maxCount, maxBytes, callback);
+    } else {
+      delegate.scan(fromKey, toKey, maxCount, maxBytes, callback);
+    }
+  }
+
+  @Override
+  public ShardView openView() {
+    ExternalView view = new ExternalView(link.withLoop(replicaLoop), delegate.openView());
+    if (isServing()) {
+      view.open(flusher);
+    } else {
+      view.fail(Objects.requireNonNullElse(findProblem(), "it has not answered yet"));
+    }
+    return view;
+  }
+
+  @Override
+  public boolean isCongested() {
+    return dirtySet.getByteCount() > MAX_DIRTY_BYTES || reads.getPendingCount() > MAX_PENDING_READ_COUNT || delegate.isCongested();
+  }
+
+  @Override
+  public @Nullable TransactionError findOutage() {
+    return reads.findOutage();
+  }
+
+  @Override
+  public void setReadFailureHandler(Consumer<TransactionError> handler) {
+    reads.setFailureHandler(handler);
+  }
+
+  @Override
+  public @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {
+    for (Map.Entry<String, Value> column : layout.decodeColumns(key, row).entrySet()) {
+      String defect = link.getDatabase().findDefect(column.getValue());
+      if (defect != null) {
+        return "column %s of %s: %s".formatted(column.getKey(), layout.describeKey(key), defect);
+      }
+    }
+    return null;
+  }
+
+  private void writeRow(byte[] key, byte[] value) {
+    flusher.logCatalogVersion();
+    dirtySet.put(key, value);
+    cache.put(key, value);
+    reads.onRowWritten(key, value);
+  }
+
+  private void onFlushInterval() {
+    reads.checkAvailability();
+    // Issuing batches to a database that is ahead would in the end make its fence look right.
+    if (reads.isAvailable()) {
+      flusher.startFlush();
+    }
+    logProblemChange();
+    monitor.report(shard(), new ClusterStatus.DatabaseState(link.getDatabase().getName(), findProblem(), isServing(), dirtySet.getRowCount(), dirtySet.getLagMs()));
+  }
+
+  private boolean isServing() {
+    return reads.isAvailable() && !isLoading;
+  }
+
+  private @Nullable String findProblem() {
+    if (!reads.isAvailable()) {
+      return reads.getProblem();
+    }
+    return isLoading && flusher.getProblem() == null ? "restored rows are being loaded" : flusher.getProblem();
+  }
+
+  private void logProblemChange() {
+    String problem = findProblem();
+    if (problem != null && !problem.equals(loggedProblem)) {
+      LOG.warn("{}", link.describeProblem(problem));
+    } else if (problem == null && loggedProblem != null) {
+      LOG.info("shard {} can use {} again", shard(), link.getDatabase().getName());
+    }
+    loggedProblem = problem;
+  }
+}

@@ -1,0 +1,112 @@
+package io.twofold.rowstore.external;
+
+import java.util.concurrent.Executor;
+import io.twofold.replication.ClusterContext;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TwofoldException;
+import java.util.function.Supplier;
+import io.twofold.runtime.NodeRuntime;
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.runtime.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
+import io.twofold.model.ErrorCode;
+import io.twofold.rowstore.RowStore;
+import io.twofold.model.Catalog;
+import io.twofold.replication.LeaderService;
+import io.twofold.replication.external.ExternalStore;
+import io.twofold.replication.ReplicatedStore;
+/** A node's row databases. Shard {@code i} uses server {@code i} modulo their count. Thread-safe. */
+public final class ExternalRows implements ExternalStore {
+  private static final int CATALOG_POLL_INTERVAL_MS = 20;
+
+  private final ClusterContext context;
+  private final Supplier<String> foundingId;
+  private final DatabaseMonitor monitor;
+  private final List<DatabaseWorkers> servers;
+  private final Executor schemaWorker;
+
+  private interface SchemaCall {
+    void run(RowDatabase database) throws DatabaseException;
+  }
+
+  /** {@code foundingId} tells this cluster's tables and fences from those of any other. */
+  public ExternalRows(NodeRuntime runtime, ClusterContext context, List<RowDatabase> databases, Supplier<String> foundingId, DatabaseMonitor monitor) {
+    this.context = context;
+    this.foundingId = foundingId;
+    this.monitor = monitor;
+    this.servers = databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
+    this.schemaWorker = runtime.createWorker("row-database-schema", 1);
+  }
+
+  /** Returns the service of a row shard whose replica runs on {@code loop}. */
+  public LeaderService createService(EventLoop loop) {
+    return store -> store.get(FlushState.KEY, stored -> startShard(store, loop, FlushState.decode(stored)));
+  }
+
+  @Override
+  public CompletableFuture<?> checkCatalog(Catalog current, Catalog next) {
+    return current.tables().equals(next.tables())
+        ? CompletableFuture.completedFuture(next)
+        : callServers(database -> database.checkCatalog(foundingId.get(), current, next));
+  }
+
+  @Override
+  public CompletableFuture<?> applyCatalog(Catalog catalog) {
+    return callServers(database -> database.applyCatalog(foundingId.get(), catalog));
+  }
+
+  @Override
+  public CompletableFuture<SchemaChange> attach(String name) {
+    if (servers.size() > 1) {
+      return CompletableFuture.failedFuture(
+          TwofoldException.invalid(ErrorCode.MALFORMED,
+              "cannot attach table %s: this cluster spreads rows over %d servers by a hash of their keys; import the rows instead".formatted(name, servers.size())));
+    }
+    RowDatabase database = servers.getFirst().database();
+    return submit(database, () -> new SchemaChange.CreateTable(database.attachTable(foundingId.get(), name)));
+  }
+
+  @Override
+  public void close() {
+    servers.forEach(server -> server.database().close());
+  }
+
+  private void startShard(ReplicatedStore store, EventLoop loop, FlushState state) {
+    if (context.catalog().get().version() < state.catalogVersion()) {
+      store.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, state));
+      return;
+    }
+    DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
+    DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
+    store.scan(
+        DirtySet.FIRST_KEY, DirtySet.END_KEY, Integer.MAX_VALUE, Integer.MAX_VALUE,
+        records -> {
+          ExternalRowStore rows = new ExternalRowStore(store, link, monitor, state, records);
+          rows.start(() -> new RowStore(context).start(rows, rows));
+        });
+  }
+
+  private CompletableFuture<?> callServers(SchemaCall call) {
+    return CompletableFuture.allOf(
+        servers.stream()
+            .map(DatabaseWorkers::database)
+            .map(database -> submit(database, () -> {
+                          call.run(database);
+                          return database;
+                        }))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private <T> CompletableFuture<T> submit(RowDatabase database, DatabaseLink.Call<T> call) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return call.run();
+          } catch (DatabaseException e) {
+            throw TwofoldException.unavailable("cannot use " + database.getName() + ": " + e.getMessage());
+          }
+        },
+        schemaWorker);
+  }
+}

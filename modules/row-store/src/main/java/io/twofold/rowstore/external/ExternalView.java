@@ -1,0 +1,127 @@
+package io.twofold.rowstore.external;
+
+import java.util.List;
+import io.twofold.replication.ShardView;
+import java.util.ArrayDeque;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.function.Consumer;
+import org.rocksdb.Snapshot;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
+import io.twofold.replication.ReplicatedStore.Entry;
+
+/**
+ * The view of a shard whose rows are external: a view of its replicated store, which has the dirty
+ * rows, over a snapshot of the database. Flushes pause until that snapshot is open, so it has no
+ * row that is newer than the view.
+ */
+final class ExternalView implements ShardView {
+  private final DatabaseLink link;
+  private final ShardView localView;
+  private final RowDatabase.Caller caller;
+
+  /** The scans and the closing that wait for the snapshot, which serves one call at a time. */
+  private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+
+  private boolean isBusy = true;
+  private RowDatabase.@Nullable Snapshot snapshot;
+  private List<Entry> dirtyRows = List.of();
+  private @Nullable String problem;
+
+  /** {@code link} must have a loop that outlasts the leadership. */
+  ExternalView(DatabaseLink link, ShardView localView) {
+    this.link = link;
+    this.localView = localView;
+    this.caller = link.createCaller();
+  }
+
+  void open(Flusher flusher) {
+    long minFence = flusher.getMinFence();
+    long maxFence = flusher.getMaxFence();
+    flusher.pause();
+    link.submit(
+        link.workers().scanners(),
+        () -> link.getDatabase().openSnapshot(caller, List.copyOf(caller.catalog().tables().values())),
+        opened -> {
+          flusher.resume();
+          snapshot = opened;
+          String defect = FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
+          if (defect == null) {
+            localView.scan(DirtySet.FIRST_KEY, DirtySet.END_KEY, Integer.MAX_VALUE, this::onDirtyRows, this::fail);
+          } else {
+            fail(defect);
+          }
+        },
+        failure -> {
+          flusher.resume();
+          fail(failure.getMessage());
+        });
+  }
+
+  /** Makes every further scan of rows fail. */
+  void fail(String cause) {
+    problem = link.describeProblem(cause);
+    finishTask();
+  }
+
+  @Override
+  public void scan(byte[] fromKey, byte[] toKey, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    if (RowKeys.isRowKey(fromKey)) {
+      enqueueTask(() -> scanRows(new RowRange(fromKey, toKey, false), maxBytes, onPage, onFailure));
+    } else {
+      localView.scan(fromKey, toKey, maxBytes, onPage, onFailure);
+    }
+  }
+
+  @Override
+  public void close() {
+    enqueueTask(
+        () -> {
+          localView.close();
+          if (snapshot != null) {
+            link.workers().scanners().execute(snapshot::close);
+            snapshot = null;
+          }
+          fail("the view is closed");
+        });
+  }
+
+  private void onDirtyRows(ShardView.Page page) {
+    dirtyRows = page.entries().stream().map(DirtySet::toRow).toList();
+    finishTask();
+  }
+
+  private void scanRows(RowRange range, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    if (problem != null) {
+      onFailure.accept(problem);
+      finishTask();
+      return;
+    }
+    RowDatabase.Snapshot source = requireNonNull(snapshot);
+    link.submit(
+        link.workers().scanners(),
+        () -> new MergedScan(range, Integer.MAX_VALUE, maxBytes).readPage(link, source, range.listTables(caller.catalog()), dirtyRows),
+        page -> {
+          onPage.accept(page);
+          finishTask();
+        },
+        failure -> {
+          onFailure.accept(link.describeProblem(failure.getMessage()));
+          fail(failure.getMessage());
+        });
+  }
+
+  private void enqueueTask(Runnable task) {
+    waitingTasks.add(task);
+    if (!isBusy) {
+      finishTask();
+    }
+  }
+
+  private void finishTask() {
+    isBusy = !waitingTasks.isEmpty();
+    if (isBusy) {
+      waitingTasks.remove().run();
+    }
+  }
+}

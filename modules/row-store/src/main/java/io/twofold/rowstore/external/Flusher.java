@@ -1,0 +1,119 @@
+package io.twofold.rowstore.external;
+
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.server.access.Batch;
+import org.jspecify.annotations.Nullable;
+/** Writes the dirty set to the database, one batch at a time, and owns the {@link FlushState}. */
+final class Flusher {
+  private final ReplicatedStore store;
+  private final DatabaseLink link;
+  private final DirtySet dirtySet;
+  private FlushState state;
+
+  /** The last issued number that is durable. A higher one may also be given out by a successor. */
+  private long durableNumber;
+
+  /** The catalog of this term's last flush. A schema change moves the fence like any other write. */
+  private long flushedCatalogVersion;
+
+  private boolean isFlushing;
+  private int pauseCount;
+  private RowDatabase.@Nullable Batch unsentBatch;
+  private @Nullable String problem;
+
+  Flusher(ReplicatedStore store, DatabaseLink link, DirtySet dirtySet, FlushState state) {
+    this.store = store;
+    this.link = link;
+    this.dirtySet = dirtySet;
+    this.state = state;
+    this.durableNumber = state.issuedNumber();
+  }
+
+  /** Returns the lowest fence of an intact database, from now on. */
+  long getMinFence() {
+    return state.clearedNumber();
+  }
+
+  /** Returns the highest fence that this leader and its predecessors can have written so far. */
+  long getMaxFence() {
+    return durableNumber;
+  }
+
+  /** Returns why the last flush failed, or null. */
+  @Nullable String getProblem() {
+    return problem;
+  }
+
+  /** Keeps a successor with an older catalog from flushing a row without its newest columns. */
+  void logCatalogVersion() {
+    long version = link.getCatalog().version();
+    if (version > state.catalogVersion()) {
+      logState(new FlushState(state.clearedNumber(), state.issuedNumber(), version));
+    }
+  }
+
+  /** Sends no further batch until a matching {@link #resume}. */
+  void pause() {
+    pauseCount++;
+  }
+
+  void resume() {
+    pauseCount--;
+    sendUnlessPaused();
+  }
+
+  /** Starts a flush, unless one is in progress or the database is current. */
+  void startFlush() {
+    if (isFlushing || (dirtySet.getRowCount() == 0 && flushedCatalogVersion == link.getCatalog().version())) {
+      return;
+    }
+    isFlushing = true;
+    RowDatabase.Batch batch = new RowDatabase.Batch(state.issuedNumber() + 1, state.clearedNumber(), dirtySet.takeBatch());
+    logState(new FlushState(state.clearedNumber(), batch.number(), state.catalogVersion()));
+    store.whenDurable(
+        () -> {
+          durableNumber = batch.number();
+          unsentBatch = batch;
+          sendUnlessPaused();
+        });
+  }
+
+  private void sendUnlessPaused() {
+    RowDatabase.Batch batch = unsentBatch;
+    if (batch == null || pauseCount > 0) {
+      return;
+    }
+    unsentBatch = null;
+    RowDatabase.Caller caller = link.createCaller();
+    link.submit(
+        link.workers().writers(),
+        () -> {
+          link.getDatabase().write(caller, batch);
+          return caller.catalog().version();
+        },
+        this::onFlushed,
+        this::onFailure);
+  }
+
+  private void onFlushed(long catalogVersion) {
+    isFlushing = false;
+    problem = null;
+    flushedCatalogVersion = catalogVersion;
+    dirtySet.clearBatch();
+    logState(new FlushState(state.issuedNumber(), state.issuedNumber(), state.catalogVersion()));
+    if (dirtySet.hasFullBatch()) {
+      startFlush();
+    }
+  }
+
+  private void onFailure(DatabaseException failure) {
+    isFlushing = false;
+    problem = failure.isCatalogStale() ? null : "a flush failed: " + failure.getMessage();
+    dirtySet.requeueBatch();
+  }
+
+  private void logState(FlushState newState) {
+    state = newState;
+    store.put(FlushState.KEY, newState.toBytes());
+  }
+}

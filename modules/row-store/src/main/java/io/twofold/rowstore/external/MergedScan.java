@@ -1,0 +1,68 @@
+package io.twofold.rowstore.external;
+
+import java.util.Deque;
+import java.util.List;
+import java.util.ArrayList;
+import io.twofold.replication.ShardView;
+import io.twofold.model.Catalog;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.stream.Collectors;
+import java.util.Arrays;
+import io.twofold.replication.ReplicatedStore.Entry;
+
+/** One page of a range: the database's rows, overlaid with dirty rows. Runs on a worker. */
+final class MergedScan {
+  private final RowRange range;
+  private final int maxCount;
+  private final int maxBytes;
+  private final List<Entry> entries = new ArrayList<>();
+  private long byteCount;
+
+  MergedScan(RowRange range, int maxCount, int maxBytes) {
+    this.range = range;
+    this.maxCount = maxCount;
+    this.maxBytes = maxBytes;
+  }
+
+  ShardView.Page readPage(DatabaseLink link, RowDatabase.Snapshot snapshot, List<Catalog.Table> tables, List<Entry> dirtyRows) throws DatabaseException {
+    for (Catalog.Table table : tables) {
+      if (isFull()) {
+        break;
+      }
+      RowRange tableRange = range.limitTo(table);
+      Deque<Entry> overlay =
+          dirtyRows.stream()
+              .filter(row -> tableRange.contains(row.key()))
+              .sorted(Comparator.comparing(Entry::key, range.getOrder()))
+              .collect(Collectors.toCollection(ArrayDeque::new));
+      snapshot.scan(tableRange, maxCount, link.createKeyFilter(table), stored -> mergeRow(stored, overlay));
+      overlay.forEach(this::addRow);
+    }
+    return new ShardView.Page(entries, isFull());
+  }
+
+  /** Returns whether the page has room for more. */
+  private boolean mergeRow(Entry stored, Deque<Entry> overlay) {
+    boolean isReplaced = false;
+    while (!overlay.isEmpty() && range.getOrder().compare(overlay.getFirst().key(), stored.key()) <= 0) {
+      isReplaced = Arrays.equals(overlay.getFirst().key(), stored.key());
+      addRow(overlay.removeFirst());
+    }
+    if (!isReplaced) {
+      addRow(stored);
+    }
+    return !isFull();
+  }
+
+  private void addRow(Entry row) {
+    if (row.value().length > 0 && !isFull()) {
+      entries.add(row);
+      byteCount += row.key().length + row.value().length;
+    }
+  }
+
+  private boolean isFull() {
+    return entries.size() >= maxCount || byteCount > maxBytes;
+  }
+}

@@ -1,0 +1,76 @@
+package io.twofold.rowstore.external;
+
+import io.twofold.model.TableSchema;
+import io.twofold.model.Catalog;
+import io.twofold.model.Value;
+import java.util.function.Predicate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.twofold.replication.ReplicatedStore.Entry;
+
+/**
+ * One server that holds the rows of some shards. Keys and rows are in the shard's own encoding.
+ * Thread-safe. Every method that declares {@link DatabaseException} blocks, and one that throws it
+ * may take effect nevertheless, even later.
+ *
+ * <p>For each shard the server keeps a <em>fence</em>: the number of the last batch written, or 0.
+ */
+public interface RowDatabase extends AutoCloseable {
+  /**
+   * Who calls. The server first brings its tables to {@code catalog}, and fails the call if they
+   * are newer. Keys of tables outside the catalog are ignored.
+   */
+  record Caller(String foundingId, int shardIndex, Catalog catalog) {}
+
+  /** The rows that a read found, none of them older than {@code fence}. */
+  record Rows(long fence, List<Entry> entries) {}
+
+  /**
+   * Rows with distinct keys. An empty value deletes its row.
+   *
+   * @param minFence the number of the last batch whose rows the shard no longer has
+   */
+  record Batch(long number, long minFence, List<Entry> rows) {}
+
+  /** Some tables and the fence at one moment. For one thread at a time. */
+  interface Snapshot extends AutoCloseable {
+    long getFence();
+
+    /**
+     * Passes the rows of {@code range}, which lies within one table, to {@code consumer} in order
+     * until that returns false. Skips the keys that {@code keyFilter} rejects.
+     */
+    void scan(RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer) throws DatabaseException;
+
+    @Override
+    void close();
+  }
+
+  /** Returns the server's URL without credentials. */
+  String getName();
+
+  /** Returns why the server cannot store {@code value} exactly, or null. */
+  @Nullable String findDefect(Value value);
+
+  Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
+
+  Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException;
+
+  /**
+   * Atomically and durably writes a batch and makes its number the fence. Fails unless the fence
+   * is at least {@code minFence} and below that number.
+   */
+  void write(Caller caller, Batch batch) throws DatabaseException;
+
+  /** See {@link io.twofold.replication.external.ExternalStore#checkCatalog}. */
+  void checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
+
+  /** See {@link io.twofold.replication.external.ExternalStore#applyCatalog}. */
+  void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException;
+
+  /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
+  TableSchema attachTable(String foundingId, String name) throws DatabaseException;
+
+  @Override
+  void close();
+}

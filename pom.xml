@@ -39,6 +39,7 @@
     <module>modules/server</module>
     <module>modules/checker</module>
     <module>modules/simulator</module>
+    <module>modules/postgres</module>
     <module>modules/bench</module>
     <module>modules/cli</module>
   </modules>
@@ -121,6 +122,11 @@
         <groupId>org.jctools</groupId>
         <artifactId>jctools-core</artifactId>
         <version>4.0.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.postgresql</groupId>
+        <artifactId>postgresql</artifactId>
+        <version>42.7.15</version>
       </dependency>
       <dependency>
         <groupId>org.rocksdb</groupId>

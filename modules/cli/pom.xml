@@ -19,6 +19,11 @@
     </dependency>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-postgres</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-client</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -4,9 +4,13 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.transfer.RestoreCommand;
+import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
+import io.twofold.postgres.PostgresDatabase;
+import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
 import io.twofold.server.ServerOptions;
@@ -64,6 +68,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
         Node.start(
             runtime,
             engine,
+            createDatabases(security.databaseUrls(), config),
             config,
             ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
     ApiServer server =
@@ -81,6 +86,13 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
             meters);
     LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
     return new NodeProcess(runtime, engine, node, server);
+  }
+
+  private static ExternalDatabases createDatabases(DatabaseUrls urls, ClusterConfig config) {
+    return new ExternalDatabases(
+        urls.rowStores().stream()
+            .<RowDatabase>map(url -> new PostgresDatabase(url, config.clusterId()))
+            .toList());
   }
 
   /**

@@ -38,6 +38,7 @@ class ModuleBoundariesTest {
           transaction          | model runtime replication
           rowstore             | model runtime replication transaction
           document.participant | model runtime replication transaction document.json document.store
+          postgres             | model runtime replication rowstore
           coordinator          | model runtime replication transaction
           api                  | model
           client               | model api

@@ -23,6 +23,7 @@ import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ReplicationSettings;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
+import io.twofold.rowstore.external.ExternalRows;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
@@ -44,6 +45,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One running node. */
 public final class Node implements AutoCloseable {
@@ -71,6 +73,7 @@ public final class Node implements AutoCloseable {
 
   private final Topology topology;
   private final ClusterContext context;
+  private final @Nullable ExternalRows externalRows;
   private final Gateway gateway;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -79,7 +82,9 @@ public final class Node implements AutoCloseable {
   private final EventLoop firstLoop;
   private long lastCompilationTimeMs;
 
-  private Node(NodeRuntime runtime, StorageEngine engine, ClusterConfig config) throws IOException {
+  private Node(
+      NodeRuntime runtime, StorageEngine engine, ExternalDatabases databases, ClusterConfig config)
+      throws IOException {
     ShardCounts shardCounts = config.shardCounts();
     topology = new Topology(runtime, config, getParticipantHosts(config));
     context =
@@ -89,6 +94,15 @@ public final class Node implements AutoCloseable {
             () -> topology.getMetadata().catalog(),
             config.settings(),
             runtime.meters());
+    externalRows =
+        databases.rows().isEmpty()
+            ? null
+            : new ExternalRows(
+                runtime,
+                context,
+                databases.rows(),
+                config::clusterId,
+                topology.getDatabaseMonitor());
     RowBinder rowBinder = new RowBinder(shardCounts);
     DocumentBinder documentBinder = new DocumentBinder(shardCounts);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
@@ -128,10 +142,11 @@ public final class Node implements AutoCloseable {
   public static Node start(
       NodeRuntime runtime,
       StorageEngine engine,
+      ExternalDatabases databases,
       ClusterConfig config,
       LongSupplier compilationTimeMs)
       throws IOException {
-    Node node = new Node(runtime, engine, config);
+    Node node = new Node(runtime, engine, databases, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas);
     node.firstLoop.execute(node::watchDiskSpace);
@@ -165,6 +180,9 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     replicaHost.close();
+    if (externalRows != null) {
+      externalRows.close();
+    }
   }
 
   private void watchDiskSpace() {
@@ -186,7 +204,9 @@ public final class Node implements AutoCloseable {
   private LeaderService createService(ShardId shard, EventLoop loop) {
     List<LeaderService> services = new ArrayList<>();
     switch (shard.role()) {
-      case ROW -> services.add(new RowStore(context));
+      case ROW ->
+          services.add(
+              externalRows == null ? new RowStore(context) : externalRows.createService(loop));
       case DOCUMENT -> services.add(documentServices.forDocumentShard());
       case METADATA -> services.add(topology.createMetadataService());
       case COORDINATOR -> {

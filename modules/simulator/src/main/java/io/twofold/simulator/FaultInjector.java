@@ -133,6 +133,9 @@ final class FaultInjector {
       case OLD_DISK -> disks.replaceWithOldDisk(host);
       case HOST_MOVE -> disks.moveToOtherHost(host);
       case BIT_ROT -> disks.corrupt(host);
+      case FAILING_ROW_DATABASE ->
+          disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));
+      case OLD_ROW_DATABASE -> disturbRowDatabase(SimulatedRowDatabase::rollBack);
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);
@@ -154,6 +157,11 @@ final class FaultInjector {
     CrashMode mode = choices.pickCrashMode();
     hosts.forEach(host -> host.machine().crash(mode));
     return () -> hosts.forEach(host -> host.machine().start());
+  }
+
+  private Runnable disturbRowDatabase(Function<SimulatedRowDatabase, Runnable> fault) {
+    List<SimulatedRowDatabase> databases = cluster.listRowDatabases();
+    return databases.isEmpty() ? () -> {} : fault.apply(choices.pick(databases));
   }
 
   private static Runnable pause(SimulatedNode machine) {

@@ -2,6 +2,7 @@ package io.twofold.simulator;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
@@ -25,6 +26,7 @@ public final class Host {
 
   private final SimulatedWorld world;
   private final NodeConfig config;
+  private final ExternalDatabases databases;
   private final SimulatedNode machine;
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
@@ -32,7 +34,13 @@ public final class Host {
   private boolean corrupted;
   private boolean isCompiling;
 
-  Host(SimulatedWorld world, ClusterConfig clusterConfig, NodeConfig config, int loopCount) {
+  Host(
+      SimulatedWorld world,
+      ClusterConfig clusterConfig,
+      NodeConfig config,
+      int loopCount,
+      ExternalDatabases databases) {
+    this.databases = databases;
     this.world = world;
     this.config = config;
     this.clusterConfig = clusterConfig;
@@ -104,7 +112,9 @@ public final class Host {
 
   private void startNode(NodeRuntime runtime) {
     try {
-      node = Node.start(runtime, engine, clusterConfig, () -> isCompiling ? world.nowMs() : 0);
+      node =
+          Node.start(
+              runtime, engine, databases, clusterConfig, () -> isCompiling ? world.nowMs() : 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

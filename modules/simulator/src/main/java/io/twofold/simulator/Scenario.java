@@ -118,6 +118,7 @@ record Scenario(
     choose.accept(
         TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT, List.of("6", "100", "100", "100", "100"));
     choose.accept(TopologySettings.DEAD_NODE_TIMEOUT, List.of("600ms", "5m"));
+    choose.accept(TopologySettings.ROW_STORE_SERVERS, List.of("0", "0", "0", "0", "1", "2"));
     return new Settings(overrides);
   }
 }

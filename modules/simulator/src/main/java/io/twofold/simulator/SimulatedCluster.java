@@ -6,17 +6,21 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
+import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A cluster of production nodes in a {@link SimulatedWorld}. */
 public final class SimulatedCluster {
@@ -24,16 +28,24 @@ public final class SimulatedCluster {
 
   private final SimulatedWorld world;
   private final int loopCount;
+  private final ExternalDatabases databases;
   private ClusterConfig config;
   private final List<Host> hosts = new ArrayList<>();
 
   /** Starts every node. Node ids must be the indexes of {@code config.nodes()}. */
   public SimulatedCluster(SimulatedWorld world, ClusterConfig config, int loopCount) {
+    this(world, config, loopCount, createDatabases(world, config.settings()));
+  }
+
+  /** Starts a cluster whose nodes share {@code databases} in place of simulated ones. */
+  public SimulatedCluster(
+      SimulatedWorld world, ClusterConfig config, int loopCount, ExternalDatabases databases) {
+    this.databases = databases;
     config.settings().validate(Node.SETTINGS);
     this.world = world;
     this.config = config;
     this.loopCount = loopCount;
-    config.nodes().forEach(node -> hosts.add(new Host(world, config, node, loopCount)));
+    config.nodes().forEach(node -> hosts.add(new Host(world, config, node, loopCount, databases)));
   }
 
   /** Returns a configuration with one node for each element of {@code nodeRoles}. */
@@ -49,6 +61,13 @@ public final class SimulatedCluster {
     return new ClusterConfig("simulated", shardCounts, replicationFactor, nodes, settings);
   }
 
+  private static ExternalDatabases createDatabases(SimulatedWorld world, Settings settings) {
+    return new ExternalDatabases(
+        Stream.<RowDatabase>generate(() -> new SimulatedRowDatabase(world))
+            .limit(settings.get(TopologySettings.ROW_STORE_SERVERS))
+            .toList());
+  }
+
   private static NodeConfig createNodeConfig(int id, List<Role> roles) {
     return new NodeConfig(id, "node-" + id, roles, "zone", "host-" + id, 1, 2, 3);
   }
@@ -57,7 +76,7 @@ public final class SimulatedCluster {
   public Host startJoiningHost(List<Role> roles) {
     NodeConfig node = createNodeConfig(hosts.size(), roles);
     config = config.withAddedNodes(List.of(node));
-    hosts.add(new Host(world, config, node, loopCount));
+    hosts.add(new Host(world, config, node, loopCount, databases));
     return hosts.getLast();
   }
 
@@ -67,6 +86,11 @@ public final class SimulatedCluster {
 
   public ClusterConfig config() {
     return config;
+  }
+
+  /** Returns the simulated row databases, of which the built-in row store has none. */
+  public List<SimulatedRowDatabase> listRowDatabases() {
+    return databases.rows().stream().map(SimulatedRowDatabase.class::cast).toList();
   }
 
   /** Returns the hosts, indexed by node id. */

@@ -1,7 +1,9 @@
 package io.twofold.rowstore.external;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
+import org.jspecify.annotations.Nullable;
+
 /** A call of a {@link RowDatabase} failed, and may succeed if it is repeated. */
 public final class DatabaseException extends Exception {
   private final boolean isCatalogStale;
@@ -17,7 +19,10 @@ public final class DatabaseException extends Exception {
 
   public static DatabaseException ofCatalogMismatch(long storedVersion, long callerVersion) {
     return new DatabaseException(
-        "its tables have catalog version %d, and this node has version %d".formatted(storedVersion, callerVersion), null, true);
+        "its tables have catalog version %d, and this node has version %d"
+            .formatted(storedVersion, callerVersion),
+        null,
+        true);
   }
 
   /** Returns whether the call only met a schema change, which reaches every node in a moment. */

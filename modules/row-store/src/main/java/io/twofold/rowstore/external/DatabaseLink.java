@@ -1,15 +1,21 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.model.ShardId;
-import java.util.concurrent.Executor;
-import io.twofold.replication.ClusterContext;
 import io.twofold.model.Catalog;
-import io.twofold.runtime.EventLoop;
-import java.util.function.Predicate;
-import java.util.function.Consumer;
+import io.twofold.model.ShardId;
+import io.twofold.replication.ClusterContext;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.EventLoop;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
 /** Carries one shard's calls to its database's workers, and their results back to a loop. */
-record DatabaseLink(DatabaseWorkers workers, String foundingId, ShardId shard, ClusterContext context, EventLoop loop) {
+record DatabaseLink(
+    DatabaseWorkers workers,
+    String foundingId,
+    ShardId shard,
+    ClusterContext context,
+    EventLoop loop) {
   /** Runs on a worker. */
   interface Call<T> {
     T run() throws DatabaseException;
@@ -41,7 +47,11 @@ record DatabaseLink(DatabaseWorkers workers, String foundingId, ShardId shard, C
     return "shard %s cannot use %s: %s".formatted(shard, getDatabase().getName(), problem);
   }
 
-  <T> void submit(Executor executor, Call<T> call, Consumer<T> onResult, Consumer<DatabaseException> onFailure) {
+  <T> void submit(
+      Executor executor,
+      Call<T> call,
+      Consumer<T> onResult,
+      Consumer<DatabaseException> onFailure) {
     executor.execute(
         () -> {
           try {

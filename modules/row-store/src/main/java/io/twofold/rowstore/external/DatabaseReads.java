@@ -1,21 +1,22 @@
 package io.twofold.rowstore.external;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ValueCache;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.twofold.model.ErrorCode;
-import java.util.HashMap;
-import io.twofold.runtime.ByteKey;
 import java.util.Map;
-import io.twofold.model.Catalog;
-import io.twofold.model.TransactionError;
 import java.util.Objects;
-import static java.util.Objects.requireNonNull;
-import io.twofold.replication.ReplicatedStore.Entry;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reads that one leadership sends to the database, which also tell whether that is available.
@@ -65,7 +66,9 @@ final class DatabaseReads {
   }
 
   @Nullable TransactionError findOutage() {
-    return problem == null ? null : new TransactionError(ErrorCode.UNAVAILABLE, link.describeProblem(problem));
+    return problem == null
+        ? null
+        : new TransactionError(ErrorCode.UNAVAILABLE, link.describeProblem(problem));
   }
 
   int getPendingCount() {
@@ -115,7 +118,8 @@ final class DatabaseReads {
         () -> {
           try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
             MergedScan scan = new MergedScan(range, maxCount, maxBytes);
-            return new RowDatabase.Rows(snapshot.getFence(), scan.readPage(link, snapshot, tables, dirtyRows).entries());
+            return new RowDatabase.Rows(
+                snapshot.getFence(), scan.readPage(link, snapshot, tables, dirtyRows).entries());
           }
         },
         rows -> {
@@ -140,7 +144,9 @@ final class DatabaseReads {
 
   private void sendBatch() {
     Map<ByteKey, PendingRead> batch = new LinkedHashMap<>();
-    pendingReads.entrySet().stream().limit(MAX_BATCH_KEY_COUNT).forEach(read -> batch.put(read.getKey(), read.getValue()));
+    pendingReads.entrySet().stream()
+        .limit(MAX_BATCH_KEY_COUNT)
+        .forEach(read -> batch.put(read.getKey(), read.getValue()));
     List<byte[]> keys = batch.keySet().stream().map(ByteKey::bytes).toList();
     RowDatabase.Caller caller = link.createCaller();
     long minFence = flusher.getMinFence();

@@ -1,12 +1,14 @@
 package io.twofold.rowstore.external;
 
-import java.util.concurrent.Executor;
 import io.twofold.runtime.NodeRuntime;
+import java.util.concurrent.Executor;
+
 /**
  * A server with the threads that call it. Each kind of call has its own, so that point reads wait
  * for neither scans nor flushes, and a server that hangs delays no other.
  */
-record DatabaseWorkers(RowDatabase database, Executor readers, Executor scanners, Executor writers) {
+record DatabaseWorkers(
+    RowDatabase database, Executor readers, Executor scanners, Executor writers) {
   private static final int THREAD_COUNT = 3;
 
   static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {

@@ -1,17 +1,17 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.runtime.ByteKey;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.ArrayDeque;
-import java.util.stream.Stream;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.RowKeys;
-import java.util.List;
-import io.twofold.rowstore.format.KeyCodec;
-import java.util.HashMap;
-import org.jspecify.annotations.Nullable;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed rows that the database may lack. Each is a transient record of the replicated

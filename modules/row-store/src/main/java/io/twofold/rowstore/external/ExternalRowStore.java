@@ -1,25 +1,26 @@
 package io.twofold.rowstore.external;
 
-import org.slf4j.LoggerFactory;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.TransactionError;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
-import io.twofold.replication.external.ForwardingStore;
 import io.twofold.replication.ValueCache;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.ForwardingStore;
+import io.twofold.rowstore.StoreRestrictions;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
-import io.twofold.model.Value;
-import io.twofold.model.ClusterStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import io.twofold.rowstore.format.RowKeys;
-import java.util.List;
-import io.twofold.runtime.ByteKey;
-import java.util.Map;
-import io.twofold.model.TransactionError;
 import org.slf4j.Logger;
-import io.twofold.rowstore.StoreRestrictions;
-import io.twofold.replication.ReplicatedStore;
-import java.util.Objects;
-import io.twofold.rowstore.format.TableLayout;
+import org.slf4j.LoggerFactory;
+
 /**
  * A row shard's store for one term, with the row keyspace moved to an external database. A read
  * tries the cache, which every write updates, then the dirty set, and last the database.
@@ -40,7 +41,12 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private boolean isLoading = true;
   private @Nullable String loggedProblem;
 
-  ExternalRowStore(ReplicatedStore store, DatabaseLink replicaLink, DatabaseMonitor monitor, FlushState state, List<Entry> dirtyRecords) {
+  ExternalRowStore(
+      ReplicatedStore store,
+      DatabaseLink replicaLink,
+      DatabaseMonitor monitor,
+      FlushState state,
+      List<Entry> dirtyRecords) {
     super(store);
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
@@ -56,10 +62,14 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     onClose(() -> monitor.report(shard(), null));
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
-    new RestoredRowLoader(delegate, this, () -> {
+    new RestoredRowLoader(
+            delegate,
+            this,
+            () -> {
               isLoading = false;
               onReady.run();
-            }).start();
+            })
+        .start();
   }
 
   @Override
@@ -102,7 +112,8 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
-  public void scan(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  public void scan(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     if (RowKeys.isRowKey(fromKey)) {
       reads.scan(new RowRange(fromKey, toKey, false), maxCount, maxBytes, callback);
     } else {
@@ -123,7 +134,9 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   @Override
   public boolean isCongested() {
-    return dirtySet.getByteCount() > MAX_DIRTY_BYTES || reads.getPendingCount() > MAX_PENDING_READ_COUNT || delegate.isCongested();
+    return dirtySet.getByteCount() > MAX_DIRTY_BYTES
+        || reads.getPendingCount() > MAX_PENDING_READ_COUNT
+        || delegate.isCongested();
   }
 
   @Override
@@ -161,7 +174,14 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
       flusher.startFlush();
     }
     logProblemChange();
-    monitor.report(shard(), new ClusterStatus.DatabaseState(link.getDatabase().getName(), findProblem(), isServing(), dirtySet.getRowCount(), dirtySet.getLagMs()));
+    monitor.report(
+        shard(),
+        new ClusterStatus.DatabaseState(
+            link.getDatabase().getName(),
+            findProblem(),
+            isServing(),
+            dirtySet.getRowCount(),
+            dirtySet.getLagMs()));
   }
 
   private boolean isServing() {
@@ -172,7 +192,9 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     if (!reads.isAvailable()) {
       return reads.getProblem();
     }
-    return isLoading && flusher.getProblem() == null ? "restored rows are being loaded" : flusher.getProblem();
+    return isLoading && flusher.getProblem() == null
+        ? "restored rows are being loaded"
+        : flusher.getProblem();
   }
 
   private void logProblemChange() {

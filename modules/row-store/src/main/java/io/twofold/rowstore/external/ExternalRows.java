@@ -1,22 +1,25 @@
 package io.twofold.rowstore.external;
 
-import java.util.concurrent.Executor;
-import io.twofold.replication.ClusterContext;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
-import java.util.function.Supplier;
-import io.twofold.runtime.NodeRuntime;
-import io.twofold.replication.external.DatabaseMonitor;
-import io.twofold.runtime.EventLoop;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
-import io.twofold.model.ErrorCode;
-import io.twofold.rowstore.RowStore;
-import io.twofold.model.Catalog;
+import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
-import io.twofold.replication.external.ExternalStore;
 import io.twofold.replication.ReplicatedStore;
-/** A node's row databases. Shard {@code i} uses server {@code i} modulo their count. Thread-safe. */
+import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.replication.external.ExternalStore;
+import io.twofold.rowstore.RowStore;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.NodeRuntime;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+
+/**
+ * A node's row databases. Shard {@code i} uses server {@code i} modulo their count. Thread-safe.
+ */
 public final class ExternalRows implements ExternalStore {
   private static final int CATALOG_POLL_INTERVAL_MS = 20;
 
@@ -31,17 +34,24 @@ public final class ExternalRows implements ExternalStore {
   }
 
   /** {@code foundingId} tells this cluster's tables and fences from those of any other. */
-  public ExternalRows(NodeRuntime runtime, ClusterContext context, List<RowDatabase> databases, Supplier<String> foundingId, DatabaseMonitor monitor) {
+  public ExternalRows(
+      NodeRuntime runtime,
+      ClusterContext context,
+      List<RowDatabase> databases,
+      Supplier<String> foundingId,
+      DatabaseMonitor monitor) {
     this.context = context;
     this.foundingId = foundingId;
     this.monitor = monitor;
-    this.servers = databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
+    this.servers =
+        databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
   }
 
   /** Returns the service of a row shard whose replica runs on {@code loop}. */
   public LeaderService createService(EventLoop loop) {
-    return store -> store.get(FlushState.KEY, stored -> startShard(store, loop, FlushState.decode(stored)));
+    return store ->
+        store.get(FlushState.KEY, stored -> startShard(store, loop, FlushState.decode(stored)));
   }
 
   @Override
@@ -60,11 +70,14 @@ public final class ExternalRows implements ExternalStore {
   public CompletableFuture<SchemaChange> attach(String name) {
     if (servers.size() > 1) {
       return CompletableFuture.failedFuture(
-          TwofoldException.invalid(ErrorCode.MALFORMED,
-              "cannot attach table %s: this cluster spreads rows over %d servers by a hash of their keys; import the rows instead".formatted(name, servers.size())));
+          TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "cannot attach table %s: this cluster spreads rows over %d servers by a hash of their keys; import the rows instead"
+                  .formatted(name, servers.size())));
     }
     RowDatabase database = servers.getFirst().database();
-    return submit(database, () -> new SchemaChange.CreateTable(database.attachTable(foundingId.get(), name)));
+    return submit(
+        database, () -> new SchemaChange.CreateTable(database.attachTable(foundingId.get(), name)));
   }
 
   @Override
@@ -80,7 +93,10 @@ public final class ExternalRows implements ExternalStore {
     DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
     DatabaseLink link = new DatabaseLink(server, foundingId.get(), store.shard(), context, loop);
     store.scan(
-        DirtySet.FIRST_KEY, DirtySet.END_KEY, Integer.MAX_VALUE, Integer.MAX_VALUE,
+        DirtySet.FIRST_KEY,
+        DirtySet.END_KEY,
+        Integer.MAX_VALUE,
+        Integer.MAX_VALUE,
         records -> {
           ExternalRowStore rows = new ExternalRowStore(store, link, monitor, state, records);
           rows.start(() -> new RowStore(context).start(rows, rows));
@@ -91,7 +107,11 @@ public final class ExternalRows implements ExternalStore {
     return CompletableFuture.allOf(
         servers.stream()
             .map(DatabaseWorkers::database)
-            .map(database -> submit(database, () -> {
+            .map(
+                database ->
+                    submit(
+                        database,
+                        () -> {
                           call.run(database);
                           return database;
                         }))
@@ -104,7 +124,8 @@ public final class ExternalRows implements ExternalStore {
           try {
             return call.run();
           } catch (DatabaseException e) {
-            throw TwofoldException.unavailable("cannot use " + database.getName() + ": " + e.getMessage());
+            throw TwofoldException.unavailable(
+                "cannot use " + database.getName() + ": " + e.getMessage());
           }
         },
         schemaWorker);

@@ -1,14 +1,14 @@
 package io.twofold.rowstore.external;
 
-import java.util.List;
-import io.twofold.replication.ShardView;
-import java.util.ArrayDeque;
-import io.twofold.rowstore.format.RowKeys;
-import java.util.function.Consumer;
-import org.rocksdb.Snapshot;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
+
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The view of a shard whose rows are external: a view of its replicated store, which has the dirty
@@ -41,13 +41,20 @@ final class ExternalView implements ShardView {
     flusher.pause();
     link.submit(
         link.workers().scanners(),
-        () -> link.getDatabase().openSnapshot(caller, List.copyOf(caller.catalog().tables().values())),
+        () ->
+            link.getDatabase()
+                .openSnapshot(caller, List.copyOf(caller.catalog().tables().values())),
         opened -> {
           flusher.resume();
           snapshot = opened;
           String defect = FlushState.findFenceDefect(opened.getFence(), minFence, maxFence);
           if (defect == null) {
-            localView.scan(DirtySet.FIRST_KEY, DirtySet.END_KEY, Integer.MAX_VALUE, this::onDirtyRows, this::fail);
+            localView.scan(
+                DirtySet.FIRST_KEY,
+                DirtySet.END_KEY,
+                Integer.MAX_VALUE,
+                this::onDirtyRows,
+                this::fail);
           } else {
             fail(defect);
           }
@@ -65,7 +72,12 @@ final class ExternalView implements ShardView {
   }
 
   @Override
-  public void scan(byte[] fromKey, byte[] toKey, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+  public void scan(
+      byte[] fromKey,
+      byte[] toKey,
+      int maxBytes,
+      Consumer<ShardView.Page> onPage,
+      Consumer<String> onFailure) {
     if (RowKeys.isRowKey(fromKey)) {
       enqueueTask(() -> scanRows(new RowRange(fromKey, toKey, false), maxBytes, onPage, onFailure));
     } else {
@@ -91,7 +103,8 @@ final class ExternalView implements ShardView {
     finishTask();
   }
 
-  private void scanRows(RowRange range, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+  private void scanRows(
+      RowRange range, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
     if (problem != null) {
       onFailure.accept(problem);
       finishTask();
@@ -100,7 +113,9 @@ final class ExternalView implements ShardView {
     RowDatabase.Snapshot source = requireNonNull(snapshot);
     link.submit(
         link.workers().scanners(),
-        () -> new MergedScan(range, Integer.MAX_VALUE, maxBytes).readPage(link, source, range.listTables(caller.catalog()), dirtyRows),
+        () ->
+            new MergedScan(range, Integer.MAX_VALUE, maxBytes)
+                .readPage(link, source, range.listTables(caller.catalog()), dirtyRows),
         page -> {
           onPage.accept(page);
           finishTask();

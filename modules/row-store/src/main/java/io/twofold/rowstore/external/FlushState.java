@@ -1,11 +1,12 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.runtime.Message;
-import io.twofold.runtime.DecodingException;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a shard's log knows of its database.
  *
@@ -35,15 +36,22 @@ record FlushState(long clearedNumber, long issuedNumber, long catalogVersion) im
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeByte(FORMAT_VERSION).writeVarint(clearedNumber).writeVarint(issuedNumber).writeVarint(catalogVersion);
+    writer
+        .writeByte(FORMAT_VERSION)
+        .writeVarint(clearedNumber)
+        .writeVarint(issuedNumber)
+        .writeVarint(catalogVersion);
   }
 
   /** Returns why what was read at {@code fence} must not be served, or null. */
   static @Nullable String findFenceDefect(long fence, long minFence, long maxFence) {
     if (fence < minFence) {
-      return "it has lost committed rows: it is at batch %d, but had confirmed batch %d".formatted(fence, minFence);
+      return "it has lost committed rows: it is at batch %d, but had confirmed batch %d"
+          .formatted(fence, minFence);
     }
-    return fence <= maxFence ? null
-        : "it is at batch %d, which another leader or a newer copy of this cluster wrote".formatted(fence);
+    return fence <= maxFence
+        ? null
+        : "it is at batch %d, which another leader or a newer copy of this cluster wrote"
+            .formatted(fence);
   }
 }

@@ -1,8 +1,8 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.server.access.Batch;
 import org.jspecify.annotations.Nullable;
+
 /** Writes the dirty set to the database, one batch at a time, and owns the {@link FlushState}. */
 final class Flusher {
   private final ReplicatedStore store;
@@ -13,7 +13,9 @@ final class Flusher {
   /** The last issued number that is durable. A higher one may also be given out by a successor. */
   private long durableNumber;
 
-  /** The catalog of this term's last flush. A schema change moves the fence like any other write. */
+  /**
+   * The catalog of this term's last flush. A schema change moves the fence like any other write.
+   */
   private long flushedCatalogVersion;
 
   private boolean isFlushing;
@@ -64,11 +66,14 @@ final class Flusher {
 
   /** Starts a flush, unless one is in progress or the database is current. */
   void startFlush() {
-    if (isFlushing || (dirtySet.getRowCount() == 0 && flushedCatalogVersion == link.getCatalog().version())) {
+    if (isFlushing
+        || (dirtySet.getRowCount() == 0 && flushedCatalogVersion == link.getCatalog().version())) {
       return;
     }
     isFlushing = true;
-    RowDatabase.Batch batch = new RowDatabase.Batch(state.issuedNumber() + 1, state.clearedNumber(), dirtySet.takeBatch());
+    RowDatabase.Batch batch =
+        new RowDatabase.Batch(
+            state.issuedNumber() + 1, state.clearedNumber(), dirtySet.takeBatch());
     logState(new FlushState(state.clearedNumber(), batch.number(), state.catalogVersion()));
     store.whenDurable(
         () -> {

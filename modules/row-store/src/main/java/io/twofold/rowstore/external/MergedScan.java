@@ -1,15 +1,15 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.model.Catalog;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.ArrayList;
-import io.twofold.replication.ShardView;
-import io.twofold.model.Catalog;
-import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.stream.Collectors;
-import java.util.Arrays;
-import io.twofold.replication.ReplicatedStore.Entry;
 
 /** One page of a range: the database's rows, overlaid with dirty rows. Runs on a worker. */
 final class MergedScan {
@@ -25,7 +25,12 @@ final class MergedScan {
     this.maxBytes = maxBytes;
   }
 
-  ShardView.Page readPage(DatabaseLink link, RowDatabase.Snapshot snapshot, List<Catalog.Table> tables, List<Entry> dirtyRows) throws DatabaseException {
+  ShardView.Page readPage(
+      DatabaseLink link,
+      RowDatabase.Snapshot snapshot,
+      List<Catalog.Table> tables,
+      List<Entry> dirtyRows)
+      throws DatabaseException {
     for (Catalog.Table table : tables) {
       if (isFull()) {
         break;
@@ -36,7 +41,8 @@ final class MergedScan {
               .filter(row -> tableRange.contains(row.key()))
               .sorted(Comparator.comparing(Entry::key, range.getOrder()))
               .collect(Collectors.toCollection(ArrayDeque::new));
-      snapshot.scan(tableRange, maxCount, link.createKeyFilter(table), stored -> mergeRow(stored, overlay));
+      snapshot.scan(
+          tableRange, maxCount, link.createKeyFilter(table), stored -> mergeRow(stored, overlay));
       overlay.forEach(this::addRow);
     }
     return new ShardView.Page(entries, isFull());
@@ -45,7 +51,8 @@ final class MergedScan {
   /** Returns whether the page has room for more. */
   private boolean mergeRow(Entry stored, Deque<Entry> overlay) {
     boolean isReplaced = false;
-    while (!overlay.isEmpty() && range.getOrder().compare(overlay.getFirst().key(), stored.key()) <= 0) {
+    while (!overlay.isEmpty()
+        && range.getOrder().compare(overlay.getFirst().key(), stored.key()) <= 0) {
       isReplaced = Arrays.equals(overlay.getFirst().key(), stored.key());
       addRow(overlay.removeFirst());
     }

@@ -1,10 +1,11 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.replication.ReplicatedStore;
-import java.util.Objects;
-import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Moves the rows with which a restore has seeded the replicated store to the database. They pass
  * through the dirty set, so a new leader continues where the last one stopped.
@@ -38,7 +39,10 @@ final class RestoredRowLoader {
       return;
     }
     source.scan(
-        Objects.requireNonNullElse(cursor, FIRST_KEY), END_KEY, PAGE_ROW_COUNT, PAGE_BYTES,
+        Objects.requireNonNullElse(cursor, FIRST_KEY),
+        END_KEY,
+        PAGE_ROW_COUNT,
+        PAGE_BYTES,
         rows -> {
           if (!rows.isEmpty()) {
             rows.forEach(row -> target.put(row.key(), row.value()));

@@ -1,12 +1,12 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.model.TableSchema;
 import io.twofold.model.Catalog;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
-import java.util.function.Predicate;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.twofold.replication.ReplicatedStore.Entry;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One server that holds the rows of some shards. Keys and rows are in the shard's own encoding.
@@ -40,7 +40,9 @@ public interface RowDatabase extends AutoCloseable {
      * Passes the rows of {@code range}, which lies within one table, to {@code consumer} in order
      * until that returns false. Skips the keys that {@code keyFilter} rejects.
      */
-    void scan(RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer) throws DatabaseException;
+    void scan(
+        RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
+        throws DatabaseException;
 
     @Override
     void close();
@@ -57,8 +59,8 @@ public interface RowDatabase extends AutoCloseable {
   Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException;
 
   /**
-   * Atomically and durably writes a batch and makes its number the fence. Fails unless the fence
-   * is at least {@code minFence} and below that number.
+   * Atomically and durably writes a batch and makes its number the fence. Fails unless the fence is
+   * at least {@code minFence} and below that number.
    */
   void write(Caller caller, Batch batch) throws DatabaseException;
 

@@ -1,12 +1,15 @@
 package io.twofold.rowstore.external;
 
-import java.util.Arrays;
 import io.twofold.model.Catalog;
-import java.util.Comparator;
-import io.twofold.rowstore.format.RowKeys;
-import java.util.List;
 import io.twofold.rowstore.format.KeyCodec;
-/** The keys from {@code fromKey} up to but excluding {@code toKey}, and the order to read them in. */
+import io.twofold.rowstore.format.RowKeys;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The keys from {@code fromKey} up to but excluding {@code toKey}, and the order to read them in.
+ */
 public record RowRange(byte[] fromKey, byte[] toKey, boolean isReversed) {
   public boolean contains(byte[] key) {
     return Arrays.compareUnsigned(fromKey, key) <= 0 && Arrays.compareUnsigned(key, toKey) < 0;
@@ -14,7 +17,9 @@ public record RowRange(byte[] fromKey, byte[] toKey, boolean isReversed) {
 
   /** Returns whether {@code key} comes after the whole range in the order of reading. */
   public boolean endsBefore(byte[] key) {
-    return isReversed ? Arrays.compareUnsigned(key, fromKey) < 0 : Arrays.compareUnsigned(key, toKey) >= 0;
+    return isReversed
+        ? Arrays.compareUnsigned(key, fromKey) < 0
+        : Arrays.compareUnsigned(key, toKey) >= 0;
   }
 
   Comparator<byte[]> getOrder() {

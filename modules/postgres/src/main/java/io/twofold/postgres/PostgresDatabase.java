@@ -1,0 +1,312 @@
+package io.twofold.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.format.RowKeys;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One PostgreSQL database. It connects on demand, so it can be created while the server is down.
+ */
+public final class PostgresDatabase implements RowDatabase {
+  /**
+   * The classes of SQLSTATE with which the server rejects a definition however often it is sent.
+   */
+  private static final Set<String> PERMANENT_ERROR_CLASSES =
+      Set.of("0A", "22", "23", "2B", "3F", "42", "54");
+
+  private final PostgresUrl url;
+  private final String clusterId;
+  private final SessionPool pool;
+
+  /** The tables as this node last found them. Every call verifies that they are still current. */
+  private volatile @Nullable KnownTables knownTables;
+
+  private record KnownTables(long catalogVersion, Map<Integer, SqlTable> byId) {}
+
+  private interface Call<T> {
+    T run(SqlSession session, KnownTables tables) throws SQLException, DatabaseException;
+  }
+
+  private interface SchemaCall<T> {
+    T run(SqlSession session) throws SQLException;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code url} is a valid {@code postgresql://}
+   * URL.
+   */
+  public PostgresDatabase(String url, String clusterId) {
+    this.url = new PostgresUrl(url);
+    this.clusterId = clusterId;
+    this.pool = new SessionPool(this.url);
+  }
+
+  @Override
+  public String getName() {
+    return url.getName();
+  }
+
+  @Override
+  public @Nullable String findDefect(Value value) {
+    return SqlType.findDefect(value);
+  }
+
+  @Override
+  public Rows read(Caller caller, List<byte[]> keys) throws DatabaseException {
+    return callWithSession(
+        caller,
+        (session, tables) -> {
+          List<Entry> rows = new ArrayList<>();
+          List<ShardFence> fences = new ArrayList<>();
+          for (Map.Entry<SqlTable, List<byte[]>> group :
+              groupByTable(tables, keys, key -> key).entrySet()) {
+            SqlTable.Result result = group.getKey().readRows(session, caller, group.getValue());
+            rows.addAll(result.rows());
+            fences.add(result.fence());
+          }
+          if (fences.isEmpty()) {
+            fences.add(ShardFence.query(session, caller));
+          }
+          long lowestFence = Long.MAX_VALUE;
+          for (ShardFence fence : fences) {
+            lowestFence = Math.min(lowestFence, requireCatalog(fence, caller));
+          }
+          pool.release(session);
+          return new Rows(lowestFence, rows);
+        });
+  }
+
+  @Override
+  public Snapshot openSnapshot(Caller caller, List<Catalog.Table> readTables)
+      throws DatabaseException {
+    return callWithSession(
+        caller,
+        (session, tables) -> {
+          // The locks precede the snapshot, since a snapshot does not hide later changes of
+          // columns.
+          StringBuilder sql =
+              new StringBuilder(
+                  "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;"
+                      + " SET LOCAL idle_in_transaction_session_timeout = 0");
+          for (Catalog.Table table : readTables) {
+            sql.append(
+                "; LOCK %s IN ACCESS SHARE MODE"
+                    .formatted(requireNonNull(tables.byId().get(table.id())).getQualifiedName()));
+          }
+          session.begin();
+          session.execute(sql.toString());
+          return new SqlSnapshot(
+              session,
+              pool,
+              caller,
+              tables.byId(),
+              requireCatalog(ShardFence.query(session, caller), caller));
+        });
+  }
+
+  @Override
+  public void write(Caller caller, Batch batch) throws DatabaseException {
+    callWithSession(
+        caller,
+        (session, tables) -> {
+          session.begin();
+          ShardFence.advance(session, caller, batch);
+          for (Map.Entry<SqlTable, List<Entry>> group :
+              groupByTable(tables, batch.rows(), Entry::key).entrySet()) {
+            group.getKey().writeRows(session, group.getValue());
+          }
+          // Only now do the locks on the tables keep their columns from changing.
+          requireCatalog(ShardFence.query(session, caller), caller);
+          session.commit();
+          pool.release(session);
+          return batch;
+        });
+  }
+
+  @Override
+  public void checkCatalog(String foundingId, Catalog current, Catalog next)
+      throws DatabaseException {
+    changeSchema(
+        session -> {
+          ClusterTables.open(session, clusterId, foundingId).checkCatalog(current, next);
+          session.rollBack();
+          return next;
+        });
+  }
+
+  @Override
+  public void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException {
+    changeSchema(session -> commitCatalog(session, foundingId, catalog));
+  }
+
+  @Override
+  public TableSchema attachTable(String foundingId, String name) throws DatabaseException {
+    return changeSchema(
+        session -> {
+          ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
+          session.disableTimeout();
+          TableSchema schema = cluster.attachTable(name);
+          session.commit();
+          return schema;
+        });
+  }
+
+  /** Drops the tables of every cluster whose id starts with {@code clusterIdPrefix}. */
+  public void dropClusters(String clusterIdPrefix) throws DatabaseException {
+    changeSchema(
+        session -> {
+          ClusterTables.dropClusters(session, clusterIdPrefix);
+          session.commit();
+          return clusterIdPrefix;
+        });
+  }
+
+  @Override
+  public void close() {
+    pool.closeIdleSessions();
+  }
+
+  /** Runs a call that owns the session if it succeeds. After a failure the session is closed. */
+  private <T> T callWithSession(Caller caller, Call<T> call) throws DatabaseException {
+    try {
+      SqlSession session = pool.acquire();
+      try {
+        return call.run(session, loadTables(session, caller));
+      } catch (SQLException | DatabaseException | TwofoldException e) {
+        session.close();
+        throw e;
+      }
+    } catch (SQLException e) {
+      throw diagnoseFailure(caller, e);
+    } catch (TwofoldException e) {
+      throw new DatabaseException(e.getError().message(), e);
+    }
+  }
+
+  private DatabaseException diagnoseFailure(Caller caller, SQLException failure)
+      throws DatabaseException {
+    if (isPermanent(failure)) {
+      // A missing table or column is no fault if a schema change has overtaken the caller.
+      requireCatalog(runOnNewSession(session -> ShardFence.query(session, caller)), caller);
+    } else {
+      // A restart of the server has broken all sessions.
+      pool.closeIdleSessions();
+    }
+    return convertFailure(failure);
+  }
+
+  private KnownTables loadTables(SqlSession session, Caller caller)
+      throws SQLException, DatabaseException {
+    long version = caller.catalog().version();
+    KnownTables known = knownTables;
+    if (known != null && known.catalogVersion() == version) {
+      return known;
+    }
+    ClusterTables cluster = commitCatalog(session, caller.foundingId(), caller.catalog());
+    if (cluster.getCatalogVersion() != version) {
+      throw DatabaseException.ofCatalogMismatch(cluster.getCatalogVersion(), version);
+    }
+    Map<Integer, SqlTable> byId = new HashMap<>();
+    caller
+        .catalog()
+        .tables()
+        .values()
+        .forEach(table -> byId.put(table.id(), new SqlTable(cluster.getSchemaName(), table)));
+    KnownTables loaded = new KnownTables(version, byId);
+    knownTables = loaded;
+    return loaded;
+  }
+
+  private ClusterTables commitCatalog(SqlSession session, String foundingId, Catalog catalog)
+      throws SQLException {
+    ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
+    cluster.applyCatalog(catalog);
+    session.commit();
+    return cluster;
+  }
+
+  /** Returns the fence's batch number, or throws if its tables are not those of the caller. */
+  private long requireCatalog(ShardFence fence, Caller caller) throws DatabaseException {
+    if (fence.catalogVersion() != caller.catalog().version()) {
+      knownTables = null;
+      throw DatabaseException.ofCatalogMismatch(fence.catalogVersion(), caller.catalog().version());
+    }
+    return fence.batchNumber();
+  }
+
+  /** Like {@link #runOnNewSession}, but a rejected definition is INVALID. */
+  private <T> T changeSchema(SchemaCall<T> call) throws DatabaseException {
+    try {
+      return runOnNewSession(call);
+    } catch (DatabaseException e) {
+      if (e.getCause() instanceof SQLException cause && isPermanent(cause)) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED, getName() + " refuses the change: " + e.getMessage());
+      }
+      throw e;
+    }
+  }
+
+  private <T> T runOnNewSession(SchemaCall<T> call) throws DatabaseException {
+    try {
+      SqlSession session = SqlSession.open(url);
+      try {
+        return call.run(session);
+      } finally {
+        session.close();
+      }
+    } catch (SQLException e) {
+      knownTables = null;
+      throw convertFailure(e);
+    }
+  }
+
+  static DatabaseException convertFailure(SQLException failure) {
+    return new DatabaseException(
+        String.valueOf(failure.getMessage()).lines().findFirst().orElse(""), failure);
+  }
+
+  private static boolean isPermanent(SQLException failure) {
+    String state = failure.getSQLState();
+    return state != null && PERMANENT_ERROR_CLASSES.stream().anyMatch(state::startsWith);
+  }
+
+  /** Groups in the order of table ids, in which schema changes lock tables too. */
+  private static <T> Map<SqlTable, List<T>> groupByTable(
+      KnownTables tables, List<T> items, Function<T, byte[]> getKey) {
+    Map<SqlTable, List<T>> groups = new LinkedHashMap<>();
+    items.stream()
+        .collect(
+            Collectors.groupingBy(
+                item -> RowKeys.decodeTableId(getKey.apply(item)),
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach(
+            (tableId, group) -> {
+              SqlTable table = tables.byId().get(tableId);
+              if (table != null) {
+                groups.put(table, group);
+              }
+            });
+    return groups;
+  }
+}

@@ -1,0 +1,96 @@
+package io.twofold.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.postgresql.PGProperty;
+
+/** A {@code postgresql://} URL, split so that its secrets reach the driver only as properties. */
+final class PostgresUrl {
+  private static final Pattern URL =
+      Pattern.compile(
+          "postgres(?:ql)?://(?:(?<user>[^:/]*)(?::(?<password>[^/]*))?@)?"
+              + "(?<database>[^/@]+/[^/?]+)(?:\\?(?<options>.*))?");
+
+  /** The libpq options that pgJDBC knows by another name. */
+  private static final Map<String, String> OPTION_NAMES =
+      Map.of(
+          "application_name",
+          "ApplicationName",
+          "channel_binding",
+          "channelBinding",
+          "connect_timeout",
+          "connectTimeout",
+          "gssencmode",
+          "gssEncMode");
+
+  private final String name;
+  private final Properties properties = new Properties();
+
+  /** Throws {@link IllegalArgumentException}, with a message that quotes no secret. */
+  PostgresUrl(String url) {
+    Matcher parts = URL.matcher(url);
+    if (!parts.matches()) {
+      throw new IllegalArgumentException(
+          "expected a URL of the form postgresql://[USER:PASSWORD@]HOST[:PORT]/DATABASE[?OPTIONS]");
+    }
+    name = "postgresql://" + parts.group("database");
+    PGProperty.APPLICATION_NAME.set(properties, "twofold");
+    PGProperty.CONNECT_TIMEOUT.set(properties, 5);
+    PGProperty.SOCKET_TIMEOUT.set(properties, 30);
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    // The detail of an error can quote a row, and errors reach logs and the status.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
+    for (String credential : List.of("user", "password")) {
+      if (parts.group(credential) != null) {
+        properties.setProperty(credential, decodePercents(parts.group(credential)));
+      }
+    }
+    Pattern.compile("&")
+        .splitAsStream(Objects.requireNonNullElse(parts.group("options"), ""))
+        .filter(option -> !option.isEmpty())
+        .forEach(this::addOption);
+    PGProperty.TARGET_SERVER_TYPE.set(properties, "primary");
+  }
+
+  /** Returns the URL without credentials and options. */
+  String getName() {
+    return name;
+  }
+
+  Connection openConnection() throws SQLException {
+    return DriverManager.getConnection("jdbc:" + name.replace("+", "%2B"), properties);
+  }
+
+  private void addOption(String option) {
+    String[] nameAndValue = option.split("=", 2);
+    if (nameAndValue.length < 2) {
+      throw new IllegalArgumentException(
+          "an option of " + name + " does not have the form NAME=VALUE");
+    }
+    String key = OPTION_NAMES.getOrDefault(nameAndValue[0], nameAndValue[0]);
+    // The driver would ignore a misspelt sslmode, and connect without verifying the server.
+    if (PGProperty.forName(key) == null) {
+      throw new IllegalArgumentException("unknown option " + key + " in the URL of " + name);
+    }
+    properties.setProperty(key, decodePercents(nameAndValue[1]));
+  }
+
+  private String decodePercents(String text) {
+    try {
+      return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
+    } catch (IllegalArgumentException _) {
+      throw new IllegalArgumentException(
+          "the URL of " + name + " has a % that is not written as %25");
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.twofold.postgres;
+
+import io.twofold.rowstore.external.RowDatabase;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.List;
+
+/** A shard's fence and the version of its cluster's tables, as one statement sees them. */
+record ShardFence(long batchNumber, long catalogVersion) {
+  /** Returns one row of {@link #COLUMN_COUNT} columns. */
+  static final String QUERY =
+      """
+      SELECT
+        coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = ? AND shard = ?), 0),
+        coalesce((SELECT catalog_version FROM twofold_internal.clusters WHERE founding_id = ?), -1)
+      """;
+
+  static final int COLUMN_COUNT = 2;
+
+  /** Also opens the guards of the cluster's tables to this transaction, and makes it durable. */
+  private static final String ADVANCE =
+      """
+      UPDATE twofold_internal.fences SET batch_number = ?
+      WHERE founding_id = ? AND shard = ? AND batch_number >= ? AND batch_number < ?
+      RETURNING set_config('twofold.founding_id', founding_id, true),
+        set_config('synchronous_commit', 'on', true)
+      """;
+
+  private static final String TERMINATE_WRITER =
+      """
+      SELECT pg_terminate_backend(a.pid)
+      FROM twofold_internal.fences f JOIN pg_stat_activity a ON a.backend_xid = f.xmax
+      WHERE f.founding_id = ? AND f.shard = ? AND f.batch_number < ? AND a.usename = current_user
+      """;
+
+  static List<Object> listParameters(RowDatabase.Caller caller) {
+    return List.of(caller.foundingId(), caller.shardIndex(), caller.foundingId());
+  }
+
+  static ShardFence readFrom(ResultSet row) throws SQLException {
+    return new ShardFence(row.getLong(1), row.getLong(2));
+  }
+
+  static ShardFence query(SqlSession session, RowDatabase.Caller caller) throws SQLException {
+    return session.query(QUERY, ShardFence::readFrom, listParameters(caller).toArray()).getFirst();
+  }
+
+  /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */
+  static void advance(SqlSession session, RowDatabase.Caller caller, RowDatabase.Batch batch)
+      throws SQLException {
+    String foundingId = caller.foundingId();
+    int shard = caller.shardIndex();
+    if (batch.number() > batch.minFence() + 1) {
+      // An earlier batch was not confirmed. Its transaction may be open on a node that hangs.
+      session.queryStrings(TERMINATE_WRITER, foundingId, shard, batch.number());
+    }
+    if (batch.minFence() == 0) {
+      session.update(
+          "INSERT INTO twofold_internal.fences VALUES (?, ?, 0) ON CONFLICT DO NOTHING",
+          foundingId,
+          shard);
+    }
+    if (session
+        .queryStrings(ADVANCE, batch.number(), foundingId, shard, batch.minFence(), batch.number())
+        .isEmpty()) {
+      throw new SQLException(
+          "the fence is outside the batches %d to %d"
+              .formatted(batch.minFence(), batch.number() - 1));
+    }
+  }
+}

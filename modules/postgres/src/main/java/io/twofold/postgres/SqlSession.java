@@ -1,0 +1,146 @@
+package io.twofold.postgres;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One connection. For one thread at a time. */
+final class SqlSession {
+  /**
+   * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
+   * if its table is still empty then. The idle timeout frees the locks of a paused node.
+   */
+  private static final String SETTINGS =
+      """
+      SET enable_seqscan = off; SET enable_bitmapscan = off; SET enable_hashjoin = off;
+      SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off; SET jit = off;
+      SET max_parallel_workers_per_gather = 0; SET plan_cache_mode = force_generic_plan;
+      SET timezone = 'UTC'; SET extra_float_digits = 3; SET standard_conforming_strings = on;
+      SET row_security = off; SET client_min_messages = warning;
+      SET default_transaction_isolation = 'read committed';
+      SET statement_timeout = 0; SET lock_timeout = '2s';
+      SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30
+      """;
+
+  private final Connection connection;
+
+  /** Converts the current row of a result. */
+  interface RowMapper<T> {
+    T map(ResultSet row) throws SQLException;
+  }
+
+  private SqlSession(Connection connection) {
+    this.connection = connection;
+  }
+
+  static SqlSession open(PostgresUrl url) throws SQLException {
+    SqlSession session = new SqlSession(url.openConnection());
+    try {
+      session.requireSetting("server_version_num", "::int >= 150000", "version 15 or later");
+      session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
+      session.requireSetting("fsync", " = 'on'", "fsync = on");
+      session.execute(SETTINGS);
+      return session;
+    } catch (SQLException e) {
+      session.close();
+      throw e;
+    }
+  }
+
+  static String quoteName(String identifier) {
+    return '"' + identifier.replace("\"", "\"\"") + '"';
+  }
+
+  static String quoteText(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
+  /** Runs statements that have no parameters and no result. */
+  void execute(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns the number of rows changed. */
+  int update(String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      return bindParameters(statement, parameters).executeUpdate();
+    }
+  }
+
+  <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql);
+        ResultSet result = bindParameters(statement, parameters).executeQuery()) {
+      List<T> rows = new ArrayList<>();
+      while (result.next()) {
+        rows.add(mapper.map(result));
+      }
+      return rows;
+    }
+  }
+
+  List<String> queryStrings(String sql, Object... parameters) throws SQLException {
+    return query(sql, row -> row.getString(1), parameters);
+  }
+
+  /** Returns a parameter that holds {@code elements}. */
+  Object createArray(String elementType, @Nullable Object[] elements) throws SQLException {
+    return connection.createArrayOf(elementType, elements);
+  }
+
+  void begin() throws SQLException {
+    connection.setAutoCommit(false);
+  }
+
+  /** Commits, and fails if the server stopped waiting for its synchronous standbys. */
+  void commit() throws SQLException {
+    connection.clearWarnings();
+    connection.commit();
+    SQLWarning warning = connection.getWarnings();
+    if (warning != null) {
+      throw warning;
+    }
+    connection.setAutoCommit(true);
+  }
+
+  void rollBack() throws SQLException {
+    connection.rollback();
+    connection.setAutoCommit(true);
+  }
+
+  /** Allows statements that read a whole table. */
+  void disableTimeout() throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, 0);
+  }
+
+  void close() {
+    try {
+      connection.close();
+    } catch (SQLException _) {
+      // The server ends the session when it finds the socket closed.
+    }
+  }
+
+  private void requireSetting(String name, String condition, String requirement)
+      throws SQLException {
+    if (!query("SELECT current_setting(?)" + condition, row -> row.getBoolean(1), name)
+        .getFirst()) {
+      throw new SQLException("Twofold needs " + requirement);
+    }
+  }
+
+  private static PreparedStatement bindParameters(PreparedStatement statement, Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    return statement;
+  }
+}

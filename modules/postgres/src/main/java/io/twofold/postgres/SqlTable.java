@@ -1,0 +1,283 @@
+package io.twofold.postgres;
+
+import static io.twofold.postgres.SqlSession.quoteName;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.RowRange;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteWriter;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** The statements that read and write the rows of one version of a table. Thread-safe. */
+final class SqlTable {
+  private static final int FIRST_PAGE_KEY_COUNT = 1024;
+  private static final int MAX_PAGE_KEY_COUNT = 16_384;
+
+  /** Bounds the memory of one result, since such a row can have 1 MiB. */
+  private static final int VARIABLE_LENGTH_ROW_COUNT = 64;
+
+  private final TableLayout layout;
+  private final String name;
+  private final List<Column> keyColumns;
+  private final List<Column> valueColumns;
+
+  /** The key columns, then the value columns. */
+  private final List<Column> columns;
+
+  private final String readSql;
+  private final String writeSql;
+
+  /** Rows, and the state of the database in the statement that read them. */
+  record Result(ShardFence fence, List<Entry> rows) {}
+
+  SqlTable(String schemaName, Catalog.Table table) {
+    this.layout = new TableLayout(table);
+    this.name = quoteName(schemaName) + "." + quoteName(layout.getName());
+    this.keyColumns = layout.getKeyColumns();
+    this.valueColumns =
+        table.schema().columns().stream()
+            .filter(column -> layout.findKeyIndex(column.name()) < 0)
+            .toList();
+    this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
+    this.readSql = formatRead();
+    this.writeSql = formatWrite();
+  }
+
+  /** Returns a key column as an expression that sorts as its encoding does. */
+  static String formatSortKey(Column column) {
+    return quoteName(column.name()) + (column.type() == ColumnType.STRING ? " COLLATE \"C\"" : "");
+  }
+
+  String getQualifiedName() {
+    return name;
+  }
+
+  /** Returns the rows that exist, in the order of {@code keys}. */
+  Result readRows(SqlSession session, RowDatabase.Caller caller, List<byte[]> keys)
+      throws SQLException {
+    List<List<Value>> storableKeys =
+        keys.stream()
+            .map(layout::decodeKey)
+            .filter(key -> key.stream().allMatch(value -> SqlType.findDefect(value) == null))
+            .toList();
+    List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller));
+    addArrays(session, keyColumns, storableKeys, parameters);
+    List<Entry> rows = new ArrayList<>(keys.size());
+    List<ShardFence> fences =
+        session.query(
+            readSql,
+            row -> {
+              int firstIndex = ShardFence.COLUMN_COUNT + 1;
+              if (row.getObject(firstIndex) != null) {
+                rows.add(
+                    new Entry(
+                        readKey(row, firstIndex), readValues(row, firstIndex + keyColumns.size())));
+              }
+              return ShardFence.readFrom(row);
+            },
+            parameters.toArray());
+    return new Result(fences.getFirst(), rows);
+  }
+
+  /** Inserts, replaces or deletes each row. */
+  void writeRows(SqlSession session, List<Entry> rows) throws SQLException {
+    List<Object> parameters = new ArrayList<>();
+    addArrays(session, columns, rows.stream().map(this::decodeRow).toList(), parameters);
+    parameters.add(
+        session.createArray(
+            "bool", rows.stream().map(row -> row.value().length == 0).toArray(Boolean[]::new)));
+    session.update(writeSql, parameters.toArray());
+  }
+
+  /**
+   * Implements {@link RowDatabase.Snapshot#scan}. It reads pages of keys from the index, and then
+   * the rows of those that the shard owns.
+   */
+  void scanRows(
+      SqlSession session,
+      RowDatabase.Caller caller,
+      RowRange range,
+      int expectedCount,
+      Predicate<byte[]> keyFilter,
+      Predicate<Entry> consumer)
+      throws SQLException {
+    KeyBound lower = KeyBound.createLower(layout, range.fromKey());
+    KeyBound upper = KeyBound.createUpper(layout, range.toKey());
+    int limit = Math.min(expectedCount, FIRST_PAGE_KEY_COUNT) + 1;
+    while (true) {
+      List<byte[]> keys = readKeys(session, List.of(lower, upper), range.isReversed(), limit);
+      List<byte[]> ownKeys = keys.stream().filter(range::contains).filter(keyFilter).toList();
+      if (!passRows(session, caller, ownKeys, consumer)
+          || keys.size() < limit
+          || range.endsBefore(keys.getLast())) {
+        return;
+      }
+      if (range.isReversed()) {
+        upper = new KeyBound("<", layout.decodeKey(keys.getLast()));
+      } else {
+        lower = new KeyBound(">", layout.decodeKey(keys.getLast()));
+      }
+      limit = Math.min(4 * limit, MAX_PAGE_KEY_COUNT);
+    }
+  }
+
+  /** Returns whether {@code consumer} accepts more. */
+  private boolean passRows(
+      SqlSession session, RowDatabase.Caller caller, List<byte[]> keys, Predicate<Entry> consumer)
+      throws SQLException {
+    int step =
+        valueColumns.stream().anyMatch(SqlType::hasVariableLength)
+            ? VARIABLE_LENGTH_ROW_COUNT
+            : FIRST_PAGE_KEY_COUNT;
+    for (int start = 0; start < keys.size(); start += step) {
+      List<byte[]> part = keys.subList(start, Math.min(keys.size(), start + step));
+      for (Entry row : readRows(session, caller, part).rows()) {
+        if (!consumer.test(row)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private List<byte[]> readKeys(
+      SqlSession session, List<KeyBound> bounds, boolean isReversed, int limit)
+      throws SQLException {
+    StringBuilder condition = new StringBuilder("true");
+    List<Object> parameters = new ArrayList<>();
+    for (KeyBound bound : bounds) {
+      List<Column> bounded = keyColumns.subList(0, bound.values().size());
+      if (!bounded.isEmpty()) {
+        condition.append(
+            " AND (%s) %s (%s)"
+                .formatted(
+                    join(bounded, SqlTable::formatSortKey),
+                    bound.operator(),
+                    join(bounded, SqlType::formatParameter)));
+        bound.values().forEach(value -> parameters.add(requireNonNull(SqlType.toJdbc(value))));
+      }
+    }
+    parameters.add(limit);
+    String order =
+        join(keyColumns, column -> "t." + formatSortKey(column) + (isReversed ? " DESC" : ""));
+    return session.query(
+        "SELECT %s FROM %s t WHERE %s ORDER BY %s LIMIT ?"
+            .formatted(join(keyColumns, SqlTable::formatOutput), name, condition, order),
+        row -> readKey(row, 1),
+        parameters.toArray());
+  }
+
+  /** The outer join yields the fence even if no row exists. */
+  private String formatRead() {
+    return """
+        SELECT fence.*, found.* FROM (%s) fence
+        LEFT JOIN (
+          ROWS FROM (%s) WITH ORDINALITY s(%s, "#")
+          CROSS JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) found
+        ) ON true ORDER BY s."#"
+        """
+        .formatted(
+            ShardFence.QUERY,
+            join(keyColumns, SqlTable::formatUnnest),
+            joinNames("", keyColumns),
+            join(columns, SqlTable::formatOutput),
+            name,
+            formatKeyEquality());
+  }
+
+  private String formatWrite() {
+    String update =
+        valueColumns.isEmpty()
+            ? "DO NOTHING"
+            : "UPDATE SET "
+                + join(valueColumns, column -> "%1$s = s.%1$s".formatted(quoteName(column.name())));
+    return """
+        MERGE INTO %s t USING ROWS FROM (%s, unnest(?::bool[])) s(%s, "is deleted") ON %s
+        WHEN MATCHED AND s."is deleted" THEN DELETE
+        WHEN MATCHED THEN %s
+        WHEN NOT MATCHED AND NOT s."is deleted" THEN INSERT (%s) OVERRIDING SYSTEM VALUE VALUES (%s)
+        """
+        .formatted(
+            name,
+            join(columns, SqlTable::formatUnnest),
+            joinNames("", columns),
+            formatKeyEquality(),
+            update,
+            joinNames("", columns),
+            joinNames("s.", columns));
+  }
+
+  private String formatKeyEquality() {
+    return "(%s) = (%s)".formatted(joinNames("t.", keyColumns), joinNames("s.", keyColumns));
+  }
+
+  /** Returns a value for each of {@link #columns}. */
+  private List<Value> decodeRow(Entry row) {
+    List<Value> values = new ArrayList<>(layout.decodeKey(row.key()));
+    Value[] stored = row.value().length == 0 ? null : layout.decodeValues(row.value());
+    for (Column column : valueColumns) {
+      values.add(stored == null ? Value.NULL : stored[layout.findValueIndex(column.name())]);
+    }
+    return values;
+  }
+
+  private byte[] readKey(ResultSet row, int firstIndex) throws SQLException {
+    ByteWriter key = new ByteWriter(32).writeRaw(layout.getPrefix().bytes());
+    for (int index = 0; index < keyColumns.size(); index++) {
+      KeyCodec.encode(SqlType.readValue(row, firstIndex + index, keyColumns.get(index)), key);
+    }
+    return key.toByteArray();
+  }
+
+  private byte[] readValues(ResultSet row, int firstIndex) throws SQLException {
+    Value[] values = layout.createDefaultValues();
+    for (int index = 0; index < valueColumns.size(); index++) {
+      Column column = valueColumns.get(index);
+      values[layout.findValueIndex(column.name())] =
+          SqlType.readValue(row, firstIndex + index, column);
+    }
+    return RowCodec.encode(values);
+  }
+
+  private static void addArrays(
+      SqlSession session, List<Column> columns, List<List<Value>> rows, List<Object> parameters)
+      throws SQLException {
+    for (int index = 0; index < columns.size(); index++) {
+      int columnIndex = index;
+      parameters.add(
+          SqlType.createArray(
+              session, columns.get(index), rows.size(), row -> rows.get(row).get(columnIndex)));
+    }
+  }
+
+  private static String formatOutput(Column column) {
+    return "t.%s::%s".formatted(quoteName(column.name()), SqlType.getName(column));
+  }
+
+  private static String formatUnnest(Column column) {
+    return "unnest(" + SqlType.formatArrayParameter(column) + ")";
+  }
+
+  private static String joinNames(String qualifier, List<Column> columns) {
+    return join(columns, column -> qualifier + quoteName(column.name()));
+  }
+
+  private static String join(List<Column> columns, Function<Column, String> formatter) {
+    return columns.stream().map(formatter).collect(joining(", "));
+  }
+}

@@ -1,0 +1,264 @@
+package io.twofold.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.rowstore.format.TableLayout;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Derives the schema of an existing table. A flush must never fail after its transactions have
+ * committed (R9), so whatever could reject a row and is not enforced by that schema is refused.
+ */
+final class TableInspector {
+  private static final String OBSTACLES =
+      """
+      WITH t AS (SELECT * FROM pg_class WHERE oid = ?::regclass)
+      SELECT 'it is UNLOGGED' FROM t WHERE relpersistence <> 'p'
+      UNION ALL SELECT 'it has row-level security' FROM t WHERE relrowsecurity
+      UNION ALL SELECT DISTINCT 'it has a parent or child table'
+        FROM t JOIN pg_inherits ON t.oid IN (inhrelid, inhparent)
+      UNION ALL SELECT format('constraint %I of %s is %s', conname, conrelid::regclass, pg_get_constraintdef(c.oid))
+        FROM t JOIN pg_constraint c ON t.oid IN (conrelid, confrelid)
+        WHERE contype IN ('f', 'x') OR condeferrable OR NOT convalidated
+      UNION ALL SELECT format('it has the trigger %I', tgname)
+        FROM t JOIN pg_trigger ON tgrelid = t.oid WHERE NOT tgisinternal AND tgname <> 'twofold_guard'
+      UNION ALL SELECT format('it has the rule %I', rulename) FROM t JOIN pg_rewrite ON ev_class = t.oid
+      UNION ALL SELECT format('column %I is generated', attname)
+        FROM t JOIN pg_attribute ON attrelid = t.oid LEFT JOIN pg_index ON indrelid = t.oid AND indisprimary
+        WHERE NOT attisdropped AND (attgenerated <> '' OR attidentity = 'a' AND attnum <> ALL (indkey))
+      UNION ALL SELECT format('index %I %s', name, defect) FROM (
+        SELECT i.relname AS name, CASE
+          WHEN indisunique AND NOT indisprimary THEN 'is unique'
+          WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN 'has an expression, which could fail'
+          WHEN indisprimary AND EXISTS (
+            SELECT FROM pg_collation c WHERE c.oid = ANY (indcollation) AND NOT collisdeterministic)
+            THEN 'has a nondeterministic collation'
+          WHEN amname <> 'hash' AND EXISTS (
+            SELECT FROM pg_attribute JOIN pg_constraint ON conrelid = attrelid AND contype = 'p'
+            WHERE attrelid = t.oid AND attnum = ANY (indkey) AND attnum <> ALL (conkey)
+              AND attlen < 0 AND atttypid <> 'numeric'::regtype)
+            THEN 'would reject a value of over 2,700 bytes, which a hash index would not'
+          END AS defect
+        FROM t JOIN pg_index ON indrelid = t.oid JOIN pg_class i ON i.oid = indexrelid
+          JOIN pg_am am ON am.oid = i.relam) indexes
+        WHERE defect IS NOT NULL
+      """;
+
+  private static final String COLUMNS =
+      """
+      SELECT attname, format_type(atttypid, atttypmod), NOT attnotnull, pg_get_expr(adbin, adrelid)
+      FROM pg_attribute LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum) AND attgenerated = ''
+      WHERE attrelid = ?::regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum
+      """;
+
+  private static final String KEY_NAMES =
+      """
+      SELECT attname FROM pg_constraint JOIN pg_attribute ON attrelid = conrelid AND attnum = ANY (conkey)
+      WHERE conrelid = ?::regclass AND contype = 'p' ORDER BY array_position(conkey, attnum)
+      """;
+
+  private static final String CHECKS =
+      "SELECT conname, pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE conrelid = ?::regclass AND contype = 'c' ORDER BY conname";
+
+  /** A literal, as {@code pg_get_expr} prints it. */
+  private static final Pattern CONSTANT =
+      Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
+
+  private final SqlSession session;
+  private final String qualifiedName;
+  private final String name;
+
+  private record SqlColumn(
+      String name, String type, boolean isNullable, @Nullable String defaultExpression) {}
+
+  private record Check(String name, String expression) {}
+
+  TableInspector(SqlSession session, String qualifiedName, String name) {
+    this.session = session;
+    this.qualifiedName = qualifiedName;
+    this.name = name;
+  }
+
+  void requireOrdinaryTable() throws SQLException {
+    requireNone(
+        session.queryStrings(
+            "SELECT 'it is a view, is partitioned or is otherwise no ordinary table' FROM pg_class WHERE oid = ?::regclass AND relkind <> 'r'",
+            qualifiedName));
+  }
+
+  /**
+   * Returns a schema whose partition key is the first column of the primary key, or throws an
+   * INVALID {@link TwofoldException} that lists every obstacle.
+   */
+  TableSchema readSchema() throws SQLException {
+    List<String> obstacles = new ArrayList<>(session.queryStrings(OBSTACLES, qualifiedName));
+    List<String> keyNames = session.queryStrings(KEY_NAMES, qualifiedName);
+    if (keyNames.isEmpty()) {
+      obstacles.add("it has no primary key");
+    }
+    Map<String, Column> columns = new LinkedHashMap<>();
+    for (SqlColumn stored : queryColumns()) {
+      try {
+        columns.put(stored.name(), convertColumn(stored));
+      } catch (TwofoldException e) {
+        obstacles.add(e.getError().message());
+      }
+    }
+    for (Check check :
+        session.query(
+            CHECKS, row -> new Check(row.getString(1), row.getString(2)), qualifiedName)) {
+      if (!CheckConstraints.applyAsBounds(check.expression(), columns)) {
+        obstacles.add(
+            "constraint %s is CHECK %s, which is not a constant bound of a number"
+                .formatted(check.name(), check.expression()));
+      }
+    }
+    requireNone(obstacles);
+    return new TableSchema(
+        name,
+        keyNames.subList(0, 1),
+        keyNames.subList(1, keyNames.size()),
+        List.copyOf(columns.values()));
+  }
+
+  /** Reads the whole table, unless its types allow no value that Twofold cannot handle. */
+  void requireRepresentableRows(TableSchema schema) throws SQLException {
+    List<Column> keyColumns = new TableLayout(new Catalog.Table(0, schema)).getKeyColumns();
+    List<String> conditions = new ArrayList<>();
+    schema.columns().stream()
+        .map(SqlType::findValueCondition)
+        .filter(Objects::nonNull)
+        .forEach(conditions::add);
+    addSizeCondition(keyColumns, Limits.MAX_KEY_BYTES, conditions);
+    addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
+    if (!conditions.isEmpty()) {
+      String cases =
+          conditions.stream()
+              .map(
+                  condition ->
+                      "WHEN NOT (%s) THEN %s"
+                          .formatted(
+                              condition, SqlSession.quoteText("a row violates " + condition)))
+              .collect(joining(" "));
+      requireNone(
+          session.queryStrings(
+              "SELECT * FROM (SELECT CASE %s END FROM %s) checked(defect) WHERE defect IS NOT NULL LIMIT 1"
+                  .formatted(cases, qualifiedName)));
+    }
+  }
+
+  /** Throws if {@code schema} admits a value that an integer column of fewer bits cannot hold. */
+  void requireBoundsWithinTypes(TableSchema schema) throws SQLException {
+    Map<String, Column> columns = new HashMap<>();
+    schema.columns().forEach(column -> columns.put(column.name(), column));
+    for (SqlColumn stored : queryColumns()) {
+      Column column = columns.get(stored.name());
+      if (column == null || column.type() != ColumnType.INT64) {
+        continue;
+      }
+      Column widest = convertType(stored);
+      if (!widest.isWithinBounds(Objects.requireNonNullElse(column.min(), Value.of(Long.MIN_VALUE)))
+          || !widest.isWithinBounds(
+              Objects.requireNonNullElse(column.max(), Value.of(Long.MAX_VALUE)))) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "the bounds of column %s must lie within its PostgreSQL type %s"
+                .formatted(stored.name(), stored.type()));
+      }
+    }
+  }
+
+  private List<SqlColumn> queryColumns() throws SQLException {
+    return session.query(
+        COLUMNS,
+        row ->
+            new SqlColumn(row.getString(1), row.getString(2), row.getBoolean(3), row.getString(4)),
+        qualifiedName);
+  }
+
+  /** A NOT NULL column loses a computed default, so that a write without it is refused. */
+  private Column convertColumn(SqlColumn stored) throws SQLException {
+    Column column = stored.isNullable() ? convertType(stored).withNullable() : convertType(stored);
+    String expression = stored.defaultExpression();
+    if (expression != null && CONSTANT.matcher(expression).matches()) {
+      String sql = "SELECT (%s)::%s".formatted(expression, SqlType.getName(column));
+      return column.withDefault(
+          session.query(sql, row -> SqlType.readValue(row, 1, column)).getFirst());
+    }
+    if (expression != null && stored.isNullable()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "column %s is nullable and has the computed default %s, in whose place Twofold would write null"
+              .formatted(stored.name(), expression));
+    }
+    return column;
+  }
+
+  private static Column convertType(SqlColumn stored) {
+    String name = stored.name();
+    return switch (stored.type().replace("timestamp(6)", "timestamp")) {
+      case "bigint" -> Column.of(name, ColumnType.INT64);
+      case "integer" -> createIntegerColumn(name, Integer.MIN_VALUE, Integer.MAX_VALUE);
+      case "smallint" -> createIntegerColumn(name, Short.MIN_VALUE, Short.MAX_VALUE);
+      case "double precision" -> Column.of(name, ColumnType.FLOAT64);
+      case "text", "character varying" -> Column.of(name, ColumnType.STRING);
+      case "boolean" -> Column.of(name, ColumnType.BOOL);
+      case "bytea" -> Column.of(name, ColumnType.BYTES);
+      case "timestamp with time zone", "timestamp without time zone" ->
+          Column.of(name, ColumnType.TIMESTAMP);
+      default ->
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "column %s has the unsupported type %s%s"
+                  .formatted(
+                      name,
+                      stored.type(),
+                      stored.type().startsWith("character")
+                          ? ", which can be altered to text"
+                          : ""));
+    };
+  }
+
+  private static Column createIntegerColumn(String name, long min, long max) {
+    return Column.of(name, ColumnType.INT64).withMin(Value.of(min)).withMax(Value.of(max));
+  }
+
+  private static void addSizeCondition(
+      List<Column> columns, int maxBytes, List<String> conditions) {
+    String sum =
+        columns.stream()
+            .filter(SqlType::hasVariableLength)
+            .map(
+                column ->
+                    "coalesce(octet_length(%s), 0)::int8"
+                        .formatted(SqlSession.quoteName(column.name())))
+            .collect(joining(" + "));
+    if (!sum.isEmpty()) {
+      conditions.add(sum + " <= " + maxBytes);
+    }
+  }
+
+  private void requireNone(List<String> obstacles) {
+    if (!obstacles.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot attach table %s: %s".formatted(name, String.join("; ", obstacles)));
+    }
+  }
+}

@@ -1,0 +1,201 @@
+package io.twofold.simulator;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.RowRange;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.rowstore.format.TableLayouts;
+import io.twofold.runtime.ByteKey;
+import io.twofold.simulation.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link RowDatabase} in memory, whose calls fail in every way that its contract allows. */
+public final class SimulatedRowDatabase implements RowDatabase {
+  private static final int HISTORY_LENGTH = 8;
+  private static final int MAX_LATE_WRITE_DELAY_MS = 2_000;
+
+  private final SimulatedWorld world;
+
+  /** Each shard's latest states, the current one last. */
+  private final Map<Integer, List<State>> histories = new TreeMap<>();
+
+  private long catalogVersion;
+  private int failurePercent;
+
+  private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
+
+  public SimulatedRowDatabase(SimulatedWorld world) {
+    this.world = world;
+  }
+
+  /** Makes a share of all calls fail, and returns what ends that. */
+  public Runnable failCalls(int percent) {
+    failurePercent = percent;
+    return () -> failurePercent = 0;
+  }
+
+  /**
+   * Puts each shard back to an earlier state. The result undoes that, except for a shard that had
+   * lost nothing and has written on.
+   */
+  public Runnable rollBack() {
+    List<Runnable> repairs = new ArrayList<>();
+    for (List<State> history : histories.values()) {
+      State newest = history.getLast();
+      history.add(history.get(world.random().nextInt(history.size())));
+      repairs.add(
+          () ->
+              history.add(newest.fence() > history.getLast().fence() ? newest : history.getLast()));
+    }
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  @Override
+  public String getName() {
+    return "simulated://rows";
+  }
+
+  @Override
+  public @Nullable String findDefect(Value value) {
+    return null;
+  }
+
+  @Override
+  public Rows read(Caller caller, List<byte[]> keys) throws DatabaseException {
+    State state = beginCall(caller);
+    List<Entry> rows = new ArrayList<>();
+    for (byte[] key : keys) {
+      byte[] row = convertRow(caller, key, state.rows().get(new ByteKey(key)));
+      if (row != null) {
+        rows.add(new Entry(key, row));
+      }
+    }
+    return new Rows(state.fence(), rows);
+  }
+
+  @Override
+  public Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException {
+    State state = beginCall(caller);
+    return new Snapshot() {
+      @Override
+      public long getFence() {
+        return state.fence();
+      }
+
+      @Override
+      public void scan(
+          RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
+          throws DatabaseException {
+        failAtRandom(() -> {});
+        for (Map.Entry<ByteKey, byte[]> row :
+            (range.isReversed() ? state.rows().descendingMap() : state.rows()).entrySet()) {
+          byte[] key = row.getKey().bytes();
+          if (range.contains(key)
+              && !consumer.test(
+                  new Entry(key, requireNonNull(convertRow(caller, key, row.getValue()))))) {
+            return;
+          }
+        }
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+
+  @Override
+  public void write(Caller caller, Batch batch) throws DatabaseException {
+    failAtRandom(
+        () ->
+            world.schedule(
+                world.random().nextInt(MAX_LATE_WRITE_DELAY_MS), () -> tryWrite(caller, batch)));
+    beginCall(caller);
+    if (!tryWrite(caller, batch)) {
+      throw new DatabaseException("the fence does not admit batch " + batch.number(), null);
+    }
+    failAtRandom(() -> {});
+  }
+
+  @Override
+  public void checkCatalog(String foundingId, Catalog current, Catalog next)
+      throws DatabaseException {
+    failAtRandom(() -> {});
+  }
+
+  @Override
+  public void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException {
+    failAtRandom(() -> {});
+    catalogVersion = Math.max(catalogVersion, catalog.version());
+  }
+
+  @Override
+  public TableSchema attachTable(String foundingId, String name) {
+    throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
+  }
+
+  @Override
+  public void close() {}
+
+  private State beginCall(Caller caller) throws DatabaseException {
+    applyCatalog(caller.foundingId(), caller.catalog());
+    if (catalogVersion != caller.catalog().version()) {
+      throw DatabaseException.ofCatalogMismatch(catalogVersion, caller.catalog().version());
+    }
+    return getHistory(caller).getLast();
+  }
+
+  private void failAtRandom(Runnable beforeFailure) throws DatabaseException {
+    if (world.random().nextInt(100) < failurePercent) {
+      beforeFailure.run();
+      throw new DatabaseException("an injected failure", null);
+    }
+  }
+
+  private boolean tryWrite(Caller caller, Batch batch) {
+    List<State> history = getHistory(caller);
+    long fence = history.getLast().fence();
+    if (fence < batch.minFence()
+        || fence >= batch.number()
+        || catalogVersion != caller.catalog().version()) {
+      return false;
+    }
+    NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getLast().rows());
+    for (Entry row : batch.rows()) {
+      rows.compute(new ByteKey(row.key()), (_, _) -> convertRow(caller, row.key(), row.value()));
+    }
+    history.add(new State(batch.number(), rows));
+    history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
+    return true;
+  }
+
+  private List<State> getHistory(Caller caller) {
+    return histories.computeIfAbsent(
+        caller.shardIndex(), _ -> new ArrayList<>(List.of(new State(0, new TreeMap<>()))));
+  }
+
+  /** Gives a row exactly the columns that the caller knows, as a typed table does. */
+  private static byte @Nullable [] convertRow(Caller caller, byte[] key, byte @Nullable [] row) {
+    TableLayout layout = new TableLayouts().findLayout(caller.catalog(), key);
+    if (layout == null || row == null || row.length == 0) {
+      return null;
+    }
+    return RowCodec.encode(
+        Arrays.copyOf(layout.decodeValues(row), layout.createDefaultValues().length));
+  }
+}

@@ -4,6 +4,7 @@ import io.twofold.model.Column;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,6 +46,11 @@ final class CheckConstraints {
     Value limit =
         switch (column.type()) {
           case INT64 -> Value.of(Math.addExact(number.longValueExact(), step));
+          case DECIMAL ->
+              Value.of(
+                  number
+                      .setScale(column.scale(), RoundingMode.UNNECESSARY)
+                      .add(BigDecimal.valueOf(step, column.scale())));
           case FLOAT64 ->
               Value.of(
                   step == 0

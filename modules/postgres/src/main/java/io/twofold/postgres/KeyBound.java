@@ -8,6 +8,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.nio.BufferUnderflowException;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -46,7 +47,7 @@ record KeyBound(String operator, List<Value> values) {
       if (value == null) {
         break;
       }
-      KeyCodec.encode(value, encoded);
+      KeyCodec.encode(column.toStored(value), encoded);
       Value storable = roundDown(value);
       int length = Math.min(key.length, encoded.size());
       if (!Arrays.equals(key, 0, length, encoded.array(), 0, encoded.size())
@@ -65,8 +66,12 @@ record KeyBound(String operator, List<Value> values) {
     try {
       return offset >= key.length
           ? null
-          : KeyCodec.decode(column.type(), new ByteReader(key, offset, key.length - offset));
-    } catch (DecodingException | DateTimeException | ArithmeticException _) {
+          : column.fromStored(
+              KeyCodec.decode(column.type(), new ByteReader(key, offset, key.length - offset)));
+    } catch (DecodingException
+        | DateTimeException
+        | ArithmeticException
+        | BufferUnderflowException _) {
       return null;
     }
   }

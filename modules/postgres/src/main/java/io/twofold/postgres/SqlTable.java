@@ -18,6 +18,7 @@ import io.twofold.runtime.ByteWriter;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -72,7 +73,7 @@ final class SqlTable {
       throws SQLException {
     List<List<Value>> storableKeys =
         keys.stream()
-            .map(layout::decodeKey)
+            .map(this::decodeKey)
             .filter(key -> key.stream().allMatch(value -> SqlType.findDefect(value) == null))
             .toList();
     List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller));
@@ -128,9 +129,9 @@ final class SqlTable {
         return;
       }
       if (range.isReversed()) {
-        upper = new KeyBound("<", layout.decodeKey(keys.getLast()));
+        upper = new KeyBound("<", decodeKey(keys.getLast()));
       } else {
-        lower = new KeyBound(">", layout.decodeKey(keys.getLast()));
+        lower = new KeyBound(">", decodeKey(keys.getLast()));
       }
       limit = Math.min(4 * limit, MAX_PAGE_KEY_COUNT);
     }
@@ -226,12 +227,23 @@ final class SqlTable {
     return "(%s) = (%s)".formatted(joinNames("t.", keyColumns), joinNames("s.", keyColumns));
   }
 
+  private List<Value> decodeKey(byte[] key) {
+    List<Value> values = new ArrayList<>(columns.size());
+    for (Value stored : layout.decodeKey(key)) {
+      values.add(keyColumns.get(values.size()).fromStored(stored));
+    }
+    return values;
+  }
+
   /** Returns a value for each of {@link #columns}. */
   private List<Value> decodeRow(Entry row) {
-    List<Value> values = new ArrayList<>(layout.decodeKey(row.key()));
+    List<Value> values = decodeKey(row.key());
     Value[] stored = row.value().length == 0 ? null : layout.decodeValues(row.value());
     for (Column column : valueColumns) {
-      values.add(stored == null ? Value.NULL : stored[layout.findValueIndex(column.name())]);
+      values.add(
+          stored == null
+              ? Value.NULL
+              : column.fromStored(stored[layout.findValueIndex(column.name())]));
     }
     return values;
   }
@@ -239,13 +251,16 @@ final class SqlTable {
   private byte[] readKey(ResultSet row, int firstIndex) throws SQLException {
     ByteWriter key = new ByteWriter(32).writeRaw(layout.getPrefix().bytes());
     for (int index = 0; index < keyColumns.size(); index++) {
-      KeyCodec.encode(SqlType.readValue(row, firstIndex + index, keyColumns.get(index)), key);
+      Column column = keyColumns.get(index);
+      KeyCodec.encode(column.toStored(SqlType.readValue(row, firstIndex + index, column)), key);
     }
     return key.toByteArray();
   }
 
   private byte[] readValues(ResultSet row, int firstIndex) throws SQLException {
-    Value[] values = layout.createDefaultValues();
+    Value[] values = new Value[layout.getValueColumns().size()];
+    // An attempt may have prepared an add to a column that has been dropped since.
+    Arrays.fill(values, Value.of(0));
     for (int index = 0; index < valueColumns.size(); index++) {
       Column column = valueColumns.get(index);
       values[layout.findValueIndex(column.name())] =

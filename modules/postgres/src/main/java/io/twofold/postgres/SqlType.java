@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +33,9 @@ final class SqlType {
       case BOOL -> "bool";
       case BYTES -> "bytea";
       case TIMESTAMP -> "timestamptz";
+      case DECIMAL -> "numeric";
+      case DATE -> "date";
+      case UUID -> "uuid";
     };
   }
 
@@ -41,7 +48,8 @@ final class SqlType {
    */
   static int getMaxInlineBytes(Column column) {
     return switch (column.type()) {
-      case INT64, FLOAT64, BOOL, TIMESTAMP -> 8;
+      case INT64, FLOAT64, BOOL, TIMESTAMP, DATE -> 8;
+      case DECIMAL, UUID -> 16;
       case STRING, BYTES -> 24;
     };
   }
@@ -55,6 +63,8 @@ final class SqlType {
           "PostgreSQL stores whole microseconds, got " + time;
       case Value.Timestamp(Instant time) when time.isBefore(MIN_TIME) || time.isAfter(MAX_TIME) ->
           "with PostgreSQL the year must be from 1 to 9999, got " + time;
+      case Value.Date(LocalDate date) when date.getYear() < 1 || date.getYear() > 9999 ->
+          "with PostgreSQL the year must be from 1 to 9999, got " + date;
       case Value.Float64(double number) when !Double.isFinite(number) -> number + " is not finite";
       default -> null;
     };
@@ -66,9 +76,9 @@ final class SqlType {
   static @Nullable String findValueCondition(Column column) {
     String name = SqlSession.quoteName(column.name());
     return switch (column.type()) {
-      case INT64, STRING, BOOL, BYTES -> null;
-      case FLOAT64 -> "abs(%s) < 'Infinity'".formatted(name);
-      case TIMESTAMP -> "%s BETWEEN '%s' AND '%s'".formatted(name, MIN_TIME, MAX_TIME);
+      case INT64, STRING, BOOL, BYTES, UUID -> null;
+      case FLOAT64, DECIMAL -> "abs(%s) < 'Infinity'".formatted(name);
+      case TIMESTAMP, DATE -> "%s BETWEEN '%s' AND '%s'".formatted(name, MIN_TIME, MAX_TIME);
     };
   }
 
@@ -100,7 +110,7 @@ final class SqlType {
           case FLOAT64 -> new Double[length];
           case BOOL -> new Boolean[length];
           case BYTES -> new byte[length][];
-          case STRING, TIMESTAMP -> new String[length];
+          case STRING, TIMESTAMP, DECIMAL, DATE, UUID -> new String[length];
         };
     for (int index = 0; index < length; index++) {
       elements[index] = toJdbc(getValue.apply(index));
@@ -117,15 +127,20 @@ final class SqlType {
       case Value.Bool(boolean flag) -> flag;
       case Value.Bytes(byte[] bytes) -> bytes;
       case Value.Timestamp(Instant time) -> time.toString();
+      case Value.Decimal(BigDecimal number) -> number.toPlainString();
+      case Value.Date(LocalDate date) -> date.toString();
+      case Value.Uuid(UUID uuid) -> uuid.toString();
     };
   }
 
   /** Reads a result column that has been cast to {@link #getName}. */
   static Value readValue(ResultSet row, int index, Column column) throws SQLException {
     Object stored =
-        column.type() == ColumnType.TIMESTAMP
-            ? row.getObject(index, OffsetDateTime.class)
-            : row.getObject(index);
+        switch (column.type()) {
+          case TIMESTAMP -> row.getObject(index, OffsetDateTime.class);
+          case DATE -> row.getObject(index, LocalDate.class);
+          default -> row.getObject(index);
+        };
     if (stored == null) {
       return Value.NULL;
     }
@@ -136,13 +151,17 @@ final class SqlType {
       case BOOL -> Value.of((boolean) stored);
       case BYTES -> Value.of((byte[]) stored);
       case TIMESTAMP -> Value.of(((OffsetDateTime) stored).toInstant());
+      case DECIMAL ->
+          Value.of(row.getBigDecimal(index).setScale(column.scale(), RoundingMode.HALF_UP));
+      case DATE -> Value.of((LocalDate) stored);
+      case UUID -> Value.of((UUID) stored);
     };
   }
 
   private static String getTransportName(Column column) {
     return switch (column.type()) {
       case INT64, FLOAT64, BOOL, BYTES -> getName(column);
-      case STRING, TIMESTAMP -> "text";
+      case STRING, TIMESTAMP, DECIMAL, DATE, UUID -> "text";
     };
   }
 }

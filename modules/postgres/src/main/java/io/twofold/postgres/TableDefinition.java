@@ -142,6 +142,9 @@ final class TableDefinition {
     return quoteName(column.name())
         + " "
         + SqlType.getName(column)
+        + (column.type() == ColumnType.DECIMAL
+            ? "(%s, %s)".formatted(column.precision(), column.scale())
+            : "")
         + (isTextKey ? " COLLATE \"C\"" : "")
         + (column.nullable() ? "" : " NOT NULL")
         + (column.defaultValue() == null

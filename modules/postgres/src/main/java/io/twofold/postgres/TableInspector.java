@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,8 @@ final class TableInspector {
   /** A literal, as {@code pg_get_expr} prints it. */
   private static final Pattern CONSTANT =
       Pattern.compile("(?:true|false|NULL|[\\d.]+|(?:'[^']*')+)(?:::[a-z ]+)?");
+
+  private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
   private final SqlSession session;
   private final String qualifiedName;
@@ -212,6 +215,11 @@ final class TableInspector {
 
   private static Column convertType(SqlColumn stored) {
     String name = stored.name();
+    Matcher decimal = DECIMAL_TYPE.matcher(stored.type());
+    if (decimal.matches()) {
+      return Column.ofDecimal(
+          name, Integer.parseInt(decimal.group(1)), Integer.parseInt(decimal.group(2)));
+    }
     return switch (stored.type().replace("timestamp(6)", "timestamp")) {
       case "bigint" -> Column.of(name, ColumnType.INT64);
       case "integer" -> createIntegerColumn(name, Integer.MIN_VALUE, Integer.MAX_VALUE);
@@ -219,6 +227,8 @@ final class TableInspector {
       case "double precision" -> Column.of(name, ColumnType.FLOAT64);
       case "text", "character varying" -> Column.of(name, ColumnType.STRING);
       case "boolean" -> Column.of(name, ColumnType.BOOL);
+      case "date" -> Column.of(name, ColumnType.DATE);
+      case "uuid" -> Column.of(name, ColumnType.UUID);
       case "bytea" -> Column.of(name, ColumnType.BYTES);
       case "timestamp with time zone", "timestamp without time zone" ->
           Column.of(name, ColumnType.TIMESTAMP);

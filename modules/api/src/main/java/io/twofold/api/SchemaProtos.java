@@ -21,6 +21,10 @@ public final class SchemaProtos {
       proto.setCreateTable(toProto(create.schema()));
     } else if (change instanceof SchemaChange.CreateCollection create) {
       proto.setCreateCollection(create.name());
+    } else if (change instanceof SchemaChange.AttachTable attach) {
+      proto.setAttachTable(attach.name());
+    } else if (change instanceof SchemaChange.AttachCollection attach) {
+      proto.setAttachCollection(attach.name());
     } else if (change instanceof SchemaChange.AddColumn add) {
       proto.setAddColumn(
           Proto.AddColumn.newBuilder().setTable(add.table()).setColumn(toProto(add.column())));
@@ -106,6 +110,8 @@ public final class SchemaProtos {
             bounds.hasMax() ? ValueWire.fromProto(bounds.getMax()) : null);
       }
       case DROP_TABLE -> new SchemaChange.DropTable(proto.getDropTable());
+      case ATTACH_TABLE -> new SchemaChange.AttachTable(proto.getAttachTable());
+      case ATTACH_COLLECTION -> new SchemaChange.AttachCollection(proto.getAttachCollection());
       case DROP_COLLECTION -> new SchemaChange.DropCollection(proto.getDropCollection());
       case KIND_NOT_SET -> throw ValueProtos.malformed("schema change has no known kind");
     };

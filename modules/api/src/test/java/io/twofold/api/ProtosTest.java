@@ -133,6 +133,8 @@ class ProtosTest {
             new SchemaChange.CreateCollection("old"),
             new SchemaChange.CreateCollection("trips"),
             new SchemaChange.DropCollection("old"),
+            new SchemaChange.AttachTable("existing"),
+            new SchemaChange.AttachCollection("existing"),
             new SchemaChange.CreateTable(
                 new TableSchema(
                     "t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.BYTES)))),

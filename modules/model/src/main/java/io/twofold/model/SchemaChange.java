@@ -8,6 +8,12 @@ public sealed interface SchemaChange {
 
   record CreateCollection(String name) implements SchemaChange {}
 
+  /** Takes over a table that exists in the cluster's PostgreSQL database, with its rows. */
+  record AttachTable(String name) implements SchemaChange {}
+
+  /** Takes over a collection that exists in the cluster's MongoDB database, with its documents. */
+  record AttachCollection(String name) implements SchemaChange {}
+
   /** A change to one column of a table that stays in use. */
   sealed interface ColumnChange extends SchemaChange {
     String table();

@@ -21,6 +21,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.replication.ReplicationSettings;
+import io.twofold.replication.external.ExternalStore;
 import io.twofold.rowstore.RowBinder;
 import io.twofold.rowstore.RowStore;
 import io.twofold.rowstore.external.ExternalRows;
@@ -39,7 +40,9 @@ import io.twofold.transaction.TransactionSettings;
 import io.twofold.transaction.deadlock.DeadlockDetector;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -74,6 +77,7 @@ public final class Node implements AutoCloseable {
   private final Topology topology;
   private final ClusterContext context;
   private final @Nullable ExternalRows externalRows;
+  private final ExternalStores externalStores;
   private final Gateway gateway;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -103,6 +107,11 @@ public final class Node implements AutoCloseable {
                 databases.rows(),
                 config::clusterId,
                 topology.getDatabaseMonitor());
+    Map<Role, ExternalStore> storesByRole = new EnumMap<>(Role.class);
+    if (externalRows != null) {
+      storesByRole.put(Role.ROW, externalRows);
+    }
+    externalStores = new ExternalStores(storesByRole);
     RowBinder rowBinder = new RowBinder(shardCounts);
     DocumentBinder documentBinder = new DocumentBinder(shardCounts);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
@@ -124,7 +133,7 @@ public final class Node implements AutoCloseable {
             new ClusterInspector(runtime.loops().getLast(), context, topology),
             shardCounts,
             topology,
-            gateway,
+            new SchemaChanger(topology, gateway, externalStores),
             backupDriver,
             rowBinder,
             documentBinder);
@@ -180,9 +189,7 @@ public final class Node implements AutoCloseable {
   @Override
   public void close() {
     replicaHost.close();
-    if (externalRows != null) {
-      externalRows.close();
-    }
+    externalStores.close();
   }
 
   private void watchDiskSpace() {

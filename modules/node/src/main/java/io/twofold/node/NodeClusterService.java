@@ -1,7 +1,6 @@
 package io.twofold.node;
 
 import io.twofold.backup.cut.BackupDriver;
-import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -32,14 +31,14 @@ final class NodeClusterService implements ClusterService {
       ClusterInspector inspector,
       ShardCounts shardCounts,
       Topology topology,
-      Gateway gateway,
+      SchemaChanger schemaChanger,
       BackupDriver backupDriver,
       RowBinder rowBinder,
       DocumentBinder documentBinder) {
     this.inspector = inspector;
     this.shardCounts = shardCounts;
     this.topology = topology;
-    this.schemaChanger = new SchemaChanger(topology, gateway);
+    this.schemaChanger = schemaChanger;
     this.backupDriver = backupDriver;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;

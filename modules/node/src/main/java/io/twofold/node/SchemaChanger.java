@@ -6,6 +6,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
@@ -19,15 +20,17 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Records a schema change in the metadata, and then fences out older bindings. Thread-safe. */
-record SchemaChanger(Topology topology, Gateway gateway) {
+record SchemaChanger(Topology topology, Gateway gateway, ExternalStores externalStores) {
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
     Administration.Change request =
         topology.getAdministration().receive(token, change, describeSubject(change));
-    return change instanceof SchemaChange.SetBounds bounds
-        ? topology
-            .fetchMetadata()
-            .thenCompose(metadata -> setBounds(request, bounds, metadata.catalog()))
-        : recordChange(request, change);
+    return switch (change) {
+      case SchemaChange.SetBounds bounds ->
+          fetchCatalog().thenCompose(catalog -> setBounds(request, bounds, catalog));
+      case SchemaChange.AttachTable(String name) -> attach(request, Role.ROW, name);
+      case SchemaChange.AttachCollection(String name) -> attach(request, Role.DOCUMENT, name);
+      default -> recordChange(request, change);
+    };
   }
 
   /** The whole catalog travels in one message between nodes. */
@@ -45,10 +48,30 @@ record SchemaChanger(Topology topology, Gateway gateway) {
 
   private CompletableFuture<Catalog> recordChange(
       Administration.Change request, SchemaChange change) {
-    return request
-        .applyOnce(
-            metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
-        .thenCompose(this::raiseFence);
+    return externalStores
+        .checkChange(this::fetchCatalog, change)
+        .thenCompose(
+            _ ->
+                request.applyOnce(
+                    metadata ->
+                        metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change)))))
+        .thenCompose(this::raiseFence)
+        .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
+  }
+
+  private CompletableFuture<Catalog> attach(Administration.Change request, Role role, String name) {
+    return fetchCatalog()
+        .thenCompose(
+            catalog ->
+                (role == Role.ROW ? catalog.tables() : catalog.collections()).containsKey(name)
+                    ? gateway.requireCatalogVersion(catalog.version()).thenApply(_ -> catalog)
+                    : externalStores
+                        .attach(role, name)
+                        .thenCompose(creation -> recordChange(request, creation)));
+  }
+
+  private CompletableFuture<Catalog> fetchCatalog() {
+    return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
   }
 
   private CompletableFuture<Catalog> raiseFence(ClusterMetadata metadata) {
@@ -125,8 +148,10 @@ record SchemaChanger(Topology topology, Gateway gateway) {
     return switch (change) {
       case SchemaChange.CreateTable create -> "table " + create.schema().name();
       case SchemaChange.ColumnChange alter -> "table " + alter.table();
+      case SchemaChange.AttachTable attach -> "table " + attach.name();
       case SchemaChange.DropTable drop -> "table " + drop.name();
       case SchemaChange.CreateCollection create -> "collection " + create.name();
+      case SchemaChange.AttachCollection attach -> "collection " + attach.name();
       case SchemaChange.DropCollection drop -> "collection " + drop.name();
     };
   }

@@ -116,6 +116,9 @@ final class ClusterTables {
 
   /** Rehearses a change, which the caller rolls back. */
   void checkCatalog(Catalog current, Catalog next) throws SQLException {
+    if (catalogVersion != current.version()) {
+      throw new SQLException("another schema change is in progress");
+    }
     applyCatalog(next);
     for (Catalog.Table table : next.tables().values()) {
       if (!table.equals(current.tables().get(table.schema().name()))) {

@@ -264,7 +264,7 @@ final class SqlTable {
     for (int index = 0; index < valueColumns.size(); index++) {
       Column column = valueColumns.get(index);
       values[layout.findValueIndex(column.name())] =
-          SqlType.readValue(row, firstIndex + index, column);
+          column.toStored(SqlType.readValue(row, firstIndex + index, column));
     }
     return RowCodec.encode(values);
   }

@@ -124,9 +124,11 @@ final class RequestExecution implements Runnable {
 
   private byte @Nullable [] executeCommand(RowCommand command) throws Rejection {
     TableLayout layout = participant.findLayout(command.key());
-    if (layout == null) {
+    // An external database no longer has the values of a column that an old binding would show.
+    if (layout == null || attempt.getCatalogVersion() < layout.getAlteredVersion()) {
       attempt.refuse(
-          new TransactionError(ErrorCode.UNAVAILABLE, "a table of the transaction was dropped"));
+          new TransactionError(
+              ErrorCode.UNAVAILABLE, "a table of the transaction was dropped or altered"));
       return null;
     }
     if (command instanceof RowCommand.Scan scan) {

@@ -33,6 +33,8 @@ public abstract class Attempt extends LockOwner {
   int requestNumber = -1;
 
   /** The node that sent the latest request. */
+  long catalogVersion;
+
   int coordinatorNodeId;
 
   /** Whether the latest request is still running. */
@@ -68,6 +70,11 @@ public abstract class Attempt extends LockOwner {
 
   public final int getRequestNumber() {
     return requestNumber;
+  }
+
+  /** Returns the version of the catalog that the latest request was bound to. */
+  public final long getCatalogVersion() {
+    return catalogVersion;
   }
 
   /** Returns the token of this attempt's locks, which no other execution on the shard has. */

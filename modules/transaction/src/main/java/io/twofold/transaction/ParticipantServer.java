@@ -196,6 +196,7 @@ public final class ParticipantServer<A extends Attempt> {
     A attempt = known != null ? known : addAttempt(id);
     attempt.isDistributed = request.mode() != ParticipantRequest.Mode.CONFIRM;
     attempt.isPreemptible = request.isPreemptible();
+    attempt.catalogVersion = request.catalogVersion();
     attempt.startTimeMs = request.startTimeMs();
     attempt.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
     beginRequest(attempt, senderNodeId, request.requestNumber());

@@ -31,6 +31,17 @@ public final class CollectionCommand {
     options.print(SchemaJson.encodeName(name), "Collection " + name + " exists");
   }
 
+  @Command(
+      name = "attach",
+      description =
+          "Take over an existing MongoDB collection. Other programs must then only read it.")
+  void attachCollection(
+      @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,
+      @Mixin AdminOptions options) {
+    options.call(client -> client.changeSchema(new SchemaChange.AttachCollection(name)));
+    options.print(SchemaJson.encodeName(name), "Attached collection " + name);
+  }
+
   @Command(name = "drop", description = "Delete a collection and all of its documents.")
   void dropCollection(
       @Parameters(paramLabel = "COLLECTION", description = COLLECTION_HELP) String name,

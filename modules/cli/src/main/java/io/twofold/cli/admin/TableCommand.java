@@ -67,6 +67,18 @@ public final class TableCommand {
   }
 
   @Command(
+      name = "attach",
+      description = "Take over an existing PostgreSQL table. Other programs can then only read it.")
+  void attachTable(
+      @Parameters(paramLabel = "TABLE", description = TABLE_HELP) String name,
+      @Mixin AdminOptions options) {
+    printTable(
+        options,
+        options.call(client -> client.changeSchema(new SchemaChange.AttachTable(name))),
+        name);
+  }
+
+  @Command(
       name = "add-column",
       description =
           "Add a column while the table is in use. Existing rows take its default, or null.")

@@ -83,6 +83,12 @@ final class Routes {
         call -> changeByName(call, call.name(), SchemaChange.DropTable::new));
     add(
         "POST",
+        "/v1/tables/*/attach",
+        call ->
+            respondWithTable(
+                call.changeSchema(new SchemaChange.AttachTable(call.name())), call.name()));
+    add(
+        "POST",
         "/v1/tables/*/columns",
         call ->
             changeColumn(
@@ -116,6 +122,10 @@ final class Routes {
         "DELETE",
         "/v1/collections/*",
         call -> changeByName(call, call.name(), SchemaChange.DropCollection::new));
+    add(
+        "POST",
+        "/v1/collections/*/attach",
+        call -> changeByName(call, call.name(), SchemaChange.AttachCollection::new));
 
     add(
         "GET",

@@ -1,0 +1,61 @@
+package io.twofold.node;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.external.ExternalStore;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** The part that external databases take in schema changes. A built-in store has no entry. */
+record ExternalStores(Map<Role, ExternalStore> storesByRole) {
+  /** Fails unless every database can follow {@code change}, which is not yet recorded. */
+  CompletableFuture<?> checkChange(
+      Supplier<CompletableFuture<Catalog>> catalogFetcher, SchemaChange change) {
+    return storesByRole.isEmpty()
+        ? CompletableFuture.allOf()
+        : catalogFetcher.get().thenCompose(current -> checkChange(current, change));
+  }
+
+  private CompletableFuture<?> checkChange(Catalog current, SchemaChange change) {
+    Catalog next;
+    try {
+      next = current.apply(change);
+    } catch (TwofoldException _) {
+      // Recording the change tells an invalid request from a repeated one, and changes nothing.
+      return CompletableFuture.allOf();
+    }
+    return callStores(store -> store.checkCatalog(current, next));
+  }
+
+  /**
+   * Never fails: the catalog is committed, and shard leaders apply it or report why they cannot.
+   */
+  CompletableFuture<?> applyCatalog(Catalog catalog) {
+    return callStores(store -> store.applyCatalog(catalog)).handle((_, _) -> catalog);
+  }
+
+  CompletableFuture<SchemaChange> attach(Role role, String name) {
+    ExternalStore store = storesByRole.get(role);
+    if (store == null) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "cannot attach %s: the cluster was created without --%s-store"
+              .formatted(name, role.getLabel()));
+    }
+    return store.attach(name);
+  }
+
+  void close() {
+    storesByRole.values().forEach(ExternalStore::close);
+  }
+
+  private CompletableFuture<?> callStores(Function<ExternalStore, CompletableFuture<?>> call) {
+    return CompletableFuture.allOf(
+        storesByRole.values().stream().map(call).toArray(CompletableFuture<?>[]::new));
+  }
+}

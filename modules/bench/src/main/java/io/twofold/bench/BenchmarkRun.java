@@ -105,11 +105,8 @@ public final class BenchmarkRun {
     }
   }
 
-  public ClusterStatus.NodeStatus findCoordinatorNode() {
-    return nodes.stream()
-        .filter(node -> node.roles().contains(Role.COORDINATOR))
-        .findFirst()
-        .orElseThrow();
+  public List<ClusterStatus.NodeStatus> listCoordinatorNodes() {
+    return nodes.stream().filter(node -> node.roles().contains(Role.COORDINATOR)).toList();
   }
 
   /** Returns the CPU time that the nodes have used, or 0 if they run on other machines. */

@@ -3,6 +3,14 @@ package io.twofold.bench.driver;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.bench.interfaces.InterfacesWorkload;
+import io.twofold.bench.neighbor.BulkRead;
+import io.twofold.bench.neighbor.DropTable;
+import io.twofold.bench.neighbor.HotDocument;
+import io.twofold.bench.neighbor.LargeEdit;
+import io.twofold.bench.neighbor.LargePuts;
+import io.twofold.bench.neighbor.NeighborWorkload;
+import io.twofold.bench.neighbor.SparseScan;
+import io.twofold.bench.neighbor.WriteBurst;
 import io.twofold.bench.workload.AgedWorkload;
 import io.twofold.bench.workload.DeadlockWorkload;
 import io.twofold.bench.workload.ExclusiveWorkload;
@@ -29,6 +37,13 @@ public final class Workloads {
     FACTORIES.put("deadlock", DeadlockWorkload::new);
     FACTORIES.put("overload", OverloadWorkload::new);
     FACTORIES.put("failover", FailoverWorkload::new);
+    FACTORIES.put("hot-document", () -> new NeighborWorkload(new HotDocument()));
+    FACTORIES.put("write-burst", () -> new NeighborWorkload(new WriteBurst()));
+    FACTORIES.put("drop-table", () -> new NeighborWorkload(new DropTable()));
+    FACTORIES.put("large-puts", () -> new NeighborWorkload(new LargePuts()));
+    FACTORIES.put("large-edit", () -> new NeighborWorkload(new LargeEdit()));
+    FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));
+    FACTORIES.put("bulk-read", () -> new NeighborWorkload(new BulkRead()));
     FACTORIES.put("interfaces", InterfacesWorkload::new);
   }
 

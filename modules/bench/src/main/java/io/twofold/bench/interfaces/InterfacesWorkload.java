@@ -40,7 +40,7 @@ public final class InterfacesWorkload implements Workload {
 
   @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
-    ClusterStatus.NodeStatus node = run.findCoordinatorNode();
+    ClusterStatus.NodeStatus node = run.listCoordinatorNodes().getFirst();
     try (UnaryGrpcCaller grpc = new UnaryGrpcCaller(node);
         HttpCaller http = new HttpCaller(node)) {
       Map<String, Caller> callers = new LinkedHashMap<>();

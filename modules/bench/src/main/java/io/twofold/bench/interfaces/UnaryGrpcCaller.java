@@ -3,7 +3,9 @@ package io.twofold.bench.interfaces;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusRuntimeException;
 import io.twofold.api.Batcher;
+import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
@@ -11,13 +13,14 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Status;
 
 /** Calls one node as a client generated from the {@code .proto} file would. */
-final class UnaryGrpcCaller implements Caller, AutoCloseable {
+public final class UnaryGrpcCaller implements Caller, AutoCloseable {
   private final ManagedChannel channel;
   private final TwofoldGrpc.TwofoldBlockingStub stub;
 
-  UnaryGrpcCaller(ClusterStatus.NodeStatus node) {
+  public UnaryGrpcCaller(ClusterStatus.NodeStatus node) {
     channel =
         Grpc.newChannelBuilderForAddress(
                 node.host(), node.grpcPort(), InsecureChannelCredentials.create())
@@ -37,6 +40,16 @@ final class UnaryGrpcCaller implements Caller, AutoCloseable {
           case Request.Commit _ -> stub.commit(proto.getCommit());
           default -> throw new IllegalArgumentException("the workload never sends " + request);
         });
+  }
+
+  /** Runs a transaction that is already a generated message. A gRPC error is UNKNOWN. */
+  public Reply transact(Proto.TransactRequest request) {
+    try {
+      return ReplyWire.fromProto(stub.transact(request));
+    } catch (StatusRuntimeException e) {
+      return Reply.ofError(
+          request.getId(), Status.UNKNOWN, GrpcErrors.fromGrpc(e, channel.authority()).getError());
+    }
   }
 
   @Override

@@ -26,7 +26,9 @@ public final class FailoverWorkload implements Workload {
       throw new IllegalArgumentException("failover needs a duration of 6 s or more");
     }
     String nodeName =
-        options.faultNode() != null ? options.faultNode() : run.findCoordinatorNode().name();
+        options.faultNode() != null
+            ? options.faultNode()
+            : run.listCoordinatorNodes().getFirst().name();
     FaultActions actions = createActions(run, nodeName);
     int beginSecond = options.durationSeconds() / 6;
     int endSecond = beginSecond + Math.min(MAX_FAULT_SECONDS, options.durationSeconds() / 2);

@@ -1,7 +1,5 @@
 package io.twofold.cli;
 
-import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
-import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
@@ -46,8 +44,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
       int loopCount)
       throws IOException {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    new JvmMemoryMetrics().bindTo(meters);
-    new ProcessorMetrics().bindTo(meters);
+    JvmMetrics.bindTo(meters);
     SystemRuntime runtime =
         SystemRuntime.start(
             new SystemRuntime.Options(

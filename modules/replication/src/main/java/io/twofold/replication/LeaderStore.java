@@ -149,6 +149,13 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public void preload(List<byte[]> keys) {
+    if (!closed) {
+      localStore.preload(keys);
+    }
+  }
+
+  @Override
   public void get(byte[] key, Consumer<byte @Nullable []> callback) {
     if (!closed) {
       reads.get(Key.of(key), callback);
@@ -269,8 +276,6 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   private void proposeBatch() {
-    byte[] command = batch.drain();
-    unappliedBytes += command.length;
-    raft.propose(command);
+    unappliedBytes += batch.getByteCount(); raft.propose(batch.drain());
   }
 }

@@ -55,6 +55,9 @@ public interface ReplicatedStore {
   /** Hints that a keyspace's values are rarely read twice, so caching them is wasted work. */
   default void excludeFromCache(byte keyspace) {}
 
+  /** Hints that up to 128 {@code keys} are about to be read, so that their CPU cache misses overlap. */
+  default void preload(List<byte[]> keys) {}
+
   /** Returns a cache for the keys of a keyspace that is never read from this store. */
   ValueCache getCache();
 

@@ -1,5 +1,7 @@
 package io.twofold.replication;
 
+import io.twofold.storage.state.BatchCodec;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
@@ -58,7 +60,7 @@ final class ShardStateMachine implements StateMachine {
   public void apply(long index, byte[] command) {
     localStore.apply(command);
     if (leaderStore != null) {
-      leaderStore.onBatchApplied(command.length);
+      leaderStore.onBatchApplied(BatchCodec.getMutationBytes(command));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.twofold.storage.state;
 
+import io.twofold.storage.memory.Preloader;
+import java.util.ArrayList;
+
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -33,7 +36,7 @@ public final class LocalStore {
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
-  private static final int MIN_SCAN_READ_COUNT = 16;
+  private static final int MIN_SCAN_READ_COUNT = 16; private static final int MAX_PRELOADED_KEY_COUNT = 128;
 
   private final Database database;
   private final EventLoop loop;
@@ -45,7 +48,13 @@ public final class LocalStore {
 
   private SharedCheckpoint checkpoint;
   private TransientTable transients;
-  private MutationApplier applier = new MutationApplier();
+  private final List<byte[]> pendingBatches = new ArrayList<>();
+  private int pendingBytes;
+  private final Preloader preloader = new Preloader(MAX_PRELOADED_KEY_COUNT);
+
+  @SuppressWarnings("UnusedVariable") // See Preloader.
+  private long preloadChecksum;
+
   private @Nullable ReadCache cache;
   private @Nullable CacheWarmer warmer;
 
@@ -102,7 +111,9 @@ public final class LocalStore {
    * Applies the result of {@link MutationBatch#drain}. It may stay pending, to be applied in bulk.
    */
   public void apply(byte[] batch) {
-    if (applier.add(batch)) {
+    pendingBatches.add(batch);
+    pendingBytes += BatchCodec.getMutationBytes(batch);
+    if (pendingBytes >= MutationApplier.MAX_PENDING_BYTES) {
       flushBatches();
     }
   }
@@ -112,7 +123,7 @@ public final class LocalStore {
    * caller supplies them as a newer layer. Scans, views and checkpoints include them.
    */
   public int getPendingBatchCount() {
-    return applier.getPendingBatchCount();
+    return pendingBatches.size();
   }
 
   /** Caches recently read and written values until {@link #disableCache}. For a leader. */
@@ -149,6 +160,18 @@ public final class LocalStore {
   /** Returns false while checkpoints are so far behind that applying must pause. */
   public boolean canApply() {
     return !resources.isOverBudget(reportedBytes, HARD_LIMIT_FRACTION);
+  }
+
+  /** Loads into the CPU cache what lookups of {@code keys} will read first. For a leader. */
+  public void preload(List<byte[]> keys) {
+    int count = Math.min(keys.size(), MAX_PRELOADED_KEY_COUNT);
+    boolean isCached = false;
+    for (int i = 0; i < count; i++) {
+      Key key = Key.of(keys.get(i));
+      preloader.add(key);
+      isCached |= !requireNonNull(cache).isExcluded(key);
+    }
+    preloadChecksum += isCached ? requireNonNull(cache).preload(preloader) : active.getMemtable().preload(preloader);
   }
 
   /** Completes {@code lookup} if that needs no disk read, and otherwise leaves it unchanged. */
@@ -290,9 +313,13 @@ public final class LocalStore {
 
   private void flushBatches() {
     if (getPendingBatchCount() > 0) {
-      applier.flush(active.getMemtable(), transients, cache);
-      reportUsedBytes();
-    }
+      MutationApplier.getInstance().applyBatches(pendingBatches, active.getMemtable(), transients, cache);
+      clearPendingBatches();
+      reportUsedBytes(); } }
+
+  private void clearPendingBatches() {
+    pendingBatches.clear();
+    pendingBytes = 0;
   }
 
   private void freezeActiveMemtable() {
@@ -340,7 +367,7 @@ public final class LocalStore {
 
   private void replaceState(SharedCheckpoint installed, List<byte[]> transientKeys) {
     Invariants.check(cache == null, "a leader installs no snapshot");
-    applier = new MutationApplier();
+    clearPendingBatches();
     transients.release();
     transients = createTransientTable(transientKeys);
     active = new MemtableChain(new Memtable(resources.getPool(), 0));

@@ -20,37 +20,39 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutationApplier {
   /** Bounds the time for which one flush occupies the loop. */
-  private static final int MAX_PENDING_BYTES = 32 << 10;
+  static final int MAX_PENDING_BYTES = 32 << 10;
 
   private static final int GROUP_SIZE = 64;
 
-  private final List<byte[]> pendingBatches = new ArrayList<>();
+  /** One instance for all stores of a thread stays in the CPU cache. */
+  private static final ThreadLocal<MutationApplier> INSTANCE = ThreadLocal.withInitial(MutationApplier::new);
+
+  private final byte[] decompressed = new byte[MAX_PENDING_BYTES + BatchCodec.MAX_COMPRESSED_BYTES];
   private final Mutation[] group =
       Stream.generate(Mutation::new).limit(GROUP_SIZE).toArray(Mutation[]::new);
   private final Preloader memtableKeys = new Preloader(GROUP_SIZE);
   private final Preloader transientKeys = new Preloader(GROUP_SIZE);
   private final Preloader cacheKeys = new Preloader(GROUP_SIZE);
-  private int pendingBytes;
+  
 
   /** Gives the preloading reads a result, so that the compiler keeps them. */
   @SuppressWarnings("UnusedVariable")
   private long preloadChecksum;
 
-  /** Queues a batch, and returns whether it is time to {@link #flush}. */
-  boolean add(byte[] batch) {
-    pendingBatches.add(batch);
-    pendingBytes += batch.length;
-    return pendingBytes >= MAX_PENDING_BYTES;
+  private MutationApplier() {}
+
+  static MutationApplier getInstance() {
+    return INSTANCE.get();
   }
 
-  int getPendingBatchCount() {
-    return pendingBatches.size();
-  }
-
-  void flush(Memtable memtable, TransientTable transients, @Nullable ReadCache cache) {
+  /** Applies {@code batches}, of which all but the last hold less than {@link #MAX_PENDING_BYTES}. */
+  void applyBatches(List<byte[]> batches, Memtable memtable, TransientTable transients, @Nullable ReadCache cache) {
     int count = 0;
-    for (byte[] batch : pendingBatches) {
-      for (ByteReader reader = MutationBatch.openReader(batch); reader.hasRemaining(); ) {
+    int byteCount = 0;
+    for (byte[] batch : batches) {
+      ByteReader reader = BatchCodec.decode(batch, decompressed, byteCount);
+      byteCount += reader.remaining();
+      while (reader.hasRemaining()) {
         group[count++].decode(reader);
         if (count == GROUP_SIZE) {
           applyGroup(count, memtable, transients, cache);
@@ -59,11 +61,10 @@ final class MutationApplier {
       }
     }
     applyGroup(count, memtable, transients, cache);
-    if (pendingBytes > 2 * MAX_PENDING_BYTES) {
+    if (byteCount > 2 * MAX_PENDING_BYTES) {
       Arrays.stream(group).forEach(Mutation::clear);
     }
-    pendingBatches.clear();
-    pendingBytes = 0;
+    
   }
 
   private void applyGroup(

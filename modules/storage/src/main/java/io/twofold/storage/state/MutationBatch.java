@@ -7,13 +7,10 @@ import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 
 /**
- * Blind writes, encoded as the payload of one log entry.
- *
- * <pre>format version (1) | for each write: type (1), key, and a value or end key if it has one
- * </pre>
+ * Blind writes that become one log entry. Each is its type (1 byte), its key, and a value or an end key if it has one.
  */
 public final class MutationBatch {
-  private static final int FORMAT_VERSION = 1;
+  
   private static final int MAX_KEY_BYTES = 1 << 20;
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
@@ -54,7 +51,7 @@ public final class MutationBatch {
 
   /** Returns the encoded writes and empties the batch. */
   public byte[] drain() {
-    byte[] encoded = writer.toByteArray();
+    byte[] encoded = BatchCodec.encode(writer);
     if (encoded.length > MAX_RETAINED_BUFFER_BYTES) {
       writer = new ByteWriter();
     } else {
@@ -69,19 +66,9 @@ public final class MutationBatch {
             && key.length <= MAX_KEY_BYTES
             && key[0] != (byte) KeyRange.RESERVED_KEYSPACE,
         "a key has 1 byte to 1 MiB and is outside the reserved keyspace");
-    if (isEmpty()) {
-      writer.writeByte(FORMAT_VERSION);
-    }
+    
     return writer.writeEnum(type).writeBytes(key);
   }
 
-  /** Returns a reader at the first mutation of an encoded batch. */
-  static ByteReader openReader(byte[] encoded) {
-    ByteReader reader = new ByteReader(encoded);
-    int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
-      throw new DecodingException("mutation batch has unsupported format version " + version);
-    }
-    return reader;
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.twofold.replication;
 
+import io.twofold.storage.ScanOrder;
+
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
@@ -163,8 +165,11 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
-  public void scan(
-      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  public void scan(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(new KeyRange(fromKey, toKey), ScanOrder.ASCENDING, maxCount, maxBytes, callback); }
+
+ @Override public void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(new KeyRange(fromKey, toKey), ScanOrder.DESCENDING, maxCount, maxBytes, callback); }
+
+ private void scanRange(KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     Consumer<Page> onPage =
         page -> {
           if (!closed) {
@@ -173,7 +178,7 @@ final class LeaderStore implements ReplicatedStore {
             callback.accept(entries);
           }
         };
-    whenDurable(() -> localStore.scan(new KeyRange(fromKey, toKey), maxCount, maxBytes, onPage));
+    whenDurable(() -> localStore.scan(range, order, maxCount, maxBytes, onPage));
   }
 
   @Override

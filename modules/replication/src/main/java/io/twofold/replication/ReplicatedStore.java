@@ -55,7 +55,7 @@ public interface ReplicatedStore {
   /** Hints that a keyspace's values are rarely read twice, so caching them is wasted work. */
   default void excludeFromCache(byte keyspace) {}
 
-  /** Hints that up to 128 {@code keys} are about to be read, so that their CPU cache misses overlap. */
+  /** Hints that {@code keys} are about to be read, so that their CPU cache misses overlap. */
   default void preload(List<byte[]> keys) {}
 
   /** Returns a cache for the keys of a keyspace that is never read from this store. */
@@ -75,6 +75,9 @@ public interface ReplicatedStore {
    */
   void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
+
+  /** Like {@link #scan}, but reads the last entries of the range, in descending order. */
+  void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
 
   /**
    * Runs {@code callback} once all earlier writes are committed; at once if they already are.

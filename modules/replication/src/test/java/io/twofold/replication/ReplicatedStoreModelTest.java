@@ -156,14 +156,15 @@ class ReplicatedStoreModelTest {
     int maxCount = random.nextInt(1, 60);
     int maxBytes = random.nextInt(3000);
     List<List<Entry>> pages = new ArrayList<>();
-    replica.run(
-        () -> replica.getStore().scan(range.from(), range.to(), maxCount, maxBytes, pages::add));
+    boolean isReverse = random.nextBoolean();
+    ReplicatedStore store = replica.getStore();
+    replica.run(isReverse ? () -> store.scanReverse(range.from(), range.to(), maxCount, maxBytes, pages::add) : () -> store.scan(range.from(), range.to(), maxCount, maxBytes, pages::add));
     replica.applyAll();
     world.runUntil("the scan has returned", 10_000, () -> !pages.isEmpty());
 
     List<Entry> expected = new ArrayList<>();
     long byteCount = 0;
-    for (Entry entry : scanModel(range)) {
+    for (Entry entry : isReverse ? scanModel(range).reversed() : scanModel(range)) {
       if (expected.size() < maxCount && byteCount <= maxBytes) {
         expected.add(entry);
         byteCount += entry.key().length + entry.value().length;

@@ -13,7 +13,11 @@ public interface Checkpoint extends AutoCloseable {
    * Returns the first entries of a range, stopping after {@code maxCount} entries or once they
    * exceed {@code maxBytes}.
    */
-  Page scan(KeyRange range, int maxCount, int maxBytes) throws IOException;
+  Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) throws IOException;
+
+  default Page scan(KeyRange range, int maxCount, int maxBytes) throws IOException {
+    return scan(range, ScanOrder.ASCENDING, maxCount, maxBytes);
+  }
 
   @Override
   void close();

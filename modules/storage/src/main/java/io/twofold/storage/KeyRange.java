@@ -39,8 +39,12 @@ public record KeyRange(byte[] from, byte[] to) {
     return new KeyRange(Arrays.copyOf(key, key.length + 1), to);
   }
 
-  /** Returns the part of this range up to and including {@code key}. */
-  public KeyRange endAt(byte[] key) {
-    return new KeyRange(from, Arrays.copyOf(key, key.length + 1));
+  /** Returns the highest keyspace in which this non-empty range can hold a key. */
+  public int getLastKeyspace() {
+    return (to[0] & 0xFF) - (to.length == 1 ? 1 : 0);
+  }
+
+  public boolean encloses(KeyRange other) {
+    return Arrays.compareUnsigned(from, other.from) <= 0 && Arrays.compareUnsigned(other.to, to) <= 0;
   }
 }

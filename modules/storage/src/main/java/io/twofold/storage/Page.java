@@ -3,7 +3,7 @@ package io.twofold.storage;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The entries of a scan, collected in key order up to a count limit and a size limit. */
+/** The entries of a scan, collected in its order up to a count limit and a size limit. */
 public final class Page {
   private final List<KeyValue> entries = new ArrayList<>();
   private final int maxCount;

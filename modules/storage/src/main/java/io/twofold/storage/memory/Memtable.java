@@ -1,5 +1,8 @@
 package io.twofold.storage.memory;
 
+import java.util.Objects;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.Invariants;
@@ -16,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The net effect of the writes between two checkpoints.
  *
  * <p>An overwrite reuses the key's record if it fits, and an append links a new record to the
- * previous one. No record is freed, so an address keeps its key for the memtable's lifetime.
+ * previous one. No record is freed, so an address keeps its key for the memtable's lifetime. A deleted range hides the records below the address that was next when it was deleted.
  *
  * <p>Its creator holds the first reference. The memory returns to the pool with the last one.
  */
@@ -25,25 +28,27 @@ public final class Memtable {
   static final int TOMBSTONE = 1;
   static final int SUFFIX = 2;
 
-  private final RecordTable table;
-  private final RecordArena arena;
+  private final SlabPool pool; private final RecordTable table;
+  private final long hashSeed; private final RecordArena arena;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
-  /** By keyspace; built by the keyspace's first scan. */
+  /** For each deleted range, the address bound below which it hides records. */
+  private final IntArrayList deletionBounds = new IntArrayList();
+
+  /** By keyspace. */
   private final @Nullable OrderedIndex[] orderedIndexes = new OrderedIndex[256];
 
-  public Memtable(SlabPool pool, int expectedKeyCount) {
-    table = new RecordTable(pool, expectedKeyCount);
+  public Memtable(SlabPool pool, long hashSeed) { this.pool = pool; this.hashSeed = hashSeed; table = new RecordTable(pool, hashSeed);
     arena = table.getArena();
   }
 
   /** Returns a new memtable with the net effect of several, given oldest first. */
   public static Memtable merge(SlabPool pool, List<Memtable> memtables) {
-    Memtable merged = new Memtable(pool, 0);
+    Memtable merged = new Memtable(pool, memtables.isEmpty() ? 0 : 3 * memtables.getFirst().hashSeed);
     for (Memtable source : memtables) {
       source.deletedRanges.forEach(merged::deleteRange);
-      for (int address : source.table.getAddresses()) {
+      for (int address : source.getVisibleAddresses()) {
         Lookup change = new Lookup(Key.of(source.arena.getKey(address)));
         source.readChain(address, change);
         byte[] bytes = change.getValue();
@@ -69,7 +74,7 @@ public final class Memtable {
     int count = referenceCount.decrementAndGet();
     Invariants.check(count >= 0, "a memtable is released once for each reference");
     if (count == 0) {
-      table.release();
+      table.release(); Arrays.stream(orderedIndexes).filter(Objects::nonNull).forEach(OrderedIndex::release);
     }
   }
 
@@ -81,7 +86,7 @@ public final class Memtable {
     return table.getUsedBytes();
   }
 
-  /** Returns the ranges that hide older data. Every record here is newer than they are. */
+  /** Returns the ranges that hide older data. Every visible record here is newer than they are. */
   public List<KeyRange> getDeletedRanges() {
     return deletedRanges;
   }
@@ -100,21 +105,16 @@ public final class Memtable {
 
   public void append(Key key, Slice suffix) {
     int slot = table.findSlot(key);
-    addRecord(slot, key, SUFFIX, suffix, table.getAddress(slot));
+    addRecord(slot, key, SUFFIX, suffix, getVisibleAddress(slot));
   }
 
   public void deleteRange(KeyRange range) {
-    for (int address : table.getAddresses()) {
-      if (arena.hasKeyIn(address, range)) {
-        arena.tryOverwrite(address, TOMBSTONE, Slice.EMPTY);
-      }
-    }
-    deletedRanges.add(range);
+    deletedRanges.add(range); deletionBounds.add(arena.markAddressBound());
   }
 
   /** Contributes this layer to a lookup that is not yet complete. */
   public void lookUp(Lookup lookup) {
-    readChain(table.getAddress(table.findSlot(lookup.getKey())), lookup);
+    readChain(getVisibleAddress(table.findSlot(lookup.getKey())), lookup);
     for (int i = 0; i < deletedRanges.size() && !lookup.isComplete(); i++) {
       if (lookup.getKey().isIn(deletedRanges.get(i))) {
         lookup.complete(null);
@@ -122,24 +122,37 @@ public final class Memtable {
     }
   }
 
-  /** Returns the least written or deleted key in a non-empty range of user keys, or null. */
-  public byte @Nullable [] findFirstKey(KeyRange range) {
-    int lastKeyspace = range.to()[0] & 0xFF;
-    for (int keyspace = range.from()[0] & 0xFF; keyspace <= lastKeyspace; keyspace++) {
-      if (keyspace == lastKeyspace && range.to().length == 1) {
-        break;
-      }
-      byte[] key = getOrderedIndex(keyspace).findCeiling(Slice.of(range.from()));
-      if (key != null) {
-        return Arrays.compareUnsigned(key, range.to()) < 0 ? key : null;
+  /** Adds the indexes of the written and deleted keys that may lie in {@code range} to {@code snapshots}. */
+  public void collectIndexes(KeyRange range, List<OrderedIndex.Snapshot> snapshots) {
+    for (int keyspace = range.from()[0] & 0xFF; keyspace <= range.getLastKeyspace(); keyspace++) {
+      OrderedIndex index = orderedIndexes[keyspace];
+      if (index != null) {
+        snapshots.add(index.takeSnapshot());
       }
     }
-    return null;
   }
 
   /** Writes one record for each key, in order. May run on a worker once writes have ended. */
   public void writeTo(CheckpointWriter writer) throws IOException {
-    new MemtableWriter(arena, writer).writeRecords(table.getAddresses());
+    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses()); }
+
+  private int[] getVisibleAddresses() {
+    int[] addresses = table.getAddresses();
+    return deletedRanges.isEmpty() ? addresses : Arrays.stream(addresses).filter(this::isVisible).toArray();
+  }
+
+  private int getVisibleAddress(int slot) {
+    int address = table.getAddress(slot);
+    return address == NONE || isVisible(address) ? address : NONE;
+  }
+
+  private boolean isVisible(int address) {
+    for (int i = deletedRanges.size() - 1; i >= 0 && Integer.compareUnsigned(address, deletionBounds.getInt(i)) < 0; i--) {
+      if (arena.hasKeyIn(address, deletedRanges.get(i))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private void readChain(int newestAddress, Lookup lookup) {
@@ -154,31 +167,21 @@ public final class Memtable {
 
   private void overwrite(Key key, int tag, Slice value) {
     int slot = table.findSlot(key);
-    int address = table.getAddress(slot);
-    if (address == NONE || !arena.tryOverwrite(address, tag, value)) {
+    int address = getVisibleAddress(slot); if (address == NONE || !arena.tryOverwrite(address, tag, value, NONE)) {
       addRecord(slot, key, tag, value, NONE);
     }
   }
 
   private void addRecord(int slot, Key key, int tag, Slice value, int link) {
     int address = arena.allocate(key, tag, value, link);
-    OrderedIndex index = orderedIndexes[key.getKeyspace()];
-    if (index != null && table.getAddress(slot) == NONE) {
-      index.add(address);
-    }
+    if (table.getAddress(slot) == NONE) { getOrderedIndex(key.getKeyspace()).add(address); }
     table.setAddress(slot, key, address);
   }
 
   private OrderedIndex getOrderedIndex(int keyspace) {
     OrderedIndex index = orderedIndexes[keyspace];
     if (index == null) {
-      index = new OrderedIndex(arena);
-      for (int address : table.getAddresses()) {
-        if (arena.getKeyByte(address, 0) == keyspace) {
-          index.add(address);
-        }
-      }
-      orderedIndexes[keyspace] = index;
+      index = new OrderedIndex(pool, arena); orderedIndexes[keyspace] = index;
     }
     return index;
   }

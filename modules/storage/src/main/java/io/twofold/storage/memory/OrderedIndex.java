@@ -1,59 +1,60 @@
 package io.twofold.storage.memory;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.twofold.storage.ScanOrder;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import io.twofold.storage.KeyRange;
 
-/** The keys of one keyspace of a memtable, in order. New keys are sorted in by the next search. */
-final class OrderedIndex {
+
+/**
+ * The keys of one keyspace of a memtable, for scans. The loop only appends each new key's address
+ * to a list. The worker of a scan sorts what was appended since the last scan, which is safe because
+ * a memtable never changes or frees the key at an address.
+ */
+public final class OrderedIndex {
+  private static final int ADDRESSES_PER_SLAB = SlabPool.SLAB_BYTES / Integer.BYTES;
+
+  private final SlabPool pool;
   private final RecordArena arena;
-  private final IntArrayList unsorted = new IntArrayList();
-  private final IntArrayList sorted = new IntArrayList();
+  private final LongArrayList slabs = new LongArrayList();
+  private final SortedRuns runs = new SortedRuns();
+  private int keyCount;
 
-  OrderedIndex(RecordArena arena) {
+  /** At least the keys that the index had at one moment. Any thread may read it while the memtable is retained. */
+  public final class Snapshot {
+    private final RecordArena records = arena.createKeyView();
+    private final long[] addressSlabs = slabs.elements();
+    private final int addressCount = keyCount;
+
+    /** Adds at least the first {@code maxCount} keys of {@code range} to {@code keys}, unsorted. */
+    public void collectKeys(KeyRange range, ScanOrder order, int maxCount, List<byte[]> keys) {
+      runs.extend(records, addressCount, index -> NativeMemory.getInt(locate(addressSlabs, index)));
+      runs.collectKeys(range, order, maxCount, keys);
+    }
+  }
+
+  OrderedIndex(SlabPool pool, RecordArena arena) {
+    this.pool = pool;
     this.arena = arena;
   }
 
-  /** Adds the key of a record that is never freed. */
   void add(int address) {
-    unsorted.add(address);
+    if (keyCount % ADDRESSES_PER_SLAB == 0) {
+      slabs.add(pool.acquireSlab());
+    }
+    NativeMemory.setInt(locate(slabs.elements(), keyCount++), address);
   }
 
-  /** Returns the least key that is at least {@code key}, or null. */
-  byte @Nullable [] findCeiling(Slice key) {
-    mergeUnsorted();
-    int index = findInsertionPoint(key, sorted.size());
-    return index < sorted.size() ? arena.getKey(sorted.getInt(index)) : null;
+  Snapshot takeSnapshot() {
+    return new Snapshot();
   }
 
-  private void mergeUnsorted() {
-    if (unsorted.isEmpty()) {
-      return;
-    }
-    int[] added = unsorted.toIntArray();
-    unsorted.clear();
-    RecordSorter.sortByKey(arena, added);
-    int end = sorted.size();
-    sorted.addElements(end, added);
-    int[] addresses = sorted.elements();
-    for (int i = added.length - 1; i >= 0; i--) {
-      int index = findInsertionPoint(Slice.of(arena.getKey(added[i])), end);
-      System.arraycopy(addresses, index, addresses, index + i + 1, end - index);
-      addresses[index + i] = added[i];
-      end = index;
-    }
+  void release() {
+    slabs.forEach(pool::releaseSlab);
+    slabs.clear();
   }
 
-  private int findInsertionPoint(Slice key, int end) {
-    int low = 0;
-    int high = end;
-    while (low < high) {
-      int middle = (low + high) >>> 1;
-      if (arena.compareKey(sorted.getInt(middle), key) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+  private static long locate(long[] slabs, int index) {
+    return slabs[index / ADDRESSES_PER_SLAB] + (long) (index % ADDRESSES_PER_SLAB) * Integer.BYTES;
   }
 }

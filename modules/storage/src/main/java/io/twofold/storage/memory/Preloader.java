@@ -6,20 +6,22 @@ package io.twofold.storage.memory;
  * checksum of what it read, which the caller must keep or the compiler removes the reads.
  */
 public final class Preloader {
-  private final int[] hashes;
+  private final long[] hashes;
   private final int[] addresses;
   private int count;
 
   public Preloader(int capacity) {
-    hashes = new int[capacity];
+    hashes = new long[capacity];
     addresses = new int[capacity];
   }
 
   public void add(Key key) {
-    hashes[count++] = key.hashCode();
+    hashes[count++] = key.getLongHash();
   }
 
-  /** Reads the keys' slots and then their records, and forgets the keys. */
+  public void clear() { count = 0; }
+
+  /** Reads the keys' slots and then their records, and keeps only the keys that {@code table} lacks. */
   long preload(RecordTable table) {
     long checksum = 0;
     for (int i = 0; i < count; i++) {
@@ -28,9 +30,8 @@ public final class Preloader {
     int addressCount = 0;
     for (int i = 0; i < count; i++) {
       addresses[addressCount] = table.guessAddress(hashes[i]);
-      addressCount += addresses[addressCount] == RecordArena.NONE ? 0 : 1;
+      hashes[i - addressCount] = hashes[i]; addressCount += addresses[addressCount] == RecordArena.NONE ? 0 : 1;
     }
-    count = 0;
-    return checksum + table.getArena().preload(addresses, 0, addressCount);
+    count -= addressCount; return checksum + table.getArena().preload(addresses, 0, addressCount);
   }
 }

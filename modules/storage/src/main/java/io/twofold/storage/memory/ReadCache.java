@@ -1,5 +1,8 @@
 package io.twofold.storage.memory;
 
+import java.util.ArrayList;
+import java.util.List;
+
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.storage.KeyRange;
@@ -7,7 +10,12 @@ import java.util.BitSet;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A bounded cache of small values and of absence, with second-chance eviction. */
+/**
+ * A bounded cache of small values and of absence, with second-chance eviction.
+ *
+ * <p>A record's link counts the removed ranges that it is known to follow or to lie outside of. A
+ * lookup checks the later ones, so removing a range visits no record.
+ */
 public final class ReadCache {
   private static final int MAX_VALUE_BYTES = 16 << 10;
   private static final int ABSENT = 1;
@@ -22,14 +30,19 @@ public final class ReadCache {
   /** Allows for the unused end of the newest slab. */
   private static final long MIN_FREE_BYTES = 2 << 20;
 
-  private final RecordTable table;
+  /** One more removed range empties the cache. */
+  private static final int MAX_REMOVED_RANGE_COUNT = 128;
+
+  private final SlabPool pool;
+  private final long hashSeed;
+  private final List<KeyRange> removedRanges = new ArrayList<>();
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
-  private int clockHand;
+  private RecordTable table; private int clockHand;
 
   /** Creates a cache whose capacity may change over time. */
-  public ReadCache(SlabPool pool, LongSupplier capacityBytes) {
-    this.table = new RecordTable(pool, 0);
+  public ReadCache(SlabPool pool, long hashSeed, LongSupplier capacityBytes) {
+    this.pool = pool; this.hashSeed = hashSeed; this.table = new RecordTable(pool, hashSeed);
     this.capacityBytes = capacityBytes;
   }
 
@@ -46,10 +59,10 @@ public final class ReadCache {
     return capacityBytes.getAsLong();
   }
 
-  /** Drops a keyspace's entries and admits no more of them. */
+  /** Ignores a keyspace's entries and admits no more of them. */
   public void excludeKeyspace(int keyspace) {
     excludedKeyspaces.set(keyspace);
-    table.removeRange(KeyRange.ofKeyspace(keyspace));
+    
   }
 
   public long preload(Preloader keys) {
@@ -62,10 +75,9 @@ public final class ReadCache {
       return;
     }
     int address = table.getAddress(table.findSlot(lookup.getKey()));
-    if (address != NONE) {
-      RecordArena arena = table.getArena();
+    if (address != NONE && isCurrent(address, lookup.getKey())) { RecordArena arena = table.getArena();
       int tag = arena.getTag(address);
-      arena.setTag(address, tag | REFERENCED);
+      if ((tag & REFERENCED) == 0) { arena.setTag(address, tag | REFERENCED); }
       lookup.complete((tag & ABSENT) != 0 ? null : arena.getValue(address));
     }
   }
@@ -83,9 +95,9 @@ public final class ReadCache {
     int slot = table.findSlot(key);
     int referenced = table.getAddress(slot) == NONE ? 0 : REFERENCED;
     if (value == null) {
-      table.store(slot, key, referenced | ABSENT, Slice.EMPTY);
+      table.store(slot, key, referenced | ABSENT, Slice.EMPTY, removedRanges.size());
     } else {
-      table.store(slot, key, referenced, value);
+      table.store(slot, key, referenced, value, removedRanges.size());
     }
     long capacity = capacityBytes.getAsLong();
     long limit = Math.max(capacity, previousBytes - MAX_SHRINK_BYTES);
@@ -106,16 +118,36 @@ public final class ReadCache {
   }
 
   public void removeRange(KeyRange range) {
-    table.removeRange(range);
+    int keyspace = range.from()[0] & 0xFF;
+    if (excludedKeyspaces.get(keyspace) && range.getLastKeyspace() == keyspace) {
+      return;
+    }
+    removedRanges.add(range);
+    if (removedRanges.size() > MAX_REMOVED_RANGE_COUNT) {
+      removedRanges.clear();
+      table.release();
+      table = new RecordTable(pool, hashSeed);
+    }
   }
 
   public boolean isExcluded(Key key) {
     return excludedKeyspaces.get(key.getKeyspace());
   }
 
+  private boolean isCurrent(int address, Key key) {
+    RecordArena arena = table.getArena();
+    for (int i = arena.getLink(address); i < removedRanges.size(); i++) {
+      if (key.isIn(removedRanges.get(i))) {
+        return false;
+      }
+      arena.setLink(address, i + 1);
+    }
+    return true;
+  }
+
   private void advanceClock() {
     clockHand += CLOCK_STRIDE;
-    int slot = clockHand & (table.getSlotCount() - 1);
+    int slot = table.selectSlot(clockHand);
     int address = table.getAddress(slot);
     if (address == NONE) {
       return;

@@ -25,11 +25,11 @@ final class RecordArena {
   private static final int TAG = 8;
   private static final int VALUE_LENGTH = 12;
   private static final int HEADER_BYTES = 16;
-  private static final int PRELOADED_BYTES = 48;
+  private static final int PRELOADED_BYTES = 48; private static final int FREED_TAG = 0xFF;
   private static final int ALIGNMENT_BITS = 3;
   private static final int OFFSET_BITS = SlabPool.SLAB_BITS - ALIGNMENT_BITS;
 
-  /** Leaves room to preload a short record at the end of a slab. */
+  /** Leaves room to preload a short record at the end of a slab, and for the 0 that ends it. */
   private static final int USABLE_SLAB_BYTES = SlabPool.SLAB_BYTES - PRELOADED_BYTES;
 
   /** Capacities up to this one are multiples of 8; greater ones have 8 steps for each doubling. */
@@ -54,6 +54,12 @@ final class RecordArena {
   private int openSlabOffset = USABLE_SLAB_BYTES;
   private long reservedBytes;
   private long usedBytes;
+
+  /** The slabs that the running compaction has yet to empty. */
+  private final BitSet compactedSlabIndexes = new BitSet();
+
+  /** The offset of the next record to move in the first of those slabs. */
+  private int compactionOffset;
 
   RecordArena(SlabPool pool) {
     this.pool = pool;
@@ -83,24 +89,64 @@ final class RecordArena {
     return address;
   }
 
-  /** Copies a record without a link from another arena, and returns its address here. */
-  int addCopy(RecordArena source, int sourceAddress) {
-    long record = source.locate(sourceAddress);
+  /** Returns an arena in which another thread may read the keys that exist now, if none is freed. */
+  RecordArena createKeyView() {
+    RecordArena view = new RecordArena(pool);
+    view.slabs = slabs;
+    return view;
+  }
+
+  /** Returns a bound that, as an unsigned number, separates the existing addresses from later ones, if no record is freed. */
+  int markAddressBound() {
+    closeOpenSlab();
+    return slabCount << OFFSET_BITS;
+  }
+
+  boolean isCompacting() {
+    return !compactedSlabIndexes.isEmpty();
+  }
+
+  /** Stops reusing the existing slabs, which {@link #moveNextRecord} then empties. */
+  void startCompaction() {
+    closeOpenSlab();
+    Arrays.fill(freeLists, NONE);
+    for (int index = 0; index < slabCount; index++) {
+      compactedSlabIndexes.set(index, slabs[index] != 0 && !blockIndexes.get(index));
+    }
+  }
+
+  /**
+   * Advances the compaction by one record. Returns the address of its copy, or {@link #NONE} if it
+   * was free. The original is readable until the next call.
+   */
+  int moveNextRecord() {
+    int index = compactedSlabIndexes.nextSetBit(0);
+    long record = slabs[index] + compactionOffset;
     int capacity = NativeMemory.getInt(record);
+    compactionOffset += capacity;
+    if (capacity == 0) {
+      pool.releaseSlab(slabs[index]);
+      removeSlab(index, SlabPool.SLAB_BYTES);
+      compactedSlabIndexes.clear(index);
+      compactionOffset = 0;
+      return NONE;
+    }
+    if (NativeMemory.getInt(record + TAG) == FREED_TAG) {
+      return NONE;
+    }
     int address = reserve(capacity);
     NativeMemory.copy(record, locate(address), capacity);
-    usedBytes += capacity;
     return address;
   }
 
-  /** Replaces a record's tag and value and clears its link, if the value fits. */
-  boolean tryOverwrite(int address, int tag, Slice value) {
+  /** Replaces a record's tag, value and link, if the value fits. */
+  boolean tryOverwrite(int address, int tag, Slice value, int link) {
     long record = locate(address);
     int keyLength = readKeyLength(record);
     if (HEADER_BYTES + keyLength + value.length() > NativeMemory.getInt(record)) {
       return false;
     }
-    NativeMemory.setInt(record + LINK, NONE);
+    NativeMemory.setInt(record + LINK, link);
     NativeMemory.setInt(record + TAG, keyLength << 8 | tag);
     NativeMemory.setInt(record + VALUE_LENGTH, value.length());
     NativeMemory.write(record + HEADER_BYTES + keyLength, value);
@@ -113,15 +159,15 @@ final class RecordArena {
     usedBytes -= capacity;
     if (capacity > MAX_SHARED_CAPACITY) {
       int index = address >>> OFFSET_BITS;
-      slabs[index] = 0;
-      blockIndexes.clear(index);
-      freeSlabIndexes.add(index);
-      reservedBytes -= capacity;
+      blockIndexes.clear(index); removeSlab(index, capacity);
       pool.releaseBlock(record);
     } else {
-      int sizeClass = getSizeClass(capacity);
-      NativeMemory.setInt(record + LINK, freeLists[sizeClass]);
-      freeLists[sizeClass] = address;
+      NativeMemory.setInt(record + TAG, FREED_TAG);
+      if (!compactedSlabIndexes.get(address >>> OFFSET_BITS)) {
+        int sizeClass = getSizeClass(capacity);
+        NativeMemory.setInt(record + LINK, freeLists[sizeClass]);
+        freeLists[sizeClass] = address;
+      }
     }
   }
 
@@ -161,7 +207,9 @@ final class RecordArena {
     return NativeMemory.getInt(locate(address) + LINK);
   }
 
-  boolean hasKey(int address, Key key) {
+  void setLink(int address, int link) { NativeMemory.setInt(locate(address) + LINK, link); }
+
+ boolean hasKey(int address, Key key) {
     long record = locate(address);
     return readKeyLength(record) == key.length()
         && findMismatch(record + HEADER_BYTES, key, key.length()) == key.length();
@@ -233,7 +281,7 @@ final class RecordArena {
       return address;
     }
     if (capacity > USABLE_SLAB_BYTES - openSlabOffset) {
-      openSlabIndex = addSlab(pool.acquireSlab(), SlabPool.SLAB_BYTES);
+      closeOpenSlab(); openSlabIndex = addSlab(pool.acquireSlab(), SlabPool.SLAB_BYTES);
       openSlabOffset = 0;
     }
     address = openSlabIndex << OFFSET_BITS | openSlabOffset >>> ALIGNMENT_BITS;
@@ -250,6 +298,20 @@ final class RecordArena {
     slabs[index] = slab;
     reservedBytes += byteCount;
     return index;
+  }
+
+  private void closeOpenSlab() {
+    if (openSlabIndex != 0) {
+      NativeMemory.setInt(slabs[openSlabIndex] + openSlabOffset, 0);
+      openSlabIndex = 0;
+      openSlabOffset = USABLE_SLAB_BYTES;
+    }
+  }
+
+  private void removeSlab(int index, int byteCount) {
+    slabs[index] = 0;
+    freeSlabIndexes.add(index);
+    reservedBytes -= byteCount;
   }
 
   /** Returns the native address of a record. */

@@ -25,8 +25,8 @@ public final class TransientTable {
   private final RecordTable table;
   private final BitSet keyspaces = new BitSet();
 
-  public TransientTable(SlabPool pool) {
-    table = new RecordTable(pool, 0);
+  public TransientTable(SlabPool pool, long hashSeed) {
+    table = new RecordTable(pool, hashSeed);
   }
 
   /** Returns all memory to the pool. Any later access throws. */
@@ -48,7 +48,7 @@ public final class TransientTable {
   /** Registers a record that a checkpoint holds. */
   public void addSpilled(Key key) {
     keyspaces.set(key.getKeyspace());
-    table.store(table.findSlot(key), key, SPILLED, Slice.EMPTY);
+    table.store(table.findSlot(key), key, SPILLED, Slice.EMPTY, NONE);
   }
 
   public long preload(Preloader keys) {
@@ -60,7 +60,7 @@ public final class TransientTable {
     int slot = table.findSlot(key);
     int address = table.getAddress(slot);
     boolean isNew = address == NONE || table.getArena().getTag(address) == NEW;
-    table.store(slot, key, isNew ? NEW : CHANGED, value);
+    table.store(slot, key, isNew ? NEW : CHANGED, value, NONE);
   }
 
   public void delete(Key key, Memtable memtable) {
@@ -70,13 +70,21 @@ public final class TransientTable {
       if (table.getArena().getTag(address) != NEW) {
         memtable.delete(key);
       }
-      table.remove(slot);
+      table.remove(slot); table.limitFreeBytes(MAX_FREE_BYTES + table.getUsedBytes());
     }
   }
 
   /** Drops the records of a range that is being deleted from the lower layers too. */
   public void deleteRange(KeyRange range) {
-    table.removeRange(range);
+    if (!overlaps(range)) {
+      return;
+    }
+    RecordArena arena = table.getArena();
+    for (int address : table.getAddresses()) {
+      if (arena.hasKeyIn(address, range)) {
+        table.remove(table.findSlot(Key.of(arena.getKey(address))));
+      }
+    }
   }
 
   /** Writes the records that the lower layers lack to {@code memtable}. */
@@ -88,6 +96,6 @@ public final class TransientTable {
         arena.setTag(address, SPILLED);
       }
     }
-    table.limitFreeBytes(MAX_FREE_BYTES);
+    
   }
 }

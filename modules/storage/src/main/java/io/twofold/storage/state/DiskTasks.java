@@ -46,15 +46,24 @@ final class DiskTasks {
     return diskFull;
   }
 
-  /** Runs a task that reads {@code checkpoint}, keeping it open. A failure ends the store. */
+  /** Runs point reads of {@code checkpoint}, keeping it open. A failure ends the store. */
   <T> void read(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
+    submitRead(resources.getReaders(), checkpoint, task, callback);
+  }
+
+  /** Like {@link #read}, but on other threads, so that a long scan delays no point read. */
+  <T> void scan(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
+    submitRead(resources.getScanners(), checkpoint, task, callback);
+  }
+
+  private <T> void submitRead(Executor worker, SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
     checkpoint.retain();
     Consumer<T> onResult =
         result -> {
           release(checkpoint);
           callback.accept(result);
         };
-    submit(resources.getReaders(), task, onResult, this::reportFailure);
+    submit(worker, task, onResult, this::reportFailure);
   }
 
   /** Runs a task that writes, again and again while the disk is full. */

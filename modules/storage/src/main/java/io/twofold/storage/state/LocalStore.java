@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import io.twofold.storage.ScanOrder;
+
 import io.twofold.storage.memory.Preloader;
 import java.util.ArrayList;
 
@@ -36,7 +38,7 @@ public final class LocalStore {
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
-  private static final int MIN_SCAN_READ_COUNT = 16; private static final int MAX_PRELOADED_KEY_COUNT = 128;
+   
 
   private final Database database;
   private final EventLoop loop;
@@ -50,10 +52,7 @@ public final class LocalStore {
   private TransientTable transients;
   private final List<byte[]> pendingBatches = new ArrayList<>();
   private int pendingBytes;
-  private final Preloader preloader = new Preloader(MAX_PRELOADED_KEY_COUNT);
-
-  @SuppressWarnings("UnusedVariable") // See Preloader.
-  private long preloadChecksum;
+  
 
   private @Nullable ReadCache cache;
   private @Nullable CacheWarmer warmer;
@@ -96,7 +95,7 @@ public final class LocalStore {
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
     this.transients = createTransientTable(checkpoint.loadTransientKeys());
-    this.memtables = new MemtableChain(new Memtable(resources.getPool(), 0));
+    this.memtables = new MemtableChain(createMemtable());
     this.active = memtables;
     this.checkpointFraction = loop.random().nextDouble(0.2, 0.8);
     resources.addStores(1);
@@ -130,7 +129,7 @@ public final class LocalStore {
   public ReadCache enableCache() {
     flushBatches();
     filters.enable();
-    cache = resources.acquireCache(filters);
+    cache = resources.acquireCache(filters, loop.random().nextLong());
     warmer = new CacheWarmer(cache, loop, resources, this::readPage);
     return cache;
   }
@@ -164,14 +163,7 @@ public final class LocalStore {
 
   /** Loads into the CPU cache what lookups of {@code keys} will read first. For a leader. */
   public void preload(List<byte[]> keys) {
-    int count = Math.min(keys.size(), MAX_PRELOADED_KEY_COUNT);
-    boolean isCached = false;
-    for (int i = 0; i < count; i++) {
-      Key key = Key.of(keys.get(i));
-      preloader.add(key);
-      isCached |= !requireNonNull(cache).isExcluded(key);
-    }
-    preloadChecksum += isCached ? requireNonNull(cache).preload(preloader) : active.getMemtable().preload(preloader);
+    MutationApplier.getInstance().preloadReads(keys, active.getMemtable(), requireNonNull(cache));
   }
 
   /** Completes {@code lookup} if that needs no disk read, and otherwise leaves it unchanged. */
@@ -196,8 +188,7 @@ public final class LocalStore {
   public void readFromDisk(List<byte[]> keys, Consumer<DiskRead> callback) {
     Checkpoint data = checkpoint.getData();
     diskReadCounter.increment(keys.size());
-    readCheckpoint(
-        () -> data.getAll(keys),
+    diskTasks.read(checkpoint, () -> data.getAll(keys), withLaterWrites(
         (values, laterWrites) ->
             callback.accept(
                 (keyIndex, lookup) -> {
@@ -205,8 +196,7 @@ public final class LocalStore {
                   laterWrites.lookUp(applied);
                   applied.complete(values.get(keyIndex));
                   recordDiskRead(lookup.getKey(), values.get(keyIndex));
-                  cacheAndComplete(applied, lookup);
-                }));
+                  cacheAndComplete(applied, lookup); })));
   }
 
   private void recordDiskRead(Key key, byte @Nullable [] value) {
@@ -226,51 +216,43 @@ public final class LocalStore {
   }
 
   /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
-  public void scan(KeyRange range, int maxCount, int maxBytes, Consumer<Page> callback) {
-    KeyRange userRange = range.intersect(KeyRange.USER_KEYS);
-    int readCount = Math.max(maxCount, MIN_SCAN_READ_COUNT);
-    continueScan(userRange, readCount, maxBytes, new Page(maxCount, maxBytes), callback);
+  public void scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
+    RangeScan scan = new RangeScan(range, order, maxCount, maxBytes);
+    flushBatches();
+    if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
+      transients.spillTo(active.getMemtable());
+    }
+    continueScan(scan, callback);
   }
 
-  /** Merges one page of the checkpoint with the memtables, which may have deleted all of it. */
-  private void continueScan(
-      KeyRange range, int readCount, int readBytes, Page page, Consumer<Page> callback) {
-    readPage(
-        range,
-        readCount,
-        readBytes,
-        (stored, laterWrites) -> {
-          flushBatches();
-          if (!range.isEmpty() && transients.overlaps(range)) {
-            transients.spillTo(active.getMemtable());
-          }
-          KeyRange rest = laterWrites.mergePage(range, stored, page);
-          if (rest == null) {
-            callback.accept(page);
+  private void continueScan(RangeScan scan, Consumer<Page> callback) {
+    diskTasks.scan(
+        checkpoint,
+        scan.prepareStep(checkpoint.getData(), memtables.listMemtables()),
+        withLaterWrites((step, laterWrites) -> {
+          if (scan.finishStep(step, laterWrites.listMemtables())) {
+            callback.accept(scan.getPage());
           } else {
-            continueScan(rest, readCount, readBytes, page, callback);
+            continueScan(scan, callback);
           }
-        });
+        }));
   }
 
   private void readPage(
       KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
-    readCheckpoint(() -> data.scan(range, maxCount, maxBytes), callback);
+    diskTasks.scan(checkpoint, () -> data.scan(range, maxCount, maxBytes), withLaterWrites(callback));
   }
 
-  /** Runs a read of the current checkpoint, and passes on its result with all later writes. */
-  private <T> void readCheckpoint(DiskTasks.Task<T> task, BiConsumer<T, MemtableChain> callback) {
+  /** Returns the callback of a read of the current checkpoint, which keeps all later writes for it. */
+  private <T> Consumer<T> withLaterWrites(BiConsumer<T, MemtableChain> callback) {
     MemtableChain laterWrites = memtables;
     laterWrites.addReaders(1);
-    diskTasks.read(
-        checkpoint,
-        task,
-        result -> {
+    return result -> {
           callback.accept(result, laterWrites);
           laterWrites.addReaders(-1);
           releaseRetiredLinks();
-        });
+        };
   }
 
   /** Returns the state that is applied now. Its cost does not depend on the amount of data. */
@@ -280,9 +262,7 @@ public final class LocalStore {
     return new StoreView(
         checkpoint.retain(),
         memtables.listFrozen(),
-        diskTasks,
-        resources.getPool(),
-        () -> openViewCount--);
+        diskTasks, () -> openViewCount--);
   }
 
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
@@ -327,7 +307,7 @@ public final class LocalStore {
     Memtable memtable = active.getMemtable();
     transients.spillTo(memtable);
     if (memtable.getKeyCount() > 0 || !memtable.getDeletedRanges().isEmpty()) {
-      active = active.extend(resources.getPool());
+      active = active.extend(createMemtable());
     }
   }
 
@@ -370,7 +350,7 @@ public final class LocalStore {
     clearPendingBatches();
     transients.release();
     transients = createTransientTable(transientKeys);
-    active = new MemtableChain(new Memtable(resources.getPool(), 0));
+    active = new MemtableChain(createMemtable());
     switchToCheckpoint(installed, active);
   }
 
@@ -395,8 +375,10 @@ public final class LocalStore {
     }
   }
 
-  private TransientTable createTransientTable(List<byte[]> storedKeys) {
-    TransientTable table = new TransientTable(resources.getPool());
+  private Memtable createMemtable() { return new Memtable(resources.getPool(), loop.random().nextLong()); }
+
+ private TransientTable createTransientTable(List<byte[]> storedKeys) {
+    TransientTable table = new TransientTable(resources.getPool(), loop.random().nextLong());
     storedKeys.forEach(key -> table.addSpilled(Key.of(key)));
     return table;
   }

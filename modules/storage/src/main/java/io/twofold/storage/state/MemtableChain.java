@@ -46,18 +46,24 @@ final class MemtableChain {
   }
 
   /** Adds and returns the link that takes all further writes. */
-  MemtableChain extend(SlabPool pool) {
-    next = new MemtableChain(new Memtable(pool, memtable.getKeyCount()));
+  MemtableChain extend(Memtable successor) { next = new MemtableChain(successor);
     return next;
   }
 
   /** Returns the memtables that take no more writes, oldest first. */
   List<Memtable> listFrozen() {
-    List<Memtable> frozen = new ArrayList<>();
-    for (MemtableChain link = this; link.next != null; link = link.next) {
-      frozen.add(link.memtable);
-    }
+    List<Memtable> frozen = listMemtables();
+    frozen.removeLast();
     return frozen;
+  }
+
+  /** Returns all memtables, oldest first. */
+  List<Memtable> listMemtables() {
+    List<Memtable> all = new ArrayList<>();
+    for (MemtableChain link = this; link != null; link = link.next) {
+      all.add(link.memtable);
+    }
+    return all;
   }
 
   long getUsedBytes() {
@@ -73,58 +79,5 @@ final class MemtableChain {
     }
   }
 
-  /**
-   * Merges a page of the checkpoint, read from the start of {@code range}, with these memtables
-   * into {@code page}. Returns the range that is still to be read, or null if the scan is over.
-   */
-  @Nullable KeyRange mergePage(KeyRange range, Page stored, Page page) {
-    if (!stored.isFull()) {
-      mergeRange(range, stored.getEntries(), page);
-      return null;
-    }
-    mergeRange(range.endAt(stored.getLastKey()), stored.getEntries(), page);
-    return page.isFull() ? null : range.startAfter(stored.getLastKey());
-  }
-
-  private void mergeRange(KeyRange range, List<KeyValue> storedEntries, Page page) {
-    int storedIndex = 0;
-    byte[] changedKey = findFirstKey(range);
-    while (!page.isFull() && (changedKey != null || storedIndex < storedEntries.size())) {
-      KeyValue stored = storedIndex < storedEntries.size() ? storedEntries.get(storedIndex) : null;
-      byte[] key;
-      if (stored != null
-          && (changedKey == null || Arrays.compareUnsigned(stored.key(), changedKey) <= 0)) {
-        key = stored.key();
-        addIfPresent(key, stored.value(), page);
-        storedIndex++;
-      } else {
-        key = requireNonNull(changedKey);
-        addIfPresent(key, null, page);
-      }
-      if (Arrays.equals(key, changedKey)) {
-        changedKey = findFirstKey(range.startAfter(key));
-      }
-    }
-  }
-
-  private void addIfPresent(byte[] key, byte @Nullable [] storedValue, Page page) {
-    Lookup lookup = new Lookup(Key.of(key));
-    lookUp(lookup);
-    lookup.complete(storedValue);
-    byte[] value = lookup.getValue();
-    if (value != null) {
-      page.add(key, value);
-    }
-  }
-
-  private byte @Nullable [] findFirstKey(KeyRange range) {
-    if (range.isEmpty()) {
-      return null;
-    }
-    byte[] key = memtable.findFirstKey(range);
-    byte[] laterKey = next == null ? null : next.findFirstKey(range);
-    return key == null || (laterKey != null && Arrays.compareUnsigned(laterKey, key) < 0)
-        ? laterKey
-        : key;
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import io.twofold.storage.memory.Key;
+
 import io.twofold.runtime.ByteReader;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.Preloader;
@@ -30,7 +32,7 @@ final class MutationApplier {
   private final byte[] decompressed = new byte[MAX_PENDING_BYTES + BatchCodec.MAX_COMPRESSED_BYTES];
   private final Mutation[] group =
       Stream.generate(Mutation::new).limit(GROUP_SIZE).toArray(Mutation[]::new);
-  private final Preloader memtableKeys = new Preloader(GROUP_SIZE);
+  private final Key readKey = Key.of(new byte[0]); private final Preloader memtableKeys = new Preloader(GROUP_SIZE);
   private final Preloader transientKeys = new Preloader(GROUP_SIZE);
   private final Preloader cacheKeys = new Preloader(GROUP_SIZE);
   
@@ -67,6 +69,18 @@ final class MutationApplier {
     
   }
 
+  /** Loads what lookups of {@code keys} will read: the cache, and the memtable where that misses. */
+  void preloadReads(List<byte[]> keys, Memtable memtable, ReadCache cache) {
+    for (int start = 0; start < keys.size(); start += GROUP_SIZE) {
+      for (int i = start; i < Math.min(keys.size(), start + GROUP_SIZE); i++) {
+        readKey.moveTo(keys.get(i), 0, keys.get(i).length);
+        cacheKeys.add(readKey);
+      }
+      preloadChecksum += cache.preload(cacheKeys) + memtable.preload(cacheKeys);
+      cacheKeys.clear();
+    }
+  }
+
   private void applyGroup(
       int count, Memtable memtable, TransientTable transients, @Nullable ReadCache cache) {
     for (int i = 0; i < count; i++) {
@@ -80,8 +94,7 @@ final class MutationApplier {
     if (cache != null) {
       preloadChecksum += cache.preload(cacheKeys);
     }
-    for (int i = 0; i < count; i++) {
-      applyMutation(group[i], memtable, transients);
+    memtableKeys.clear(); transientKeys.clear(); cacheKeys.clear(); for (int i = 0; i < count; i++) { applyMutation(group[i], memtable, transients);
       if (cache != null) {
         updateCache(group[i], cache);
       }

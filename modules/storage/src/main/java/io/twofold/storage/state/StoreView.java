@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import io.twofold.storage.ScanOrder;
+
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -16,7 +18,7 @@ public final class StoreView {
   private final SharedCheckpoint checkpoint;
   private final List<Memtable> frozenMemtables;
   private final DiskTasks diskTasks;
-  private final SlabPool pool;
+  
   private final Runnable onClosed;
 
   /** One reference for each scan in progress, and one until {@link #close}. */
@@ -24,19 +26,18 @@ public final class StoreView {
 
   private boolean closed;
 
-  /** A private copy, because scanning a memtable builds its index. Guarded by this. */
-  private @Nullable MemtableChain mergedMemtables;
+  
 
   StoreView(
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
-      SlabPool pool,
+      
       Runnable onClosed) {
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
     this.diskTasks = diskTasks;
-    this.pool = pool;
+    
     this.onClosed = onClosed;
     for (Memtable memtable : frozenMemtables) {
       Invariants.check(memtable.tryRetain(), "a store is open while a view of it opens");
@@ -47,7 +48,7 @@ public final class StoreView {
   public void scan(KeyRange range, int maxBytes, Consumer<Page> callback) {
     Invariants.check(!closed, "a view is open while it is read");
     referenceCount.incrementAndGet();
-    diskTasks.read(
+    diskTasks.scan(
         checkpoint,
         () -> {
           try {
@@ -71,26 +72,14 @@ public final class StoreView {
 
   private void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
-      releaseMemtables();
-    }
-  }
+      frozenMemtables.forEach(Memtable::release); } }
 
-  private synchronized void releaseMemtables() {
-    frozenMemtables.forEach(Memtable::release);
-    if (mergedMemtables != null) {
-      mergedMemtables.getMemtable().release();
-    }
-  }
-
-  private synchronized Page readPage(KeyRange range, int maxBytes) throws IOException {
-    if (mergedMemtables == null) {
-      mergedMemtables = new MemtableChain(Memtable.merge(pool, frozenMemtables));
-    }
-    Page page = new Page(Integer.MAX_VALUE, maxBytes);
-    for (KeyRange rest = range.intersect(KeyRange.USER_KEYS); rest != null; ) {
-      Page stored = checkpoint.getData().scan(rest, Integer.MAX_VALUE, maxBytes);
-      rest = mergedMemtables.mergePage(rest, stored, page);
-    }
-    return page;
+  private Page readPage(KeyRange range, int maxBytes) throws IOException {
+    RangeScan scan = new RangeScan(range, ScanOrder.ASCENDING, Integer.MAX_VALUE, maxBytes);
+    RangeScan.Step step;
+    do {
+      step = scan.prepareStep(checkpoint.getData(), frozenMemtables).run();
+    } while (!scan.finishStep(step, frozenMemtables));
+    return scan.getPage();
   }
 }

@@ -41,7 +41,7 @@ class MemoryTablesTest {
   @Test
   void transientRecordReachesTheMemtableOnlyIfItIsAliveDuringASpill() {
     Memtable memtable = new Memtable(pool, 0);
-    TransientTable transients = new TransientTable(pool);
+    TransientTable transients = new TransientTable(pool, 0);
     for (int i = 0; i < 1000; i++) {
       transients.put(createKey(i), VALUE);
       transients.delete(createKey(i - 3), memtable);
@@ -92,7 +92,7 @@ class MemoryTablesTest {
   @Test
   void cacheStaysWithinAShrinkingCapacityAndKeepsItsHotKey() {
     AtomicLong capacity = new AtomicLong(4 << 20);
-    ReadCache cache = new ReadCache(pool, capacity::get);
+    ReadCache cache = new ReadCache(pool, 0, capacity::get);
     byte[] hotValue = {42};
     cache.put(createKey(0), Slice.of(hotValue));
     for (int i = 1; i < 100_000; i++) {
@@ -128,12 +128,12 @@ class MemoryTablesTest {
   void compactedTableKeepsItsRecordsInLessMemory() {
     RecordTable table = new RecordTable(pool, 0);
     for (int i = 0; i < 10_000; i++) {
-      table.store(table.findSlot(createKey(i)), createKey(i), 0, createKey(-i));
+      table.store(table.findSlot(createKey(i)), createKey(i), 0, createKey(-i), 0);
     }
-    table.removeRange(new KeyRange(createKey(1000).array(), createKey(10_000).array()));
+    for (int i = 1000; i < 10_000; i++) { table.remove(table.findSlot(createKey(i))); }
     long usedBytes = pool.getUsedBytes();
 
-    table.limitFreeBytes(0);
+    do { table.limitFreeBytes(0); } while (table.getArena().isCompacting());
 
     assertThat(pool.getUsedBytes()).isLessThan(usedBytes);
     for (int i = 0; i < 1000; i++) {
@@ -143,7 +143,49 @@ class MemoryTablesTest {
   }
 
   @Test
-  void workerKeepsAReserveOnceThePoolHasOutgrownItsFirstChunk() {
+  void tableMatchesAMapWhileItsSegmentsSplitAndItsArenaCompacts() {
+    RecordTable table = new RecordTable(pool, random.nextLong());
+    Map<Integer, byte[]> expected = new HashMap<>();
+
+    for (int step = 0; step < 400_000; step++) {
+      int number = random.nextInt(70_000);
+      Key key = createKey(number);
+      int slot = table.findSlot(key);
+      int address = table.getAddress(slot);
+      assertThat(address == RecordArena.NONE ? null : table.getArena().getValue(address)).isEqualTo(expected.get(number));
+      if (random.nextInt(10) < 7) {
+        byte[] value = new byte[random.nextInt(step % 5000 == 0 ? 20_000 : 100)];
+        random.nextBytes(value);
+        table.store(slot, key, 0, Slice.of(value), 0);
+        expected.put(number, value);
+      } else if (expected.remove(number) != null) {
+        table.remove(slot);
+      }
+      table.limitFreeBytes(0);
+    }
+
+    assertThat(Arrays.stream(table.getAddresses()).distinct().count()).isEqualTo(expected.size());
+    table.release();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void cacheServesNoValueFromBeforeTheRemovalOfItsRange() {
+    ReadCache cache = new ReadCache(pool, 0, () -> 1 << 20);
+    for (int i = 0; i < 300; i++) {
+      cache.put(createKey(i), VALUE);
+      cache.removeRange(new KeyRange(createKey(i).array(), createKey(i + 1).array()));
+    }
+    cache.put(createKey(299), VALUE);
+
+    for (int i = 0; i < 300; i++) {
+      Lookup lookup = new Lookup(createKey(i));
+      cache.lookUp(lookup);
+      assertThat(lookup.isComplete()).isEqualTo(i == 299);
+    }
+  }
+
+  @Test void workerKeepsAReserveOnceThePoolHasOutgrownItsFirstChunk() {
     List<Runnable> tasks = new ArrayList<>();
     SlabPool growing = new SlabPool(tasks::add);
     while (tasks.isEmpty()) {

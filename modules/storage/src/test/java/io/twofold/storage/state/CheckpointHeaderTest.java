@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import io.twofold.storage.ScanOrder;
+
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.storage.Checkpoint;
@@ -22,7 +24,7 @@ final class CheckpointHeaderTest {
           }
 
           @Override
-          public Page scan(KeyRange range, int maxCount, int maxBytes) {
+          public Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) {
             throw new AssertionError("the header is a single key");
           }
 

@@ -1,0 +1,68 @@
+package io.twofold.storage.state;
+
+import java.util.ArrayList;
+import io.twofold.storage.memory.Slice;
+import io.twofold.storage.KeyRange;
+import static org.assertj.core.api.Assertions.assertThat;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.SlabPool;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.ScanOrder;
+import java.io.IOException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import io.twofold.runtime.ByteWriter;
+import java.util.List;
+import io.twofold.storage.MemoryStorageEngine;
+import org.junit.jupiter.api.BeforeEach;
+
+
+class RangeScanTest {
+  private static final int KEY_COUNT = 50_000;
+
+  private final Memtable memtable = new Memtable(new SlabPool(Runnable::run), 1);
+
+  @BeforeEach
+  void fillMemtable() {
+    for (int i = 0; i <= KEY_COUNT; i++) {
+      memtable.put(Key.of(createKey(i)), Slice.EMPTY);
+    }
+  }
+
+  @Test
+  void tombstonesAreSkippedInFewBoundedSteps() throws IOException {
+    for (int i = 0; i < KEY_COUNT; i++) {
+      memtable.delete(Key.of(createKey(i)));
+    }
+    RangeScan scan = new RangeScan(KeyRange.USER_KEYS, ScanOrder.ASCENDING, 1, 1);
+
+    assertThat(listStepSizes(scan)).hasSizeLessThan(60).allMatch(size -> size <= 1024);
+    assertThat(scan.getPage().getLastKey()).isEqualTo(createKey(KEY_COUNT));
+  }
+
+  @Test
+  void scanWithinADeletedRangeVisitsNoKey() throws IOException {
+    Memtable newer = new Memtable(new SlabPool(Runnable::run), 1);
+    newer.deleteRange(KeyRange.ofKeyspace(1));
+    RangeScan scan = new RangeScan(KeyRange.ofKeyspace(1), ScanOrder.DESCENDING, 1, 1);
+
+    assertThat(listStepSizes(scan, newer)).containsExactly(0);
+  }
+
+  private List<Integer> listStepSizes(RangeScan scan, Memtable... newerMemtables) throws IOException {
+    Checkpoint checkpoint = new MemoryStorageEngine().openDatabase("row-0").openCheckpoint();
+    List<Memtable> memtables = Stream.concat(Stream.of(memtable), Stream.of(newerMemtables)).toList();
+    List<Integer> sizes = new ArrayList<>();
+    RangeScan.Step step;
+    do {
+      step = scan.prepareStep(checkpoint, memtables).run();
+      sizes.add(step.candidates().size());
+    } while (!scan.finishStep(step, memtables));
+    return sizes;
+  }
+
+  private static byte[] createKey(int number) {
+    return new ByteWriter().writeByte(1).writeInt(number).toByteArray();
+  }
+}

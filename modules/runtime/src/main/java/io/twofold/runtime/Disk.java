@@ -13,6 +13,14 @@ public interface Disk {
   /** Opens a file, creating it and its parent directories if they are absent. */
   DiskFile open(String path) throws IOException;
 
+  /**
+   * Like {@link #open}, for a file that is written in order, synced often and rarely read. A write
+   * may also zero up to 4 KiB after its end.
+   */
+  default DiskFile openLog(String path) throws IOException {
+    return open(path);
+  }
+
   /** Returns the sorted names in a directory, or an empty list if it is absent. */
   List<String> list(String directory) throws IOException;
 

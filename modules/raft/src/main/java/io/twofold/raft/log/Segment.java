@@ -19,7 +19,7 @@ record Segment(long sequence, DiskFile file, long capacity) {
   private static final Pattern FILE_NAME = Pattern.compile("(\\d{12})\\.wal");
 
   static Segment open(Disk disk, long sequence) throws IOException {
-    DiskFile file = disk.open(formatPath(sequence));
+    DiskFile file = disk.openLog(formatPath(sequence));
     return new Segment(sequence, file, file.size());
   }
 

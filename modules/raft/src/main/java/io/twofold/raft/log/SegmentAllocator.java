@@ -22,13 +22,12 @@ import org.slf4j.LoggerFactory;
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
   private static final int MIN_CAPACITY = 1 << 20;
-  private static final int MAX_SPARE_COUNT = 3;
-
-  /** Linux sizes page-cache folios by the first write, and a sync then processes whole folios. */
-  private static final int ZERO_WRITE_SIZE = 16 << 10;
+  
+  /** Segments become free in bursts, and each one that is deleted must later be zeroed anew. */
+  private static final int MAX_SPARE_COUNT = 8;
 
   /** A device flushes in order, so the log's next sync waits for all that a spare has unsynced. */
-  private static final int SYNC_INTERVAL_BYTES = 256 << 10;
+  private static final int ZERO_WRITE_SIZE = 256 << 10;
 
   private interface FileTask {
     void run() throws IOException;
@@ -80,8 +79,8 @@ final class SegmentAllocator {
   }
 
   private void createSpare(long capacity) throws IOException {
-    DiskFile file = disk.open(Segment.formatPath(nextSequence));
-    byte[] zeros = new byte[ZERO_WRITE_SIZE];
+    DiskFile file = disk.openLog(Segment.formatPath(nextSequence));
+    byte[] zeros = new byte[(int) Math.min(capacity, ZERO_WRITE_SIZE)];
     for (long offset = 0; offset < capacity; offset += zeros.length) {
       try {
         file.write(
@@ -91,11 +90,7 @@ final class SegmentAllocator {
         LOG.warn("Could not pre-write log segment {}: {}", nextSequence, e.toString());
         break;
       }
-      if ((offset + zeros.length) % SYNC_INTERVAL_BYTES == 0) {
-        file.sync();
-      }
-    }
-    file.sync();
+      file.sync(); }
     disk.syncDirectory(Segment.DIRECTORY);
     spares.add(new Segment(nextSequence++, file, capacity));
   }

@@ -1,5 +1,7 @@
 package io.twofold.runtime.system;
 
+import java.util.Set;
+
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -22,6 +24,9 @@ import java.util.stream.Stream;
 final class SystemDisk implements Disk, AutoCloseable {
   /** Bounds the direct buffer that the JDK keeps in each thread for heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
+
+  /** The file systems whose direct writes are coherent with the page cache. */
+  private static final Set<String> DIRECT_FILE_SYSTEMS = Set.of("ext4", "xfs");
 
   private final Path root;
   private final FileStore fileStore;
@@ -51,6 +56,12 @@ final class SystemDisk implements Disk, AutoCloseable {
     Path file = root.resolve(path);
     createDirectories(requireNonNull(file.getParent()));
     return new ChannelFile(FileChannel.open(file, CREATE, READ, WRITE));
+  }
+
+  @Override
+  public DiskFile openLog(String path) throws IOException {
+    return DIRECT_FILE_SYSTEMS.contains(fileStore.type()) && fileStore.getBlockSize() == DirectFile.BLOCK_BYTES
+        ? new DirectFile(open(path), root.resolve(path)) : open(path);
   }
 
   @Override

@@ -1,0 +1,39 @@
+package io.twofold.runtime.system;
+
+import io.twofold.runtime.DiskFile;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.ByteBuffer;
+import static org.assertj.core.api.Assertions.assertThat;
+
+
+class SystemDiskTest {
+  @Test
+  void logFileKeepsUnalignedAppendsAcrossRewritesOfItsEndAndReopening(@TempDir Path directory) throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] expected = new byte[8 << 20];
+    random.nextBytes(expected);
+    int end = 0;
+
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      for (int maxLength : new int[] {100, 4096, 20_000}) {
+        try (DiskFile file = disk.openLog("log/file")) {
+          for (int i = 0; i < 30; i++) {
+            int length = i == 20 ? 2 << 20 : random.nextInt(maxLength);
+            file.write(end, ByteBuffer.wrap(expected, end, length));
+            end += length;
+            if (random.nextBoolean()) {
+              file.write(end, ByteBuffer.allocate(random.nextInt(5000)));
+            }
+            ByteBuffer actual = ByteBuffer.allocate(end);
+            file.read(0, actual);
+            assertThat(actual.flip().mismatch(ByteBuffer.wrap(expected, 0, end))).isEqualTo(-1);
+          }
+        }
+      }
+    }
+  }
+}

@@ -1,7 +1,5 @@
 package io.twofold.replication;
 
-import io.twofold.storage.ScanOrder;
-
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
@@ -10,6 +8,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.ReadCache;
@@ -165,11 +164,19 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
-  public void scan(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(new KeyRange(fromKey, toKey), ScanOrder.ASCENDING, maxCount, maxBytes, callback); }
+  public void scan(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    scanRange(new KeyRange(fromKey, toKey), ScanOrder.ASCENDING, maxCount, maxBytes, callback);
+  }
 
- @Override public void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(new KeyRange(fromKey, toKey), ScanOrder.DESCENDING, maxCount, maxBytes, callback); }
+  @Override
+  public void scanReverse(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    scanRange(new KeyRange(fromKey, toKey), ScanOrder.DESCENDING, maxCount, maxBytes, callback);
+  }
 
- private void scanRange(KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  private void scanRange(
+      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     Consumer<Page> onPage =
         page -> {
           if (!closed) {
@@ -281,6 +288,7 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   private void proposeBatch() {
-    unappliedBytes += batch.getByteCount(); raft.propose(batch.drain());
+    unappliedBytes += batch.getByteCount();
+    raft.propose(batch.drain());
   }
 }

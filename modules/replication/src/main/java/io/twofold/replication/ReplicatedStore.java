@@ -77,7 +77,8 @@ public interface ReplicatedStore {
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
 
   /** Like {@link #scan}, but reads the last entries of the range, in descending order. */
-  void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
+  void scanReverse(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
 
   /**
    * Runs {@code callback} once all earlier writes are committed; at once if they already are.

@@ -1,13 +1,12 @@
 package io.twofold.replication;
 
-import io.twofold.storage.state.BatchCodec;
-
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.StateMachine;
 import io.twofold.runtime.EventLoop;
+import io.twofold.storage.state.BatchCodec;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.SnapshotInstaller;
 import io.twofold.storage.state.SnapshotReader;

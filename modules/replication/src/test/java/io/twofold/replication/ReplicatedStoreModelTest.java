@@ -158,7 +158,10 @@ class ReplicatedStoreModelTest {
     List<List<Entry>> pages = new ArrayList<>();
     boolean isReverse = random.nextBoolean();
     ReplicatedStore store = replica.getStore();
-    replica.run(isReverse ? () -> store.scanReverse(range.from(), range.to(), maxCount, maxBytes, pages::add) : () -> store.scan(range.from(), range.to(), maxCount, maxBytes, pages::add));
+    replica.run(
+        isReverse
+            ? () -> store.scanReverse(range.from(), range.to(), maxCount, maxBytes, pages::add)
+            : () -> store.scan(range.from(), range.to(), maxCount, maxBytes, pages::add));
     replica.applyAll();
     world.runUntil("the scan has returned", 10_000, () -> !pages.isEmpty());
 

@@ -45,6 +45,7 @@ public record KeyRange(byte[] from, byte[] to) {
   }
 
   public boolean encloses(KeyRange other) {
-    return Arrays.compareUnsigned(from, other.from) <= 0 && Arrays.compareUnsigned(other.to, to) <= 0;
+    return Arrays.compareUnsigned(from, other.from) <= 0
+        && Arrays.compareUnsigned(other.to, to) <= 0;
   }
 }

@@ -153,11 +153,15 @@ public final class MemoryStorageEngine implements StorageEngine {
     }
 
     @Override
-    public Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) throws IOException {
+    public Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes)
+        throws IOException {
       checkReadable();
       Page page = new Page(maxCount, maxBytes);
-      NavigableMap<byte[], byte[]> entries = order == ScanOrder.ASCENDING ? state.tailMap(range.from(), true) : state.headMap(range.to(), false).descendingMap();
- for (Map.Entry<byte[], byte[]> entry : entries.entrySet()) {
+      NavigableMap<byte[], byte[]> entries =
+          order == ScanOrder.ASCENDING
+              ? state.tailMap(range.from(), true)
+              : state.headMap(range.to(), false).descendingMap();
+      for (Map.Entry<byte[], byte[]> entry : entries.entrySet()) {
         if (page.isFull() || !range.contains(entry.getKey())) {
           break;
         }

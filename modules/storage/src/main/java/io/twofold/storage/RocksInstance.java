@@ -260,18 +260,24 @@ final class RocksInstance {
     }
 
     @Override
-    public Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) throws IOException {
+    public Page scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes)
+        throws IOException {
       Page page = new Page(maxCount, maxBytes);
       return range.isEmpty() ? page : callNative(() -> fillPage(range, order, page));
     }
 
     private Page fillPage(KeyRange range, ScanOrder order, Page page) throws RocksDBException {
-      try (Slice lowerBound = new Slice(range.from()); Slice upperBound = new Slice(range.to());
+      try (Slice lowerBound = new Slice(range.from());
+          Slice upperBound = new Slice(range.to());
           ReadOptions readOptions = new ReadOptions();
           RocksIterator iterator =
               rocksDb.newIterator(
-                  readOptions.setSnapshot(snapshot).setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound))) {
-        Runnable start = order == ScanOrder.ASCENDING ? iterator::seekToFirst : iterator::seekToLast;
+                  readOptions
+                      .setSnapshot(snapshot)
+                      .setIterateLowerBound(lowerBound)
+                      .setIterateUpperBound(upperBound))) {
+        Runnable start =
+            order == ScanOrder.ASCENDING ? iterator::seekToFirst : iterator::seekToLast;
         Runnable advance = order == ScanOrder.ASCENDING ? iterator::next : iterator::prev;
         for (start.run(); !page.isFull() && iterator.isValid(); advance.run()) {
           page.add(iterator.key(), iterator.value());

@@ -3,7 +3,6 @@ package io.twofold.storage;
 import java.util.Arrays;
 import java.util.Comparator;
 
-
 /** The direction in which a scan visits its keys. */
 public enum ScanOrder implements Comparator<byte[]> {
   ASCENDING,
@@ -11,7 +10,9 @@ public enum ScanOrder implements Comparator<byte[]> {
 
   @Override
   public int compare(byte[] first, byte[] second) {
-    return this == ASCENDING ? Arrays.compareUnsigned(first, second) : Arrays.compareUnsigned(second, first);
+    return this == ASCENDING
+        ? Arrays.compareUnsigned(first, second)
+        : Arrays.compareUnsigned(second, first);
   }
 
   /** Returns the part of {@code range} that a scan visits after {@code key}. */

@@ -25,7 +25,9 @@ final class LogWriter {
   private static final int FRAME_SIZE_TARGET = 4 << 20;
   private static final long MAX_UNSYNCED_BYTES = 64 << 20;
 
-  /** With this many frames between two polls, the next frame follows about as soon as a seal would. */
+  /**
+   * With this many frames between two polls, the next frame follows about as soon as a seal would.
+   */
   private static final int BUSY_FRAMES_PER_POLL = 64;
 
   private final NodeRuntime runtime;
@@ -45,7 +47,10 @@ final class LogWriter {
 
   private final List<WriteBatch> frameBatches = new ArrayList<>();
   private ByteWriter frame = new ByteWriter();
-  private long nextFrameNumber; private int framesSincePoll; private boolean busy; private boolean sealed;
+  private long nextFrameNumber;
+  private int framesSincePoll;
+  private boolean busy;
+  private boolean sealed;
   private boolean closed;
 
   LogWriter(NodeRuntime runtime, LogRecovery.Result log, SpaceManager space, long runId) {
@@ -108,11 +113,18 @@ final class LogWriter {
       return;
     }
     try {
-      if (polling) { space.poll(); busy = framesSincePoll >= BUSY_FRAMES_PER_POLL; framesSincePoll = 0;
+      if (polling) {
+        space.poll();
+        busy = framesSincePoll >= BUSY_FRAMES_PER_POLL;
+        framesSincePoll = 0;
       }
       // Only a frame ends the active segment, which must end before it can be reclaimed.
       boolean needsSwitch = polling && space.isOverdue() && isActiveSegmentFull();
-      if (awaitingSpace ? polling : needsSwitch || !queue.isEmpty()) { writeFrame(); } else if (polling) { writeSeal(); }
+      if (awaitingSpace ? polling : needsSwitch || !queue.isEmpty()) {
+        writeFrame();
+      } else if (polling) {
+        writeSeal();
+      }
     } catch (IOException e) {
       closed = true;
       runtime.halt(new IOException("cannot write or sync " + chain.getActive().path(), e));
@@ -133,11 +145,17 @@ final class LogWriter {
     syncCounter.increment();
     byteCounter.increment(frame.size());
     chain.advance(frame.size());
-    nextFrameNumber++; framesSincePoll++; sealed = false;
+    nextFrameNumber++;
+    framesSincePoll++;
+    sealed = false;
     updateWitness();
     reportSynced();
     manageSegments();
-    if (!queue.isEmpty()) { scheduleWrite(); } else if (!busy) { writeSeal(); }
+    if (!queue.isEmpty()) {
+      scheduleWrite();
+    } else if (!busy) {
+      writeSeal();
+    }
   }
 
   /** Moves to a spare segment. Until one is ready, the active segment grows. */
@@ -198,7 +216,10 @@ final class LogWriter {
     }
   }
 
-  private void writeSeal() throws IOException { if (sealed || closed) { return; }
+  private void writeSeal() throws IOException {
+    if (sealed || closed) {
+      return;
+    }
     byte[] seal = new byte[FrameHeader.SIZE];
     new FrameHeader(logId, runId, nextFrameNumber, 0, 0).writeTo(seal);
     sealed = tryWrite(chain.getActive().file(), ByteBuffer.wrap(seal));
@@ -238,7 +259,9 @@ final class LogWriter {
 
   /** Waits for the frame in progress, drops the queued batches and closes the files. */
   synchronized void close() throws IOException {
-    writeSeal(); closed = true; allocator.close();
+    writeSeal();
+    closed = true;
+    allocator.close();
     chain.close();
   }
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 final class SegmentAllocator {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentAllocator.class);
   private static final int MIN_CAPACITY = 1 << 20;
-  
+
   /** Segments become free in bursts, and each one that is deleted must later be zeroed anew. */
   private static final int MAX_SPARE_COUNT = 8;
 
@@ -90,7 +90,8 @@ final class SegmentAllocator {
         LOG.warn("Could not pre-write log segment {}: {}", nextSequence, e.toString());
         break;
       }
-      file.sync(); }
+      file.sync();
+    }
     disk.syncDirectory(Segment.DIRECTORY);
     spares.add(new Segment(nextSequence++, file, capacity));
   }

@@ -85,10 +85,12 @@ public abstract class ForwardingStore implements ReplicatedStore {
   @Override
   public void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
-    delegate.scan(fromKey, toKey, maxCount, maxBytes, callback); }
+    delegate.scan(fromKey, toKey, maxCount, maxBytes, callback);
+  }
 
   @Override
-  public void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  public void scanReverse(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     delegate.scanReverse(fromKey, toKey, maxCount, maxBytes, callback);
   }
 

@@ -122,6 +122,16 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
+  public void scanReverse(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    if (RowKeys.isRowKey(fromKey)) {
+      reads.scan(new RowRange(fromKey, toKey, true), maxCount, maxBytes, callback);
+    } else {
+      delegate.scanReverse(fromKey, toKey, maxCount, maxBytes, callback);
+    }
+  }
+
+  @Override
   public ShardView openView() {
     ExternalView view = new ExternalView(link.withLoop(replicaLoop), delegate.openView());
     if (isServing()) {

@@ -1,21 +1,20 @@
 package io.twofold.runtime.system;
 
+import com.sun.nio.file.ExtendedOpenOption;
 import io.twofold.runtime.DiskFile;
 import java.io.IOException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.nio.ByteBuffer;
-
-
-import com.sun.nio.file.ExtendedOpenOption;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * A log file whose writes bypass the page cache, which makes a sync cheaper and leaves that cache to
- * the data. Such writes cover whole blocks, so each repeats the start of its first block and pads its last with zeros.
+ * A log file whose writes bypass the page cache, which makes a sync cheaper and leaves that cache
+ * to the data. Such writes cover whole blocks, so each repeats the start of its first block and
+ * pads its last with zeros.
  */
 final class DirectFile implements DiskFile {
   static final int BLOCK_BYTES = 4096;
@@ -23,7 +22,11 @@ final class DirectFile implements DiskFile {
   private static final int CHUNK_BYTES = 1 << 20;
   private static final byte[] ZEROS = new byte[BLOCK_BYTES];
   private static final ThreadLocal<ByteBuffer> BUFFER =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(CHUNK_BYTES + BLOCK_BYTES).alignedSlice(BLOCK_BYTES).slice(0, CHUNK_BYTES));
+      ThreadLocal.withInitial(
+          () ->
+              ByteBuffer.allocateDirect(CHUNK_BYTES + BLOCK_BYTES)
+                  .alignedSlice(BLOCK_BYTES)
+                  .slice(0, CHUNK_BYTES));
 
   private final DiskFile buffered;
   private final FileChannel direct;
@@ -45,7 +48,9 @@ final class DirectFile implements DiskFile {
     return buffered.size();
   }
 
-  /** One group's entries are too far apart for the kernel's read-ahead, so this loads their chunk. */
+  /**
+   * One group's entries are too far apart for the kernel's read-ahead, so this loads their chunk.
+   */
   @Override
   public void read(long position, ByteBuffer target) throws IOException {
     long chunk = position / CHUNK_BYTES;

@@ -1,7 +1,5 @@
 package io.twofold.runtime.system;
 
-import java.util.Set;
-
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -18,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A data directory, locked against other processes until it is closed. */
@@ -60,8 +59,10 @@ final class SystemDisk implements Disk, AutoCloseable {
 
   @Override
   public DiskFile openLog(String path) throws IOException {
-    return DIRECT_FILE_SYSTEMS.contains(fileStore.type()) && fileStore.getBlockSize() == DirectFile.BLOCK_BYTES
-        ? new DirectFile(open(path), root.resolve(path)) : open(path);
+    return DIRECT_FILE_SYSTEMS.contains(fileStore.type())
+            && fileStore.getBlockSize() == DirectFile.BLOCK_BYTES
+        ? new DirectFile(open(path), root.resolve(path))
+        : open(path);
   }
 
   @Override

@@ -1,18 +1,19 @@
 package io.twofold.runtime.system;
 
-import io.twofold.runtime.DiskFile;
-import java.io.IOException;
-import org.junit.jupiter.api.Test;
-import java.nio.file.Path;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.ByteBuffer;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.DiskFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SystemDiskTest {
   @Test
-  void logFileKeepsUnalignedAppendsAcrossRewritesOfItsEndAndReopening(@TempDir Path directory) throws IOException {
+  void logFileKeepsUnalignedAppendsAcrossRewritesOfItsEndAndReopening(@TempDir Path directory)
+      throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     byte[] expected = new byte[8 << 20];
     random.nextBytes(expected);

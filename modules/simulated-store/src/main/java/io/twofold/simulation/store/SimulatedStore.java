@@ -134,17 +134,26 @@ public final class SimulatedStore implements ReplicatedStore {
   }
 
   @Override
-  public void scan(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(getRange(fromKey, toKey), maxCount, maxBytes, callback); }
+  public void scan(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    scanRange(getRange(fromKey, toKey), maxCount, maxBytes, callback);
+  }
 
- @Override public void scanReverse(byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) { scanRange(getRange(fromKey, toKey).descendingMap(), maxCount, maxBytes, callback); }
+  @Override
+  public void scanReverse(
+      byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+    scanRange(getRange(fromKey, toKey).descendingMap(), maxCount, maxBytes, callback);
+  }
 
- private NavigableMap<ByteKey, byte[]> getRange(byte[] fromKey, byte[] toKey) { return visible.subMap(new ByteKey(fromKey), true, new ByteKey(toKey), false); }
+  private NavigableMap<ByteKey, byte[]> getRange(byte[] fromKey, byte[] toKey) {
+    return visible.subMap(new ByteKey(fromKey), true, new ByteKey(toKey), false);
+  }
 
- private void scanRange(Map<ByteKey, byte[]> range, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  private void scanRange(
+      Map<ByteKey, byte[]> range, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     List<Entry> entries = new ArrayList<>();
     long byteCount = 0;
-    for (Map.Entry<ByteKey, byte[]> entry :
-        range.entrySet()) {
+    for (Map.Entry<ByteKey, byte[]> entry : range.entrySet()) {
       if (entries.size() == maxCount || byteCount > maxBytes) {
         break;
       }

@@ -2,13 +2,12 @@ package io.twofold.storage.memory;
 
 import java.util.Arrays;
 
-
 /**
  * Slots that each hold a 32-bit hash and a record's address, or 0.
  *
  * <p>This is extendible hashing. The low bits of a hash select a slot in a <em>segment</em>, which
- * is one slab with linear probing, and the next bits select the segment in a directory. A full segment
- * splits alone, so no insertion moves more than 6,144 slots, however large the index is.
+ * is one slab with linear probing, and the next bits select the segment in a directory. A full
+ * segment splits alone, so no insertion moves more than 6,144 slots, however large the index is.
  */
 final class HashIndex {
   private static final int SEGMENT_BITS = SlabPool.SLAB_BITS - 3;

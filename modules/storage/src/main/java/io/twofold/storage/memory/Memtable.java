@@ -1,17 +1,16 @@
 package io.twofold.storage.memory;
 
-import java.util.Objects;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.KeyRange;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * The net effect of the writes between two checkpoints.
  *
  * <p>An overwrite reuses the key's record if it fits, and an append links a new record to the
- * previous one. No record is freed, so an address keeps its key for the memtable's lifetime. A deleted range hides the records below the address that was next when it was deleted.
+ * previous one. No record is freed, so an address keeps its key for the memtable's lifetime. A
+ * deleted range hides the records below the address that was next when it was deleted.
  *
  * <p>Its creator holds the first reference. The memory returns to the pool with the last one.
  */
@@ -28,8 +28,10 @@ public final class Memtable {
   static final int TOMBSTONE = 1;
   static final int SUFFIX = 2;
 
-  private final SlabPool pool; private final RecordTable table;
-  private final long hashSeed; private final RecordArena arena;
+  private final SlabPool pool;
+  private final RecordTable table;
+  private final long hashSeed;
+  private final RecordArena arena;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
@@ -39,13 +41,17 @@ public final class Memtable {
   /** By keyspace. */
   private final @Nullable OrderedIndex[] orderedIndexes = new OrderedIndex[256];
 
-  public Memtable(SlabPool pool, long hashSeed) { this.pool = pool; this.hashSeed = hashSeed; table = new RecordTable(pool, hashSeed);
+  public Memtable(SlabPool pool, long hashSeed) {
+    this.pool = pool;
+    this.hashSeed = hashSeed;
+    table = new RecordTable(pool, hashSeed);
     arena = table.getArena();
   }
 
   /** Returns a new memtable with the net effect of several, given oldest first. */
   public static Memtable merge(SlabPool pool, List<Memtable> memtables) {
-    Memtable merged = new Memtable(pool, memtables.isEmpty() ? 0 : 3 * memtables.getFirst().hashSeed);
+    Memtable merged =
+        new Memtable(pool, memtables.isEmpty() ? 0 : 3 * memtables.getFirst().hashSeed);
     for (Memtable source : memtables) {
       source.deletedRanges.forEach(merged::deleteRange);
       for (int address : source.getVisibleAddresses()) {
@@ -74,7 +80,8 @@ public final class Memtable {
     int count = referenceCount.decrementAndGet();
     Invariants.check(count >= 0, "a memtable is released once for each reference");
     if (count == 0) {
-      table.release(); Arrays.stream(orderedIndexes).filter(Objects::nonNull).forEach(OrderedIndex::release);
+      table.release();
+      Arrays.stream(orderedIndexes).filter(Objects::nonNull).forEach(OrderedIndex::release);
     }
   }
 
@@ -109,7 +116,8 @@ public final class Memtable {
   }
 
   public void deleteRange(KeyRange range) {
-    deletedRanges.add(range); deletionBounds.add(arena.markAddressBound());
+    deletedRanges.add(range);
+    deletionBounds.add(arena.markAddressBound());
   }
 
   /** Contributes this layer to a lookup that is not yet complete. */
@@ -122,7 +130,10 @@ public final class Memtable {
     }
   }
 
-  /** Adds the indexes of the written and deleted keys that may lie in {@code range} to {@code snapshots}. */
+  /**
+   * Adds the indexes of the written and deleted keys that may lie in {@code range} to {@code
+   * snapshots}.
+   */
   public void collectIndexes(KeyRange range, List<OrderedIndex.Snapshot> snapshots) {
     for (int keyspace = range.from()[0] & 0xFF; keyspace <= range.getLastKeyspace(); keyspace++) {
       OrderedIndex index = orderedIndexes[keyspace];
@@ -134,11 +145,14 @@ public final class Memtable {
 
   /** Writes one record for each key, in order. May run on a worker once writes have ended. */
   public void writeTo(CheckpointWriter writer) throws IOException {
-    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses()); }
+    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses());
+  }
 
   private int[] getVisibleAddresses() {
     int[] addresses = table.getAddresses();
-    return deletedRanges.isEmpty() ? addresses : Arrays.stream(addresses).filter(this::isVisible).toArray();
+    return deletedRanges.isEmpty()
+        ? addresses
+        : Arrays.stream(addresses).filter(this::isVisible).toArray();
   }
 
   private int getVisibleAddress(int slot) {
@@ -147,7 +161,9 @@ public final class Memtable {
   }
 
   private boolean isVisible(int address) {
-    for (int i = deletedRanges.size() - 1; i >= 0 && Integer.compareUnsigned(address, deletionBounds.getInt(i)) < 0; i--) {
+    for (int i = deletedRanges.size() - 1;
+        i >= 0 && Integer.compareUnsigned(address, deletionBounds.getInt(i)) < 0;
+        i--) {
       if (arena.hasKeyIn(address, deletedRanges.get(i))) {
         return false;
       }
@@ -167,21 +183,25 @@ public final class Memtable {
 
   private void overwrite(Key key, int tag, Slice value) {
     int slot = table.findSlot(key);
-    int address = getVisibleAddress(slot); if (address == NONE || !arena.tryOverwrite(address, tag, value, NONE)) {
+    int address = getVisibleAddress(slot);
+    if (address == NONE || !arena.tryOverwrite(address, tag, value, NONE)) {
       addRecord(slot, key, tag, value, NONE);
     }
   }
 
   private void addRecord(int slot, Key key, int tag, Slice value, int link) {
     int address = arena.allocate(key, tag, value, link);
-    if (table.getAddress(slot) == NONE) { getOrderedIndex(key.getKeyspace()).add(address); }
+    if (table.getAddress(slot) == NONE) {
+      getOrderedIndex(key.getKeyspace()).add(address);
+    }
     table.setAddress(slot, key, address);
   }
 
   private OrderedIndex getOrderedIndex(int keyspace) {
     OrderedIndex index = orderedIndexes[keyspace];
     if (index == null) {
-      index = new OrderedIndex(pool, arena); orderedIndexes[keyspace] = index;
+      index = new OrderedIndex(pool, arena);
+      orderedIndexes[keyspace] = index;
     }
     return index;
   }

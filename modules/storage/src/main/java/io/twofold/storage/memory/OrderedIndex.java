@@ -1,15 +1,14 @@
 package io.twofold.storage.memory;
 
-import java.util.List;
+import io.twofold.storage.KeyRange;
 import io.twofold.storage.ScanOrder;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import io.twofold.storage.KeyRange;
-
+import java.util.List;
 
 /**
  * The keys of one keyspace of a memtable, for scans. The loop only appends each new key's address
- * to a list. The worker of a scan sorts what was appended since the last scan, which is safe because
- * a memtable never changes or frees the key at an address.
+ * to a list. The worker of a scan sorts what was appended since the last scan, which is safe
+ * because a memtable never changes or frees the key at an address.
  */
 public final class OrderedIndex {
   private static final int ADDRESSES_PER_SLAB = SlabPool.SLAB_BYTES / Integer.BYTES;
@@ -20,7 +19,10 @@ public final class OrderedIndex {
   private final SortedRuns runs = new SortedRuns();
   private int keyCount;
 
-  /** At least the keys that the index had at one moment. Any thread may read it while the memtable is retained. */
+  /**
+   * At least the keys that the index had at one moment. Any thread may read it while the memtable
+   * is retained.
+   */
   public final class Snapshot {
     private final RecordArena records = arena.createKeyView();
     private final long[] addressSlabs = slabs.elements();

@@ -19,9 +19,13 @@ public final class Preloader {
     hashes[count++] = key.getLongHash();
   }
 
-  public void clear() { count = 0; }
+  public void clear() {
+    count = 0;
+  }
 
-  /** Reads the keys' slots and then their records, and keeps only the keys that {@code table} lacks. */
+  /**
+   * Reads the keys' slots and then their records, and keeps only the keys that {@code table} lacks.
+   */
   long preload(RecordTable table) {
     long checksum = 0;
     for (int i = 0; i < count; i++) {
@@ -30,8 +34,10 @@ public final class Preloader {
     int addressCount = 0;
     for (int i = 0; i < count; i++) {
       addresses[addressCount] = table.guessAddress(hashes[i]);
-      hashes[i - addressCount] = hashes[i]; addressCount += addresses[addressCount] == RecordArena.NONE ? 0 : 1;
+      hashes[i - addressCount] = hashes[i];
+      addressCount += addresses[addressCount] == RecordArena.NONE ? 0 : 1;
     }
-    count -= addressCount; return checksum + table.getArena().preload(addresses, 0, addressCount);
+    count -= addressCount;
+    return checksum + table.getArena().preload(addresses, 0, addressCount);
   }
 }

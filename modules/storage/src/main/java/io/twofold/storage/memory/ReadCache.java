@@ -1,12 +1,11 @@
 package io.twofold.storage.memory;
 
-import java.util.ArrayList;
-import java.util.List;
-
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.storage.KeyRange;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +37,14 @@ public final class ReadCache {
   private final List<KeyRange> removedRanges = new ArrayList<>();
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
-  private RecordTable table; private int clockHand;
+  private RecordTable table;
+  private int clockHand;
 
   /** Creates a cache whose capacity may change over time. */
   public ReadCache(SlabPool pool, long hashSeed, LongSupplier capacityBytes) {
-    this.pool = pool; this.hashSeed = hashSeed; this.table = new RecordTable(pool, hashSeed);
+    this.pool = pool;
+    this.hashSeed = hashSeed;
+    this.table = new RecordTable(pool, hashSeed);
     this.capacityBytes = capacityBytes;
   }
 
@@ -62,7 +64,6 @@ public final class ReadCache {
   /** Ignores a keyspace's entries and admits no more of them. */
   public void excludeKeyspace(int keyspace) {
     excludedKeyspaces.set(keyspace);
-    
   }
 
   public long preload(Preloader keys) {
@@ -75,9 +76,12 @@ public final class ReadCache {
       return;
     }
     int address = table.getAddress(table.findSlot(lookup.getKey()));
-    if (address != NONE && isCurrent(address, lookup.getKey())) { RecordArena arena = table.getArena();
+    if (address != NONE && isCurrent(address, lookup.getKey())) {
+      RecordArena arena = table.getArena();
       int tag = arena.getTag(address);
-      if ((tag & REFERENCED) == 0) { arena.setTag(address, tag | REFERENCED); }
+      if ((tag & REFERENCED) == 0) {
+        arena.setTag(address, tag | REFERENCED);
+      }
       lookup.complete((tag & ABSENT) != 0 ? null : arena.getValue(address));
     }
   }

@@ -25,7 +25,8 @@ final class RecordArena {
   private static final int TAG = 8;
   private static final int VALUE_LENGTH = 12;
   private static final int HEADER_BYTES = 16;
-  private static final int PRELOADED_BYTES = 48; private static final int FREED_TAG = 0xFF;
+  private static final int PRELOADED_BYTES = 48;
+  private static final int FREED_TAG = 0xFF;
   private static final int ALIGNMENT_BITS = 3;
   private static final int OFFSET_BITS = SlabPool.SLAB_BITS - ALIGNMENT_BITS;
 
@@ -89,14 +90,19 @@ final class RecordArena {
     return address;
   }
 
-  /** Returns an arena in which another thread may read the keys that exist now, if none is freed. */
+  /**
+   * Returns an arena in which another thread may read the keys that exist now, if none is freed.
+   */
   RecordArena createKeyView() {
     RecordArena view = new RecordArena(pool);
     view.slabs = slabs;
     return view;
   }
 
-  /** Returns a bound that, as an unsigned number, separates the existing addresses from later ones, if no record is freed. */
+  /**
+   * Returns a bound that, as an unsigned number, separates the existing addresses from later ones,
+   * if no record is freed.
+   */
   int markAddressBound() {
     closeOpenSlab();
     return slabCount << OFFSET_BITS;
@@ -159,7 +165,8 @@ final class RecordArena {
     usedBytes -= capacity;
     if (capacity > MAX_SHARED_CAPACITY) {
       int index = address >>> OFFSET_BITS;
-      blockIndexes.clear(index); removeSlab(index, capacity);
+      blockIndexes.clear(index);
+      removeSlab(index, capacity);
       pool.releaseBlock(record);
     } else {
       NativeMemory.setInt(record + TAG, FREED_TAG);
@@ -207,9 +214,11 @@ final class RecordArena {
     return NativeMemory.getInt(locate(address) + LINK);
   }
 
-  void setLink(int address, int link) { NativeMemory.setInt(locate(address) + LINK, link); }
+  void setLink(int address, int link) {
+    NativeMemory.setInt(locate(address) + LINK, link);
+  }
 
- boolean hasKey(int address, Key key) {
+  boolean hasKey(int address, Key key) {
     long record = locate(address);
     return readKeyLength(record) == key.length()
         && findMismatch(record + HEADER_BYTES, key, key.length()) == key.length();
@@ -281,7 +290,8 @@ final class RecordArena {
       return address;
     }
     if (capacity > USABLE_SLAB_BYTES - openSlabOffset) {
-      closeOpenSlab(); openSlabIndex = addSlab(pool.acquireSlab(), SlabPool.SLAB_BYTES);
+      closeOpenSlab();
+      openSlabIndex = addSlab(pool.acquireSlab(), SlabPool.SLAB_BYTES);
       openSlabOffset = 0;
     }
     address = openSlabIndex << OFFSET_BITS | openSlabOffset >>> ALIGNMENT_BITS;

@@ -1,7 +1,6 @@
 package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
-import io.twofold.storage.KeyRange;
 
 /**
  * A hash table from keys to the records of an arena. A slot holds a key's hash beside its address,
@@ -50,7 +49,8 @@ final class RecordTable {
     int hash = reduceHash(key.getLongHash());
     for (int slot = slots.getFirstSlot(hash); ; slot = slots.getNextSlot(slot)) {
       long content = slots.get(slot);
-      if (content == 0 || (HashIndex.getHash(content) == hash && arena.hasKey((int) content, key))) {
+      if (content == 0
+          || (HashIndex.getHash(content) == hash && arena.hasKey((int) content, key))) {
         return slot;
       }
     }
@@ -116,7 +116,9 @@ final class RecordTable {
     slots.remove(slot);
   }
 
-  /** Compacts the arena, a few records in each call, once freed records exceed {@code maxFreeBytes}. */
+  /**
+   * Compacts the arena, a few records in each call, once freed records exceed {@code maxFreeBytes}.
+   */
   void limitFreeBytes(long maxFreeBytes) {
     if (!arena.isCompacting() && arena.getReservedBytes() - arena.getUsedBytes() > maxFreeBytes) {
       arena.startCompaction();

@@ -1,16 +1,16 @@
 package io.twofold.storage.memory;
 
-import java.util.function.IntUnaryOperator;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.ScanOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import io.twofold.storage.ScanOrder;
-import io.twofold.storage.KeyRange;
-
 
 /**
- * A growing list of record addresses, as runs in key order. Each run is more than four times as long
- * as the next, so there are few, and an address is sorted a logarithmic number of times. Thread-safe.
+ * A growing list of record addresses, as runs in key order. Each run is more than four times as
+ * long as the next, so there are few, and an address is sorted a logarithmic number of times.
+ * Thread-safe.
  */
 final class SortedRuns {
   private static final int LENGTH_RATIO = 4;
@@ -57,7 +57,9 @@ final class SortedRuns {
       int start = run.countKeysBelow(range.from());
       int end = run.countKeysBelow(range.to());
       for (int i = 0; i < Math.min(maxCount, end - start); i++) {
-        keys.add(run.arena.getKey(run.addresses[order == ScanOrder.ASCENDING ? start + i : end - 1 - i]));
+        keys.add(
+            run.arena.getKey(
+                run.addresses[order == ScanOrder.ASCENDING ? start + i : end - 1 - i]));
       }
     }
   }

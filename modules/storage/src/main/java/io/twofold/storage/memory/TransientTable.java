@@ -70,7 +70,8 @@ public final class TransientTable {
       if (table.getArena().getTag(address) != NEW) {
         memtable.delete(key);
       }
-      table.remove(slot); table.limitFreeBytes(MAX_FREE_BYTES + table.getUsedBytes());
+      table.remove(slot);
+      table.limitFreeBytes(MAX_FREE_BYTES + table.getUsedBytes());
     }
   }
 
@@ -96,6 +97,5 @@ public final class TransientTable {
         arena.setTag(address, SPILLED);
       }
     }
-    
   }
 }

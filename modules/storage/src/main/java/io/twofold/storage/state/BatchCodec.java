@@ -1,11 +1,9 @@
 package io.twofold.storage.state;
 
-import java.util.Arrays;
-import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.ByteReader;
-
-
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import java.util.Arrays;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
@@ -30,11 +28,13 @@ public final class BatchCodec {
   private static final int LZ4_FORMAT = 2;
 
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
-  private static final LZ4SafeDecompressor DECOMPRESSOR = LZ4Factory.fastestInstance().safeDecompressor();
+  private static final LZ4SafeDecompressor DECOMPRESSOR =
+      LZ4Factory.fastestInstance().safeDecompressor();
 
   /** One buffer for all shards of a thread stays in the CPU cache. */
   private static final ThreadLocal<ByteWriter> OUTPUT =
-      ThreadLocal.withInitial(() -> new ByteWriter(COMPRESSOR.maxCompressedLength(MAX_COMPRESSED_BYTES) + Long.BYTES));
+      ThreadLocal.withInitial(
+          () -> new ByteWriter(COMPRESSOR.maxCompressedLength(MAX_COMPRESSED_BYTES) + Long.BYTES));
 
   private BatchCodec() {}
 
@@ -47,7 +47,10 @@ public final class BatchCodec {
   static byte[] encode(ByteWriter mutations) {
     int size = mutations.size();
     if (size < MIN_COMPRESSED_BYTES || size > MAX_COMPRESSED_BYTES) {
-      return new ByteWriter(1 + size).writeByte(PLAIN_FORMAT).writeRaw(mutations.array(), 0, size).array();
+      return new ByteWriter(1 + size)
+          .writeByte(PLAIN_FORMAT)
+          .writeRaw(mutations.array(), 0, size)
+          .array();
     }
     ByteWriter output = OUTPUT.get();
     output.truncate(0);
@@ -56,16 +59,22 @@ public final class BatchCodec {
     return Arrays.copyOf(output.array(), output.size() + blockSize);
   }
 
-  /** Returns a reader of the mutations in {@code entry}, or of their copy at {@code offset} of {@code buffer}. */
+  /**
+   * Returns a reader of the mutations in {@code entry}, or of their copy at {@code offset} of
+   * {@code buffer}.
+   */
   static ByteReader decode(byte[] entry, byte[] buffer, int offset) {
     ByteReader reader = new ByteReader(entry);
     if (readFormat(reader) == PLAIN_FORMAT) {
       return reader;
     }
     int expectedSize = reader.readVarintAsInt();
-    int size = DECOMPRESSOR.decompress(entry, reader.position(), reader.remaining(), buffer, offset, expectedSize);
+    int size =
+        DECOMPRESSOR.decompress(
+            entry, reader.position(), reader.remaining(), buffer, offset, expectedSize);
     if (size != expectedSize) {
-      throw new DecodingException("mutation batch has " + size + " bytes, expected " + expectedSize);
+      throw new DecodingException(
+          "mutation batch has " + size + " bytes, expected " + expectedSize);
     }
     return new ByteReader(buffer, offset, size);
   }

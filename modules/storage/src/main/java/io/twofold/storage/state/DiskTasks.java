@@ -56,7 +56,8 @@ final class DiskTasks {
     submitRead(resources.getScanners(), checkpoint, task, callback);
   }
 
-  private <T> void submitRead(Executor worker, SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
+  private <T> void submitRead(
+      Executor worker, SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
     checkpoint.retain();
     Consumer<T> onResult =
         result -> {

@@ -1,10 +1,5 @@
 package io.twofold.storage.state;
 
-import io.twofold.storage.ScanOrder;
-
-import io.twofold.storage.memory.Preloader;
-import java.util.ArrayList;
-
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
@@ -15,6 +10,7 @@ import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
@@ -23,6 +19,7 @@ import io.twofold.storage.memory.Slice;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -38,8 +35,6 @@ public final class LocalStore {
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
-   
-
   private final Database database;
   private final EventLoop loop;
   private final StorageResources resources;
@@ -52,7 +47,6 @@ public final class LocalStore {
   private TransientTable transients;
   private final List<byte[]> pendingBatches = new ArrayList<>();
   private int pendingBytes;
-  
 
   private @Nullable ReadCache cache;
   private @Nullable CacheWarmer warmer;
@@ -188,15 +182,19 @@ public final class LocalStore {
   public void readFromDisk(List<byte[]> keys, Consumer<DiskRead> callback) {
     Checkpoint data = checkpoint.getData();
     diskReadCounter.increment(keys.size());
-    diskTasks.read(checkpoint, () -> data.getAll(keys), withLaterWrites(
-        (values, laterWrites) ->
-            callback.accept(
-                (keyIndex, lookup) -> {
-                  Lookup applied = new Lookup(lookup.getKey());
-                  laterWrites.lookUp(applied);
-                  applied.complete(values.get(keyIndex));
-                  recordDiskRead(lookup.getKey(), values.get(keyIndex));
-                  cacheAndComplete(applied, lookup); })));
+    diskTasks.read(
+        checkpoint,
+        () -> data.getAll(keys),
+        withLaterWrites(
+            (values, laterWrites) ->
+                callback.accept(
+                    (keyIndex, lookup) -> {
+                      Lookup applied = new Lookup(lookup.getKey());
+                      laterWrites.lookUp(applied);
+                      applied.complete(values.get(keyIndex));
+                      recordDiskRead(lookup.getKey(), values.get(keyIndex));
+                      cacheAndComplete(applied, lookup);
+                    })));
   }
 
   private void recordDiskRead(Key key, byte @Nullable [] value) {
@@ -216,7 +214,8 @@ public final class LocalStore {
   }
 
   /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
-  public void scan(KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
+  public void scan(
+      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
     RangeScan scan = new RangeScan(range, order, maxCount, maxBytes);
     flushBatches();
     if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
@@ -229,30 +228,34 @@ public final class LocalStore {
     diskTasks.scan(
         checkpoint,
         scan.prepareStep(checkpoint.getData(), memtables.listMemtables()),
-        withLaterWrites((step, laterWrites) -> {
-          if (scan.finishStep(step, laterWrites.listMemtables())) {
-            callback.accept(scan.getPage());
-          } else {
-            continueScan(scan, callback);
-          }
-        }));
+        withLaterWrites(
+            (step, laterWrites) -> {
+              if (scan.finishStep(step, laterWrites.listMemtables())) {
+                callback.accept(scan.getPage());
+              } else {
+                continueScan(scan, callback);
+              }
+            }));
   }
 
   private void readPage(
       KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
-    diskTasks.scan(checkpoint, () -> data.scan(range, maxCount, maxBytes), withLaterWrites(callback));
+    diskTasks.scan(
+        checkpoint, () -> data.scan(range, maxCount, maxBytes), withLaterWrites(callback));
   }
 
-  /** Returns the callback of a read of the current checkpoint, which keeps all later writes for it. */
+  /**
+   * Returns the callback of a read of the current checkpoint, which keeps all later writes for it.
+   */
   private <T> Consumer<T> withLaterWrites(BiConsumer<T, MemtableChain> callback) {
     MemtableChain laterWrites = memtables;
     laterWrites.addReaders(1);
     return result -> {
-          callback.accept(result, laterWrites);
-          laterWrites.addReaders(-1);
-          releaseRetiredLinks();
-        };
+      callback.accept(result, laterWrites);
+      laterWrites.addReaders(-1);
+      releaseRetiredLinks();
+    };
   }
 
   /** Returns the state that is applied now. Its cost does not depend on the amount of data. */
@@ -260,9 +263,7 @@ public final class LocalStore {
     freezeActiveMemtable();
     openViewCount++;
     return new StoreView(
-        checkpoint.retain(),
-        memtables.listFrozen(),
-        diskTasks, () -> openViewCount--);
+        checkpoint.retain(), memtables.listFrozen(), diskTasks, () -> openViewCount--);
   }
 
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
@@ -293,9 +294,12 @@ public final class LocalStore {
 
   private void flushBatches() {
     if (getPendingBatchCount() > 0) {
-      MutationApplier.getInstance().applyBatches(pendingBatches, active.getMemtable(), transients, cache);
+      MutationApplier.getInstance()
+          .applyBatches(pendingBatches, active.getMemtable(), transients, cache);
       clearPendingBatches();
-      reportUsedBytes(); } }
+      reportUsedBytes();
+    }
+  }
 
   private void clearPendingBatches() {
     pendingBatches.clear();
@@ -375,9 +379,11 @@ public final class LocalStore {
     }
   }
 
-  private Memtable createMemtable() { return new Memtable(resources.getPool(), loop.random().nextLong()); }
+  private Memtable createMemtable() {
+    return new Memtable(resources.getPool(), loop.random().nextLong());
+  }
 
- private TransientTable createTransientTable(List<byte[]> storedKeys) {
+  private TransientTable createTransientTable(List<byte[]> storedKeys) {
     TransientTable table = new TransientTable(resources.getPool(), loop.random().nextLong());
     storedKeys.forEach(key -> table.addSpilled(Key.of(key)));
     return table;

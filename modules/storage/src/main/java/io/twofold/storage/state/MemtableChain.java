@@ -1,16 +1,8 @@
 package io.twofold.storage.state;
 
-import static java.util.Objects.requireNonNull;
-
-import io.twofold.storage.KeyRange;
-import io.twofold.storage.KeyValue;
-import io.twofold.storage.Page;
-import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
-import io.twofold.storage.memory.SlabPool;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +38,8 @@ final class MemtableChain {
   }
 
   /** Adds and returns the link that takes all further writes. */
-  MemtableChain extend(Memtable successor) { next = new MemtableChain(successor);
+  MemtableChain extend(Memtable successor) {
+    next = new MemtableChain(successor);
     return next;
   }
 
@@ -78,6 +71,4 @@ final class MemtableChain {
       memtable.lookUp(lookup);
     }
   }
-
-  
 }

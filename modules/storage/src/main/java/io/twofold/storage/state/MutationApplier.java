@@ -1,13 +1,11 @@
 package io.twofold.storage.state;
 
-import io.twofold.storage.memory.Key;
-
 import io.twofold.runtime.ByteReader;
+import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.Preloader;
 import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.TransientTable;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -27,15 +25,16 @@ final class MutationApplier {
   private static final int GROUP_SIZE = 64;
 
   /** One instance for all stores of a thread stays in the CPU cache. */
-  private static final ThreadLocal<MutationApplier> INSTANCE = ThreadLocal.withInitial(MutationApplier::new);
+  private static final ThreadLocal<MutationApplier> INSTANCE =
+      ThreadLocal.withInitial(MutationApplier::new);
 
   private final byte[] decompressed = new byte[MAX_PENDING_BYTES + BatchCodec.MAX_COMPRESSED_BYTES];
   private final Mutation[] group =
       Stream.generate(Mutation::new).limit(GROUP_SIZE).toArray(Mutation[]::new);
-  private final Key readKey = Key.of(new byte[0]); private final Preloader memtableKeys = new Preloader(GROUP_SIZE);
+  private final Key readKey = Key.of(new byte[0]);
+  private final Preloader memtableKeys = new Preloader(GROUP_SIZE);
   private final Preloader transientKeys = new Preloader(GROUP_SIZE);
   private final Preloader cacheKeys = new Preloader(GROUP_SIZE);
-  
 
   /** Gives the preloading reads a result, so that the compiler keeps them. */
   @SuppressWarnings("UnusedVariable")
@@ -47,8 +46,14 @@ final class MutationApplier {
     return INSTANCE.get();
   }
 
-  /** Applies {@code batches}, of which all but the last hold less than {@link #MAX_PENDING_BYTES}. */
-  void applyBatches(List<byte[]> batches, Memtable memtable, TransientTable transients, @Nullable ReadCache cache) {
+  /**
+   * Applies {@code batches}, of which all but the last hold less than {@link #MAX_PENDING_BYTES}.
+   */
+  void applyBatches(
+      List<byte[]> batches,
+      Memtable memtable,
+      TransientTable transients,
+      @Nullable ReadCache cache) {
     int count = 0;
     int byteCount = 0;
     for (byte[] batch : batches) {
@@ -66,10 +71,11 @@ final class MutationApplier {
     if (byteCount > 2 * MAX_PENDING_BYTES) {
       Arrays.stream(group).forEach(Mutation::clear);
     }
-    
   }
 
-  /** Loads what lookups of {@code keys} will read: the cache, and the memtable where that misses. */
+  /**
+   * Loads what lookups of {@code keys} will read: the cache, and the memtable where that misses.
+   */
   void preloadReads(List<byte[]> keys, Memtable memtable, ReadCache cache) {
     for (int start = 0; start < keys.size(); start += GROUP_SIZE) {
       for (int i = start; i < Math.min(keys.size(), start + GROUP_SIZE); i++) {
@@ -94,7 +100,11 @@ final class MutationApplier {
     if (cache != null) {
       preloadChecksum += cache.preload(cacheKeys);
     }
-    memtableKeys.clear(); transientKeys.clear(); cacheKeys.clear(); for (int i = 0; i < count; i++) { applyMutation(group[i], memtable, transients);
+    memtableKeys.clear();
+    transientKeys.clear();
+    cacheKeys.clear();
+    for (int i = 0; i < count; i++) {
+      applyMutation(group[i], memtable, transients);
       if (cache != null) {
         updateCache(group[i], cache);
       }

@@ -1,16 +1,15 @@
 package io.twofold.storage.state;
 
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 
 /**
- * Blind writes that become one log entry. Each is its type (1 byte), its key, and a value or an end key if it has one.
+ * Blind writes that become one log entry. Each is its type (1 byte), its key, and a value or an end
+ * key if it has one.
  */
 public final class MutationBatch {
-  
+
   private static final int MAX_KEY_BYTES = 1 << 20;
   private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
@@ -66,9 +65,7 @@ public final class MutationBatch {
             && key.length <= MAX_KEY_BYTES
             && key[0] != (byte) KeyRange.RESERVED_KEYSPACE,
         "a key has 1 byte to 1 MiB and is outside the reserved keyspace");
-    
+
     return writer.writeEnum(type).writeBytes(key);
   }
-
-  
 }

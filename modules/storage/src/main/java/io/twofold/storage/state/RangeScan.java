@@ -1,25 +1,24 @@
 package io.twofold.storage.state;
 
-import io.twofold.storage.memory.Memtable;
-import java.util.ArrayList;
-import io.twofold.storage.memory.Key;
-import java.util.List;
-import io.twofold.storage.memory.Lookup;
-import io.twofold.storage.Page;
-import io.twofold.storage.ScanOrder;
+import io.twofold.runtime.Invariants;
+import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
-import org.jspecify.annotations.Nullable;
-import io.twofold.storage.Checkpoint;
+import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Lookup;
+import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.OrderedIndex;
-import io.twofold.runtime.Invariants;
+import java.util.ArrayList;
 import java.util.Arrays;
-
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fills a page from a checkpoint and the memtables that follow it, in steps of two parts. A worker
- * finds the next candidate keys, and then the memtables' owner looks up their current values. So a loop
- * never sorts, and does bounded work however many of the keys are deleted.
+ * finds the next candidate keys, and then the memtables' owner looks up their current values. So a
+ * loop never sorts, and does bounded work however many of the keys are deleted.
  */
 final class RangeScan {
   private static final int MIN_STEP_KEY_COUNT = 16;
@@ -68,7 +67,10 @@ final class RangeScan {
     }
     return () -> {
       try {
-        Page stored = isCheckpointVisible ? checkpoint.scan(remaining, order, stepKeyCount, stepBytes) : new Page(stepKeyCount, stepBytes);
+        Page stored =
+            isCheckpointVisible
+                ? checkpoint.scan(remaining, order, stepKeyCount, stepBytes)
+                : new Page(stepKeyCount, stepBytes);
         List<byte[]> changedKeys = new ArrayList<>();
         indexes.forEach(index -> index.collectKeys(remaining, order, stepKeyCount, changedKeys));
         changedKeys.sort(order);
@@ -87,7 +89,9 @@ final class RangeScan {
   boolean finishStep(Step step, List<Memtable> memtables) {
     long byteCount = 0;
     int count = 0;
-    for (; count < step.candidates.size() && !page.isFull() && byteCount <= MAX_STEP_BYTES; count++) {
+    for (;
+        count < step.candidates.size() && !page.isFull() && byteCount <= MAX_STEP_BYTES;
+        count++) {
       Candidate candidate = step.candidates.get(count);
       Lookup lookup = new Lookup(candidate.key);
       for (int i = memtables.size() - 1; i >= 0 && !lookup.isComplete(); i--) {

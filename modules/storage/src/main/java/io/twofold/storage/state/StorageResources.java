@@ -18,7 +18,8 @@ public final class StorageResources {
   /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
-  private final Executor readers; private final Executor scanners;
+  private final Executor readers;
+  private final Executor scanners;
   private final Executor writers;
   private final MeterRegistry meters;
   private final SlabPool pool;
@@ -30,7 +31,8 @@ public final class StorageResources {
 
   public StorageResources(NodeRuntime runtime, Settings settings) {
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
-    scanners = runtime.createWorker("storage-scanner", READER_THREAD_COUNT); writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
+    scanners = runtime.createWorker("storage-scanner", READER_THREAD_COUNT);
+    writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
@@ -42,7 +44,8 @@ public final class StorageResources {
   /** Creates a cache that shares the budget equally with the others until it is released. */
   ReadCache acquireCache(KeyFilters filters, long hashSeed) {
     cacheCount.incrementAndGet();
-    return new ReadCache(pool, hashSeed, () -> Math.max(0, getCacheShare() - filters.getUsedBytes()));
+    return new ReadCache(
+        pool, hashSeed, () -> Math.max(0, getCacheShare() - filters.getUsedBytes()));
   }
 
   /** Returns one leader's equal part of the read cache budget. */
@@ -73,9 +76,11 @@ public final class StorageResources {
     return readers;
   }
 
-  Executor getScanners() { return scanners; }
+  Executor getScanners() {
+    return scanners;
+  }
 
- Executor getWriters() {
+  Executor getWriters() {
     return writers;
   }
 

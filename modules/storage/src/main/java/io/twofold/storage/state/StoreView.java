@@ -1,24 +1,21 @@
 package io.twofold.storage.state;
 
-import io.twofold.storage.ScanOrder;
-
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
 import io.twofold.storage.memory.Memtable;
-import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The applied state of a store at one moment. It is read on workers while writes go on. */
 public final class StoreView {
   private final SharedCheckpoint checkpoint;
   private final List<Memtable> frozenMemtables;
   private final DiskTasks diskTasks;
-  
+
   private final Runnable onClosed;
 
   /** One reference for each scan in progress, and one until {@link #close}. */
@@ -26,18 +23,15 @@ public final class StoreView {
 
   private boolean closed;
 
-  
-
   StoreView(
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
-      
       Runnable onClosed) {
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
     this.diskTasks = diskTasks;
-    
+
     this.onClosed = onClosed;
     for (Memtable memtable : frozenMemtables) {
       Invariants.check(memtable.tryRetain(), "a store is open while a view of it opens");
@@ -72,7 +66,9 @@ public final class StoreView {
 
   private void releaseReference() {
     if (referenceCount.decrementAndGet() == 0) {
-      frozenMemtables.forEach(Memtable::release); } }
+      frozenMemtables.forEach(Memtable::release);
+    }
+  }
 
   private Page readPage(KeyRange range, int maxBytes) throws IOException {
     RangeScan scan = new RangeScan(range, ScanOrder.ASCENDING, Integer.MAX_VALUE, maxBytes);

@@ -130,10 +130,14 @@ class MemoryTablesTest {
     for (int i = 0; i < 10_000; i++) {
       table.store(table.findSlot(createKey(i)), createKey(i), 0, createKey(-i), 0);
     }
-    for (int i = 1000; i < 10_000; i++) { table.remove(table.findSlot(createKey(i))); }
+    for (int i = 1000; i < 10_000; i++) {
+      table.remove(table.findSlot(createKey(i)));
+    }
     long usedBytes = pool.getUsedBytes();
 
-    do { table.limitFreeBytes(0); } while (table.getArena().isCompacting());
+    do {
+      table.limitFreeBytes(0);
+    } while (table.getArena().isCompacting());
 
     assertThat(pool.getUsedBytes()).isLessThan(usedBytes);
     for (int i = 0; i < 1000; i++) {
@@ -152,7 +156,8 @@ class MemoryTablesTest {
       Key key = createKey(number);
       int slot = table.findSlot(key);
       int address = table.getAddress(slot);
-      assertThat(address == RecordArena.NONE ? null : table.getArena().getValue(address)).isEqualTo(expected.get(number));
+      assertThat(address == RecordArena.NONE ? null : table.getArena().getValue(address))
+          .isEqualTo(expected.get(number));
       if (random.nextInt(10) < 7) {
         byte[] value = new byte[random.nextInt(step % 5000 == 0 ? 20_000 : 100)];
         random.nextBytes(value);
@@ -185,7 +190,8 @@ class MemoryTablesTest {
     }
   }
 
-  @Test void workerKeepsAReserveOnceThePoolHasOutgrownItsFirstChunk() {
+  @Test
+  void workerKeepsAReserveOnceThePoolHasOutgrownItsFirstChunk() {
     List<Runnable> tasks = new ArrayList<>();
     SlabPool growing = new SlabPool(tasks::add);
     while (tasks.isEmpty()) {

@@ -1,12 +1,11 @@
 package io.twofold.storage.state;
 
-import io.twofold.storage.ScanOrder;
-
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.api.Test;

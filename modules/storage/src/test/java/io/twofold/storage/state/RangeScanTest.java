@@ -1,22 +1,22 @@
 package io.twofold.storage.state;
 
-import java.util.ArrayList;
-import io.twofold.storage.memory.Slice;
-import io.twofold.storage.KeyRange;
 import static org.assertj.core.api.Assertions.assertThat;
-import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.SlabPool;
-import io.twofold.storage.Checkpoint;
-import io.twofold.storage.memory.Memtable;
-import io.twofold.storage.ScanOrder;
-import java.io.IOException;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import io.twofold.runtime.ByteWriter;
-import java.util.List;
-import io.twofold.storage.MemoryStorageEngine;
-import org.junit.jupiter.api.BeforeEach;
 
+import io.twofold.runtime.ByteWriter;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.storage.ScanOrder;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.SlabPool;
+import io.twofold.storage.memory.Slice;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
 class RangeScanTest {
   private static final int KEY_COUNT = 50_000;
@@ -50,9 +50,11 @@ class RangeScanTest {
     assertThat(listStepSizes(scan, newer)).containsExactly(0);
   }
 
-  private List<Integer> listStepSizes(RangeScan scan, Memtable... newerMemtables) throws IOException {
+  private List<Integer> listStepSizes(RangeScan scan, Memtable... newerMemtables)
+      throws IOException {
     Checkpoint checkpoint = new MemoryStorageEngine().openDatabase("row-0").openCheckpoint();
-    List<Memtable> memtables = Stream.concat(Stream.of(memtable), Stream.of(newerMemtables)).toList();
+    List<Memtable> memtables =
+        Stream.concat(Stream.of(memtable), Stream.of(newerMemtables)).toList();
     List<Integer> sizes = new ArrayList<>();
     RangeScan.Step step;
     do {

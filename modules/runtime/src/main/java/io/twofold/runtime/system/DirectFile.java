@@ -1,10 +1,10 @@
 package io.twofold.runtime.system;
 
-import com.sun.nio.file.ExtendedOpenOption;
 import io.twofold.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
@@ -40,7 +40,19 @@ final class DirectFile implements DiskFile {
 
   DirectFile(DiskFile buffered, Path path) throws IOException {
     this.buffered = buffered;
-    this.direct = FileChannel.open(path, StandardOpenOption.WRITE, ExtendedOpenOption.DIRECT);
+    this.direct = FileChannel.open(path, StandardOpenOption.WRITE, findDirectOption());
+  }
+
+  /**
+   * The JDK exports this option, but naming it causes a compiler warning that cannot be suppressed.
+   */
+  private static OpenOption findDirectOption() {
+    try {
+      return (OpenOption)
+          Class.forName("com.sun.nio.file.ExtendedOpenOption").getField("DIRECT").get(null);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("module jdk.unsupported is missing", e);
+    }
   }
 
   @Override

@@ -21,21 +21,25 @@ public final class TopologyProtos {
         .setDocumentShardCount(status.shardCounts().document())
         .addAllNodes(status.nodes().stream().map(TopologyProtos::toProto).toList())
         .addAllShards(status.shards().stream().map(TopologyProtos::toProto).toList())
+        .setClusterVersion(status.clusterVersion())
+        .putAllSettings(status.settings())
         .build();
   }
 
   private static Proto.NodeStatus toProto(ClusterStatus.NodeStatus node) {
-    return Proto.NodeStatus.newBuilder()
-        .setName(node.name())
-        .addAllRoles(toProtoRoles(node.roles()))
-        .setZone(node.zone())
-        .setHost(node.host())
-        .setGrpcPort(node.grpcPort())
-        .setHttpPort(node.httpPort())
-        .setReachable(node.reachable())
-        .setId(node.id())
-        .setStateValue(node.state().ordinal())
-        .build();
+    Proto.NodeStatus.Builder proto =
+        Proto.NodeStatus.newBuilder()
+            .setName(node.name())
+            .addAllRoles(toProtoRoles(node.roles()))
+            .setZone(node.zone())
+            .setHost(node.host())
+            .setGrpcPort(node.grpcPort())
+            .setHttpPort(node.httpPort())
+            .setReachable(node.reachable())
+            .setId(node.id())
+            .setStateValue(node.state().ordinal())
+            .addAllWarnings(node.warnings());
+    return (node.version() == null ? proto : proto.setVersion(node.version())).build();
   }
 
   public static Proto.ShardStatus toProto(ClusterStatus.ShardStatus status) {
@@ -70,6 +74,8 @@ public final class TopologyProtos {
       proto.getDrainBuilder().addAllNames(drain.nodeNames());
     } else if (change instanceof ClusterChange.RemoveNodes remove) {
       proto.getRemoveBuilder().addAllNames(remove.nodeNames());
+    } else if (change instanceof ClusterChange.SetSetting setting) {
+      proto.getSetBuilder().setKey(setting.key()).setValue(setting.value());
     } else {
       proto.setVouchForDisk(((ClusterChange.VouchForDisk) change).nodeName());
     }
@@ -111,7 +117,9 @@ public final class TopologyProtos {
             proto.getRowShardCount(),
             proto.getDocumentShardCount()),
         proto.getNodesList().stream().map(TopologyProtos::fromProto).toList(),
-        proto.getShardsList().stream().map(TopologyProtos::fromProto).toList());
+        proto.getShardsList().stream().map(TopologyProtos::fromProto).toList(),
+        proto.getClusterVersion(),
+        proto.getSettingsMap());
   }
 
   private static ClusterStatus.NodeStatus fromProto(Proto.NodeStatus proto) {
@@ -124,7 +132,9 @@ public final class TopologyProtos {
         proto.getHttpPort(),
         proto.getReachable(),
         proto.getId(),
-        NodeState.values()[proto.getStateValue()]);
+        NodeState.values()[proto.getStateValue()],
+        proto.hasVersion() ? proto.getVersion() : null,
+        List.copyOf(proto.getWarningsList()));
   }
 
   public static ClusterStatus.ShardStatus fromProto(Proto.ShardStatus proto) {
@@ -153,6 +163,7 @@ public final class TopologyProtos {
               proto.getAdd().getNodesList().stream().map(TopologyProtos::fromProto).toList());
       case DRAIN -> new ClusterChange.DrainNodes(List.copyOf(proto.getDrain().getNamesList()));
       case REMOVE -> new ClusterChange.RemoveNodes(List.copyOf(proto.getRemove().getNamesList()));
+      case SET -> new ClusterChange.SetSetting(proto.getSet().getKey(), proto.getSet().getValue());
       case VOUCH_FOR_DISK -> new ClusterChange.VouchForDisk(proto.getVouchForDisk());
       case KIND_NOT_SET -> throw ValueProtos.malformed("the cluster change is empty");
     };

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.List;
 
 /**
@@ -26,6 +27,14 @@ public record Manifest(
     long timeMs, Catalog catalog, Retention.State retention, List<DataFile> files) {
   static final String FILE_NAME = "manifest";
   private static final int FORMAT_VERSION = 2;
+
+  /** Returns a text that tells this backup from every other. */
+  public String computeId() {
+    ByteWriter writer = new ByteWriter().writeList(files, DataFile::encode);
+    return Instant.ofEpochMilli(timeMs)
+        + "/"
+        + Integer.toHexString(Checksums.computeCrc(writer.array(), 0, writer.size()));
+  }
 
   /** Returns the number of rows, documents or outcomes. */
   public long countEntries(Role role) {

@@ -144,7 +144,7 @@ final class FakeCluster implements TransactionService, ClusterService {
   @Override
   public CompletableFuture<ClusterStatus> getStatus() {
     return CompletableFuture.completedFuture(
-        new ClusterStatus(new ShardCounts(1, 1, 1), List.of(), List.of()));
+        new ClusterStatus(new ShardCounts(1, 1, 1), List.of(), List.of(), 2, Map.of()));
   }
 
   @Override

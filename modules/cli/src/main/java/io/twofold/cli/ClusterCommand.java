@@ -2,21 +2,29 @@ package io.twofold.cli;
 
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.ConfigOption;
+import io.twofold.cli.config.DataDirectory;
+import io.twofold.cli.config.NodeOptions;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code twofold cluster}. */
-@Command(name = "cluster", description = "Add, drain and remove nodes while the cluster serves.")
+@Command(
+    name = "cluster",
+    description = "Found a cluster, and change its nodes and settings while it serves.")
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 250;
   private static final String NODES_HELP = "The names of the nodes.";
@@ -25,6 +33,42 @@ final class ClusterCommand {
   static final class WaitOption {
     @Option(names = "--wait", description = "Return only once every replica and leader has moved.")
     private boolean enabled;
+  }
+
+  @Command(
+      name = "found",
+      description =
+          "Permit the first node to found a new cluster, once. Run it on that node's machine, before or after the node starts.")
+  void foundCluster(@Mixin NodeOptions node) {
+    ClusterConfig config = node.readConfig();
+    DataDirectory directory =
+        new DataDirectory(
+            node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName()));
+    System.err.println(
+        directory.requestFounding(FoundingRequest.NO_DEADLINE)
+            ? "%s founds the cluster once all %d founding nodes run."
+                .formatted(node.getName(), config.foundingNodeCount())
+            : "The cluster is already founded; nothing was changed.");
+  }
+
+  @Command(
+      name = "set",
+      description =
+          "Change cluster-wide settings. Ids that a shorter outcome_retention expires stay expired.")
+  void changeSettings(
+      @Mixin ClusterOption cluster,
+      @Parameters(
+              arity = "1..*",
+              paramLabel = "KEY=VALUE",
+              description = "Such as outcome_retention=7d.")
+          Map<String, String> settings) {
+    try (TwofoldClient client = cluster.connect()) {
+      settings.forEach(
+          (key, value) -> {
+            client.await(client.changeCluster(new ClusterChange.SetSetting(key, value)));
+            System.err.printf("%s is now %s.%n", key, value);
+          });
+    }
   }
 
   @Command(
@@ -40,7 +84,11 @@ final class ClusterCommand {
     ClusterConfig config = configOption.readConfig();
     List<ClusterChange.NewNode> nodes =
         names.stream().map(name -> ConfigFile.getNode(config, name).toNewNode()).toList();
-    apply(cluster, new ClusterChange.AddNodes(nodes), wait.enabled);
+    apply(
+        cluster,
+        new ClusterChange.AddNodes(nodes),
+        "In service: " + String.join(", ", names),
+        wait.enabled);
   }
 
   @Command(name = "drain", description = "Move all replicas off nodes, which stay members.")
@@ -49,7 +97,11 @@ final class ClusterCommand {
       @Mixin WaitOption wait,
       @Parameters(arity = "1..*", paramLabel = "NODE", description = NODES_HELP)
           List<String> names) {
-    apply(cluster, new ClusterChange.DrainNodes(names), wait.enabled);
+    apply(
+        cluster,
+        new ClusterChange.DrainNodes(names),
+        "Draining " + String.join(", ", names),
+        wait.enabled);
   }
 
   @Command(name = "remove", description = "Drain nodes, running or not, and remove them for good.")
@@ -58,7 +110,11 @@ final class ClusterCommand {
       @Mixin WaitOption wait,
       @Parameters(arity = "1..*", paramLabel = "NODE", description = NODES_HELP)
           List<String> names) {
-    apply(cluster, new ClusterChange.RemoveNodes(names), wait.enabled);
+    apply(
+        cluster,
+        new ClusterChange.RemoveNodes(names),
+        "Removing " + String.join(", ", names),
+        wait.enabled);
   }
 
   @Command(
@@ -69,7 +125,23 @@ final class ClusterCommand {
   void vouchForDisk(
       @Mixin ClusterOption cluster,
       @Parameters(paramLabel = "NODE", description = "The name of the waiting node.") String name) {
-    apply(cluster, new ClusterChange.VouchForDisk(name), false);
+    try (TwofoldClient client = cluster.connect()) {
+      List<String> waitingShards =
+          client.await(client.getStatus()).shards().stream()
+              .filter(
+                  shard -> shard.warnings().stream().anyMatch(text -> text.startsWith(name + ": ")))
+              .map(shard -> shard.shard().toString())
+              .toList();
+      client.await(client.changeCluster(new ClusterChange.VouchForDisk(name)));
+      System.err.printf(
+          "Vouched for the disk of %s. %s%n",
+          name,
+          waitingShards.isEmpty()
+              ? "None of its replicas was waiting."
+              : "These replicas were waiting: "
+                  + String.join(", ", waitingShards)
+                  + ". Check them with `twofold status`.");
+    }
   }
 
   @Command(
@@ -88,10 +160,15 @@ final class ClusterCommand {
     }
   }
 
-  private static void apply(ClusterOption cluster, ClusterChange change, boolean wait) {
+  private static void apply(
+      ClusterOption cluster, ClusterChange change, String summary, boolean wait) {
     try (TwofoldClient client = cluster.connect()) {
       ClusterStatus status = client.await(client.changeCluster(change));
-      System.err.printf("Recorded. %d shards will move.%n", countMovingShards(status));
+      long movingCount = countMovingShards(status);
+      System.err.printf(
+          "%s. %s%n",
+          summary,
+          movingCount == 0 ? "No replica has to move." : movingCount + " shard(s) will move.");
       if (wait) {
         awaitSettled(client, Duration.ofDays(1));
       }
@@ -101,22 +178,57 @@ final class ClusterCommand {
   /** Waits for two settled views in a row, because a node's view can trail by a heartbeat. */
   static void awaitSettled(TwofoldClient client, Duration timeout) {
     Instant deadline = Instant.now().plus(timeout);
-    long reportedCount = 0;
+    String reportedText = "";
     int settledCount = 0;
     while (settledCount < 2) {
       LockSupport.parkNanos(Duration.ofMillis(POLL_INTERVAL_MS).toNanos());
       ClusterStatus status = client.await(client.getStatus());
       settledCount = status.isSettled() ? settledCount + 1 : 0;
-      if (countMovingShards(status) != reportedCount) {
-        reportedCount = countMovingShards(status);
-        System.err.printf("%d shards have yet to move.%n", reportedCount);
+      String text = describeRemainingWork(status);
+      if (!status.isSettled() && !text.equals(reportedText)) {
+        reportedText = text;
+        System.err.println("Waiting for " + text + ".");
       }
       if (settledCount == 0 && Instant.now().isAfter(deadline)) {
         throw new CommandException(
-            "the cluster has not settled after %d s; see `twofold status`"
-                .formatted(timeout.toSeconds()));
+            "after %d s, still waiting for %s; see `twofold status`"
+                .formatted(timeout.toSeconds(), text));
       }
     }
+    System.err.println("Every replica is current and in place.");
+  }
+
+  static String describeRemainingWork(ClusterStatus status) {
+    Map<String, Long> shardCounts =
+        status.shards().stream()
+            .filter(shard -> !shard.isSettled())
+            .collect(
+                Collectors.groupingBy(
+                    ClusterCommand::describeNextStep, TreeMap::new, Collectors.counting()));
+    String steps =
+        shardCounts.entrySet().stream()
+            .map(entry -> entry.getValue() + " shard(s) to " + entry.getKey())
+            .collect(Collectors.joining(", "));
+    List<String> unreachable =
+        status.nodes().stream()
+            .filter(node -> !node.reachable())
+            .map(ClusterStatus.NodeStatus::name)
+            .toList();
+    return unreachable.isEmpty()
+        ? steps
+        : steps + " (unreachable: " + String.join(", ", unreachable) + ")";
+  }
+
+  private static String describeNextStep(ClusterStatus.ShardStatus shard) {
+    if (shard.leader() == null) {
+      return "elect a leader";
+    }
+    if (!shard.movingTo().isEmpty()) {
+      return "move";
+    }
+    return shard.warnings().isEmpty()
+        ? "return to the preferred leader"
+        : "bring a replica up to date";
   }
 
   private static long countMovingShards(ClusterStatus status) {

@@ -1,13 +1,19 @@
 package io.twofold.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.cli.local.LocalLayout;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.DatabaseOptions;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
+import io.twofold.node.Node;
+import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.topology.ClusterConfig;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -95,6 +101,14 @@ public final class LayoutOptions {
     requireUnchanged("--row-shards", rowShards, config.shardCounts().row());
     requireUnchanged("--document-shards", documentShards, config.shardCounts().document());
     requireUnchanged("--replicas", replicas, config.replicationFactor());
+    for (Setting<?> setting : Node.SHARED_SETTINGS.fixed()) {
+      String existing = config.settings().getText(setting);
+      if (!existing.equals(settings.getOrDefault(setting.key(), existing))) {
+        throw new CommandException(
+            "%s is fixed, and the existing cluster was created with %s"
+                .formatted(setting.key(), existing));
+      }
+    }
     Map<String, String> overrides = new TreeMap<>(config.settings().overrides());
     overrides.putAll(settings);
     return new ClusterConfig(
@@ -106,20 +120,38 @@ public final class LayoutOptions {
         new Settings(overrides));
   }
 
+  /**
+   * Returns the given cluster-wide settings, which a running cluster does not take from its file.
+   */
+  List<ClusterChange.SetSetting> listClusterWideSettings() {
+    return Node.SHARED_SETTINGS.replicated().stream()
+        .map(Setting::key)
+        .filter(settings::containsKey)
+        .map(key -> new ClusterChange.SetSetting(key, requireNonNull(settings.get(key))))
+        .toList();
+  }
+
   /** Returns the configuration of a cluster that has never run, moved to any given base port. */
   ClusterConfig applyBasePort(ClusterConfig config) {
     if (basePort == null || basePort == config.nodes().getFirst().peerPort()) {
       return config;
     }
-    return new LocalLayout(
-            basePort,
-            (int) countNodes(config, Role.COORDINATOR),
-            (int) countNodes(config, Role.ROW),
-            (int) countNodes(config, Role.DOCUMENT),
-            config.shardCounts(),
-            config.replicationFactor(),
-            config.settings())
-        .createConfig();
+    ClusterConfig moved =
+        new LocalLayout(
+                basePort,
+                (int) countNodes(config, Role.COORDINATOR),
+                (int) countNodes(config, Role.ROW),
+                (int) countNodes(config, Role.DOCUMENT),
+                config.shardCounts(),
+                config.replicationFactor(),
+                config.settings())
+            .createConfig();
+    return new ClusterConfig(
+        config.clusterId(),
+        config.shardCounts(),
+        config.replicationFactor(),
+        moved.nodes(),
+        config.settings());
   }
 
   private static long countNodes(ClusterConfig config, Role role) {

@@ -3,6 +3,7 @@ package io.twofold.cli;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
@@ -51,6 +52,11 @@ final class LocalCommand {
     }
     urls.writeBeside(cluster.getConfigFile());
     cluster.startAll();
+    for (ClusterChange change : layout.listClusterWideSettings()) {
+      try (TwofoldClient client = cluster.connect()) {
+        client.await(client.changeCluster(change));
+      }
+    }
     ClusterConfig config = cluster.getConfig();
     System.err.printf(
         "%d nodes are serving, with %d replica(s) of each shard.%nHTTP: %s%ngRPC: %s%n",

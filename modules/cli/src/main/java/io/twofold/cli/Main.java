@@ -13,6 +13,8 @@ import io.twofold.cli.transfer.ExportCommand;
 import io.twofold.cli.transfer.ImportCommand;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.model.TwofoldException;
+import io.twofold.topology.LineageException;
+import io.twofold.topology.ProductVersions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
@@ -24,7 +26,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "twofold",
     description = "Strictly serializable transactions across a row store and a document store.",
-    version = "twofold 0.1.0",
+    version = "twofold " + ProductVersions.RELEASE,
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
@@ -69,7 +71,11 @@ public final class Main {
     switch (failure) {
       case CompletionException wrapper when wrapper.getCause() != null ->
           report(wrapper.getCause(), commandLine);
-      case CommandException _, BackupException _, IllegalArgumentException _, TwofoldException _ ->
+      case CommandException _,
+          LineageException _,
+          BackupException _,
+          IllegalArgumentException _,
+          TwofoldException _ ->
           commandLine.getErr().println("twofold: " + failure.getMessage());
       case IOException _ -> commandLine.getErr().println("twofold: " + failure);
       case UncheckedIOException _ ->

@@ -3,6 +3,7 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.DataDirectory;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.model.ClusterService;
@@ -16,6 +17,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -39,6 +41,7 @@ final class EmbeddedCluster implements AutoCloseable {
   /** Starts the nodes of {@code configFile}, on free ports unless it needs its configured ones. */
   EmbeddedCluster(Path configFile, boolean usesConfiguredPorts) throws IOException {
     config = ConfigFile.read(configFile);
+    DataDirectory.locateFirst(configFile, config).requestFounding(FoundingRequest.NO_DEADLINE);
     for (NodeConfig self : usesConfiguredPorts ? config.nodes() : List.of(createNode(0, 0, 0))) {
       processes.add(
           NodeProcess.start(

@@ -80,7 +80,12 @@ class SecurityTest {
     NodeSecurity security = NodeSecurity.load(configFile, config, HOST, HOST);
     node =
         NodeProcess.start(
-            config, config.nodes().getFirst(), HOST, security, directory.resolve("data"), 1);
+            config,
+            config.nodes().getFirst(),
+            HOST,
+            security,
+            ConfigFile.getDataDirectory(configFile, HOST),
+            1);
     try (TwofoldClient admin = buildClient(own, "admin").connect()) {
       while (!admin.await(admin.getStatus()).isHealthy()) {
         Thread.sleep(50);

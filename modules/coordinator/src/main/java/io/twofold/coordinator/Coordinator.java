@@ -20,7 +20,6 @@ import io.twofold.transaction.TransactionSettings;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of one coordinator shard during one term. It routes requests to transactions. */
@@ -64,11 +63,12 @@ public final class Coordinator {
   private final Counter presumedAbortCounter;
   private boolean isClosed;
 
-  private Coordinator(ReplicatedStore store, ClusterContext context, LongSupplier clusterClock) {
+  private Coordinator(
+      ReplicatedStore store, ClusterContext context, Retention.Policy retentionPolicy) {
     this.store = store;
     loop = store.loop();
     table = new TransactionTable(store.shard().index(), store.term());
-    decisionLog = new DecisionLog(store, context.settings(), clusterClock);
+    decisionLog = new DecisionLog(store, retentionPolicy);
     catalogFence = new CatalogFence(store, context.catalog());
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
@@ -91,9 +91,9 @@ public final class Coordinator {
   public static void start(
       ReplicatedStore store,
       ClusterContext context,
-      LongSupplier clusterClock,
+      Retention.Policy retentionPolicy,
       Consumer<Coordinator> onReady) {
-    Coordinator coordinator = new Coordinator(store, context, clusterClock);
+    Coordinator coordinator = new Coordinator(store, context, retentionPolicy);
     coordinator.catalogFence.load(
         () ->
             coordinator.decisionLog.recover(

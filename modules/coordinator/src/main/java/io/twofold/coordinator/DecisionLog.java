@@ -3,11 +3,9 @@ package io.twofold.coordinator;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Settings;
 import io.twofold.transaction.AttemptId;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +18,11 @@ final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
 
-  DecisionLog(ReplicatedStore store, Settings settings, LongSupplier clusterClock) {
+  DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
     this.store = store;
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
-    this.retention =
-        new Retention(store, settings.get(CoordinatorSettings.OUTCOME_RETENTION), clusterClock);
+    this.retention = new Retention(store, retentionPolicy);
   }
 
   /** Loads the watermark, and passes on the commits that earlier leaders did not finish. */

@@ -5,7 +5,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
-import java.util.function.LongSupplier;
 
 /**
  * The replicated expiry watermark (R17).
@@ -54,19 +53,25 @@ public final class Retention {
     }
   }
 
+  /** The inputs of expiry, which may change at any time. */
+  public interface Policy {
+    /** Returns the Unix time by which ids expire, or 0 while none may expire. */
+    long getTimeMs();
+
+    long getRetentionMs();
+  }
+
   private final ReplicatedStore store;
-  private final long retentionMs;
-  private final LongSupplier wallClock;
+  private final Policy policy;
   private State state = new State(NOT_STARTED, 0, 0);
   private long advancedAtMs;
 
   /** Until the clock starts, the lowest id time that is accepted. It is not replicated. */
   private long provisionalWatermarkMs;
 
-  Retention(ReplicatedStore store, long retentionMs, LongSupplier wallClock) {
+  Retention(ReplicatedStore store, Policy policy) {
     this.store = store;
-    this.retentionMs = retentionMs;
-    this.wallClock = wallClock;
+    this.policy = policy;
   }
 
   void load(Runnable onLoaded) {
@@ -99,8 +104,8 @@ public final class Retention {
   /** Starts the replicated clock, if the id is the first to agree with the wall clock. */
   void onOutcomeLogged(long idTimeMs) {
     if (state.clockMs == NOT_STARTED && idTimeMs != CoordinatorKeys.NO_TIME) {
-      long wallClockMs = wallClock.getAsLong();
-      if (Math.abs(idTimeMs - wallClockMs) <= retentionMs / 2) {
+      long wallClockMs = policy.getTimeMs();
+      if (Math.abs(idTimeMs - wallClockMs) <= policy.getRetentionMs() / 2) {
         provisionalWatermarkMs = 0;
         advancedAtMs = store.loop().nowMs();
         setClock(wallClockMs);
@@ -113,7 +118,8 @@ public final class Retention {
     long intervalMs =
         state.clockMs == NOT_STARTED
             ? MIN_ADVANCE_INTERVAL_MS
-            : Math.clamp(retentionMs / 60, MIN_ADVANCE_INTERVAL_MS, MAX_ADVANCE_INTERVAL_MS);
+            : Math.clamp(
+                policy.getRetentionMs() / 60, MIN_ADVANCE_INTERVAL_MS, MAX_ADVANCE_INTERVAL_MS);
     store.loop().schedule(intervalMs, this::advanceRepeatedly);
   }
 
@@ -124,18 +130,19 @@ public final class Retention {
       return;
     }
     if (state.clockMs == NOT_STARTED) {
-      provisionalWatermarkMs = wallClock.getAsLong() - retentionMs;
+      provisionalWatermarkMs = policy.getTimeMs() - policy.getRetentionMs();
     } else {
       setClock(
           Math.clamp(
-              wallClock.getAsLong(), state.clockMs, state.clockMs + MAX_CLOCK_SPEED * elapsedMs));
+              policy.getTimeMs(), state.clockMs, state.clockMs + MAX_CLOCK_SPEED * elapsedMs));
     }
   }
 
   private void setClock(long clockMs) {
-    long watermarkMs = Math.max(state.watermarkMs, clockMs - retentionMs);
+    long watermarkMs = Math.max(state.watermarkMs, clockMs - policy.getRetentionMs());
     long deletedBelowMs = state.deletedBelowMs == 0 ? watermarkMs : state.deletedBelowMs;
-    if (watermarkMs - deletedBelowMs > Math.min(retentionMs / 2, MAX_DELETE_INTERVAL_MS)) {
+    if (watermarkMs - deletedBelowMs
+        > Math.min(policy.getRetentionMs() / 2, MAX_DELETE_INTERVAL_MS)) {
       store.deleteRange(
           CoordinatorKeys.encodeTimePrefix(0), CoordinatorKeys.encodeTimePrefix(watermarkMs));
       deletedBelowMs = watermarkMs;

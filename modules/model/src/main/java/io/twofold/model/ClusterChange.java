@@ -2,7 +2,9 @@ package io.twofold.model;
 
 import java.util.List;
 
-/** An operator's change to a cluster's nodes. Repeating a change has no further effect. */
+/**
+ * An operator's change to a cluster's nodes or settings. Repeating a change has no further effect.
+ */
 public sealed interface ClusterChange {
   /** A node's entry in the configuration file. */
   record NewNode(
@@ -29,4 +31,7 @@ public sealed interface ClusterChange {
    * unreachable peer (R18). A false declaration can lose committed transactions.
    */
   record VouchForDisk(String nodeName) implements ClusterChange {}
+
+  /** Sets a cluster-wide setting, such as {@code outcome_retention}. */
+  record SetSetting(String key, String value) implements ClusterChange {}
 }

@@ -5,10 +5,25 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One node's view of the cluster. Clients route by it. */
+/**
+ * One node's view of the cluster. Clients route by it.
+ *
+ * @param clusterVersion 0 until the cluster is founded; it rises once every member runs a newer
+ *     release
+ * @param settings the values of the cluster-wide settings, by key
+ */
 public record ClusterStatus(
-    ShardCounts shardCounts, List<NodeStatus> nodes, List<ShardStatus> shards) {
-  /** A node. Only coordinator nodes serve transactions on their ports. */
+    ShardCounts shardCounts,
+    List<NodeStatus> nodes,
+    List<ShardStatus> shards,
+    int clusterVersion,
+    Map<String, String> settings) {
+  /**
+   * A node. Only coordinator nodes serve transactions on their ports.
+   *
+   * @param version the release that the node last ran, or null if it has not been heard from
+   * @param warnings what is wrong with its data directory, settings or credentials
+   */
   public record NodeStatus(
       String name,
       List<Role> roles,
@@ -18,7 +33,9 @@ public record ClusterStatus(
       int httpPort,
       boolean reachable,
       int id,
-      NodeState state) {}
+      NodeState state,
+      @Nullable String version,
+      List<String> warnings) {}
 
   /**
    * A shard, with its nodes by name.

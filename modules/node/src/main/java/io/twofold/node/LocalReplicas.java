@@ -113,7 +113,7 @@ final class LocalReplicas implements Topology.Listener {
                   shard,
                   loop,
                   () -> topology.getMetadata().getReplicas(shard),
-                  () -> true,
+                  () -> topology.mayBeNew(shard),
                   services.apply(shard, loop),
                   agent::attach));
     }

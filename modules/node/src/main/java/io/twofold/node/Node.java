@@ -33,6 +33,8 @@ import io.twofold.runtime.system.RuntimeSettings;
 import io.twofold.storage.StorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ClusterMetadata;
+import io.twofold.topology.ShardCreations;
+import io.twofold.topology.SharedSettings;
 import io.twofold.topology.Topology;
 import io.twofold.topology.TopologySettings;
 import io.twofold.transaction.PreparedAttemptGauge;
@@ -67,6 +69,15 @@ public final class Node implements AutoCloseable {
           .flatMap(List::stream)
           .toList();
 
+  /** The settings that all nodes must share. Each node may have its own value of any other. */
+  public static final SharedSettings SHARED_SETTINGS =
+      new SharedSettings(
+          List.of(
+              DocumentSettings.PLACEMENT,
+              TopologySettings.ROW_STORE_SERVERS,
+              TopologySettings.DOCUMENT_STORE_SERVERS),
+          List.of(CoordinatorSettings.OUTCOME_RETENTION));
+
   private static final int DISK_POLL_INTERVAL_MS = 100;
 
   private static final int COMPILER_POLL_INTERVAL_MS = 500;
@@ -78,6 +89,7 @@ public final class Node implements AutoCloseable {
   private final ClusterContext context;
   private final @Nullable ExternalRows externalRows;
   private final ExternalStores externalStores;
+  private final ShardCreations shardCreations;
   private final Gateway gateway;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -90,7 +102,8 @@ public final class Node implements AutoCloseable {
       NodeRuntime runtime, StorageEngine engine, ExternalDatabases databases, ClusterConfig config)
       throws IOException {
     ShardCounts shardCounts = config.shardCounts();
-    topology = new Topology(runtime, config, getParticipantHosts(config));
+    topology = new Topology(runtime, config, SHARED_SETTINGS, getParticipantHosts(config));
+    shardCreations = new ShardCreations(topology);
     context =
         new ClusterContext(
             shardCounts,
@@ -175,6 +188,11 @@ public final class Node implements AutoCloseable {
     return clusterService;
   }
 
+  /** Sets what the cluster's status shows about this node's tokens and certificate. */
+  public void setCredentialWarnings(List<String> warnings) {
+    topology.setCredentialWarnings(warnings);
+  }
+
   /**
    * Prepares a graceful stop: hands every leadership to another node, and accepts none back. The
    * future may never complete if a successor stays behind, so the caller needs a timeout.
@@ -217,7 +235,7 @@ public final class Node implements AutoCloseable {
       case DOCUMENT -> services.add(documentServices.forDocumentShard());
       case METADATA -> services.add(topology.createMetadataService());
       case COORDINATOR -> {
-        services.add(gateway.createCoordinatorService(loop, topology::getClusterTimeMs));
+        services.add(gateway.createCoordinatorService(loop, new ClusterRetentionPolicy(topology)));
         services.add(documentServices.forCoordinatorShard());
       }
     }
@@ -226,7 +244,10 @@ public final class Node implements AutoCloseable {
     }
     services.add(new ShardViews(loop, context, gateway::findDecisionGate));
     services.add(topology::announceLeadership);
-    return store -> services.forEach(service -> service.start(store));
+    LeaderService all = store -> services.forEach(service -> service.start(store));
+    return shard.role() == Role.METADATA
+        ? all
+        : store -> shardCreations.startOnceRecorded(store, all);
   }
 
   private static UnaryOperator<ShardId> getParticipantHosts(ClusterConfig config) {

@@ -15,8 +15,12 @@ public record Settings(Map<String, String> overrides) {
     overrides = Collections.unmodifiableMap(new TreeMap<>(overrides));
   }
 
+  public String getText(Setting<?> setting) {
+    return overrides.getOrDefault(setting.key(), setting.defaultValue());
+  }
+
   public <T> T get(Setting<T> setting) {
-    String text = overrides.getOrDefault(setting.key(), setting.defaultValue());
+    String text = getText(setting);
     try {
       return setting.parser().apply(text);
     } catch (IllegalArgumentException e) {

@@ -143,13 +143,17 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         servers.get(i).getHttpPort(),
                         true,
                         i,
-                        NodeState.ACTIVE))
+                        NodeState.ACTIVE,
+                        null,
+                        List.of()))
             .toList();
     return CompletableFuture.completedFuture(
         new ClusterStatus(
             SHARD_COUNTS,
             nodes,
-            SHARD_COUNTS.listAllShards().stream().map(this::getShardStatus).toList()));
+            SHARD_COUNTS.listAllShards().stream().map(this::getShardStatus).toList(),
+            2,
+            Map.of()));
   }
 
   @Override

@@ -63,6 +63,9 @@ final class DiskFaultInjector {
 
   /** Rolls back the log, the checkpoints or both. A copy of a live directory can mix two ages. */
   Runnable replaceWithOldDisk(Host host) {
+    if (host.isMisconfigured()) {
+      return () -> {};
+    }
     Host.Image old = host.takeImage();
     return () ->
         replaceDisk(
@@ -77,6 +80,9 @@ final class DiskFaultInjector {
 
   /** Runs the node elsewhere on a copy of its directory, and then on the original again (R22). */
   Runnable moveToOtherHost(Host host) {
+    if (host.isMisconfigured()) {
+      return () -> {};
+    }
     Runnable restoreWitness = host.machine().moveToNewHost();
     Host.Image original = host.takeImage();
     host.machine().start();
@@ -106,6 +112,10 @@ final class DiskFaultInjector {
     damagedHosts.removeIf(host -> !host.isCorrupted());
   }
 
+  boolean hasDamagedHosts() {
+    return !damagedHosts.isEmpty();
+  }
+
   private void replaceDisk(Host host, Runnable replacement) {
     if (tryMarkDamaged(host)) {
       timeline.count("disk.replaced");
@@ -119,8 +129,9 @@ final class DiskFaultInjector {
    * Allows damage to one replica of each replicated shard, which is what R18 survives. Replicas
    * move, so any two nodes with a common role may come to share a shard.
    */
-  private boolean tryMarkDamaged(Host host) {
-    if (cluster.config().replicationFactor() < 3
+  boolean tryMarkDamaged(Host host) {
+    if (cluster.hosts().stream().anyMatch(Host::isMisconfigured)
+        || cluster.config().replicationFactor() < 3
         || damagedHosts.stream()
             .anyMatch(
                 other ->

@@ -30,6 +30,7 @@ final class FaultInjector {
   private final NetworkFaultInjector network;
   private final DiskFaultInjector disks;
   private final Operator operator;
+  private final MistakeInjector mistakes;
   private final SchemaChurn schemaChurn;
   private final Set<Runnable> pendingRepairs = new LinkedHashSet<>();
   private Cancellable nextFault = () -> {};
@@ -44,6 +45,7 @@ final class FaultInjector {
     this.network = new NetworkFaultInjector(world);
     this.disks = new DiskFaultInjector(cluster, timeline);
     this.operator = new Operator(cluster, timeline);
+    this.mistakes = new MistakeInjector(cluster, disks);
     this.schemaChurn = new SchemaChurn(cluster, timeline);
   }
 
@@ -136,6 +138,10 @@ final class FaultInjector {
       case FAILING_ROW_DATABASE ->
           disturbRowDatabase(database -> database.failCalls(choices.pick(5, 30, 100)));
       case OLD_ROW_DATABASE -> disturbRowDatabase(SimulatedRowDatabase::rollBack);
+      case FOREIGN_DIRECTORY -> mistakes.useForeignDirectory(host);
+      case COPIED_DIRECTORY -> mistakes.useCopiedDirectory(host, choices.pick(cluster.hosts()));
+      case UNMOUNTED_DIRECTORIES -> mistakes.unmountDirectories(shard.role());
+      case WRONG_CONFIGURATION -> mistakes.useWrongConfiguration(host);
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);

@@ -10,6 +10,7 @@ import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.MemoryStorageEngine;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -33,6 +34,7 @@ public final class Host {
   private @Nullable Node node;
   private boolean corrupted;
   private boolean isCompiling;
+  private boolean isMisconfigured;
 
   Host(
       SimulatedWorld world,
@@ -45,6 +47,9 @@ public final class Host {
     this.config = config;
     this.clusterConfig = clusterConfig;
     this.machine = world.addNode(config.id(), loopCount, this::startNode);
+    if (config.equals(clusterConfig.nodes().getFirst())) {
+      requestFounding();
+    }
   }
 
   public NodeConfig config() {
@@ -71,6 +76,19 @@ public final class Host {
   /** Replaces the configuration file, which the node reads at its next start. */
   public void setClusterConfig(ClusterConfig newConfig) {
     clusterConfig = newConfig;
+  }
+
+  public ClusterConfig getClusterConfig() {
+    return clusterConfig;
+  }
+
+  /** Does what {@code twofold cluster found} does. */
+  public void requestFounding() {
+    try {
+      new FoundingRequest(machine.disk()).write(FoundingRequest.NO_DEADLINE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Makes the node believe that its JIT compiler is busy. */
@@ -104,6 +122,15 @@ public final class Host {
   /** Makes every read of the present checkpoints fail its checksum. The node must repair them. */
   void corruptCheckpoints() {
     engine.damageDatabases();
+  }
+
+  /** Returns whether the node has a wrong file or directory, so that it may refuse to start. */
+  boolean isMisconfigured() {
+    return isMisconfigured;
+  }
+
+  void setMisconfigured(boolean isMisconfigured) {
+    this.isMisconfigured = isMisconfigured;
   }
 
   boolean isCorrupted() {

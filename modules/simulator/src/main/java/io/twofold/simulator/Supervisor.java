@@ -3,13 +3,14 @@ package io.twofold.simulator;
 import io.twofold.raft.log.LogDamagedException;
 import io.twofold.simulation.InjectedDiskException;
 import io.twofold.simulation.SimulatedNode;
+import io.twofold.topology.LineageException;
 import java.io.IOException;
 import java.util.function.Predicate;
 
 /**
  * Does what a process supervisor and an operator would: restarts a node that stopped because of an
- * injected disk failure, and replaces a disk whose log the node reports as corrupt. Any other halt
- * fails the simulation.
+ * injected disk failure or operator mistake, and replaces a disk whose log the node reports as
+ * corrupt. Any other halt fails the simulation.
  */
 final class Supervisor {
   private static final int RESTART_DELAY_MS = 200;
@@ -25,7 +26,11 @@ final class Supervisor {
   void onHalt(SimulatedNode machine, Throwable cause) {
     Host host = cluster.hosts().get(machine.id());
     timeline.log("%s halted: %s", host, cause);
-    if (host.isCorrupted() && hasCause(cause, LogDamagedException.class::isInstance)) {
+    boolean isRefusal = hasCause(cause, LineageException.class::isInstance);
+    if (isRefusal && host.isMisconfigured()) {
+      timeline.count("halt.misconfiguration");
+    } else if (host.isCorrupted()
+        && (isRefusal || hasCause(cause, LogDamagedException.class::isInstance))) {
       timeline.count("halt.corruption");
       host.eraseDisk();
     } else if (hasCause(cause, Supervisor::isInjected)) {

@@ -15,6 +15,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import io.twofold.node.Node;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
@@ -23,6 +24,7 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.TransferWorkload.Transfer;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.LineageFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -230,6 +232,8 @@ class BackupSimulationTest {
       host.machine().crash(CrashMode.POWER_LOSS);
       host.eraseDisk();
       NodeRestorer.restoreNode(backup, config, host.id(), host.engine());
+      new LineageFile(host.machine().disk(), config, Node.SHARED_SETTINGS, host.id())
+          .recordRestore(backup.getManifest().computeId());
     }
     cluster.hosts().forEach(host -> host.machine().start());
     cluster.waitUntilHealthy();

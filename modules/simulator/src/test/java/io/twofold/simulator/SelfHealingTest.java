@@ -76,7 +76,7 @@ class SelfHealingTest {
     restartWithEmptyDisks(0, 1, 2);
     world.runFor(5_000);
     assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
-    assertThat(getStatus(0).toString()).contains("waiting for nodes [3, 4, 5] to confirm");
+    assertThat(getStatus(0).toString()).contains("waiting to hear from the cluster");
 
     world.network().heal();
     cluster.waitUntilSettled();
@@ -134,7 +134,14 @@ class SelfHealingTest {
             .filter(shard -> shard.leader() == null)
             .map(shard -> shard.shard().toString())
             .toList();
-    assertThat(stoppedShards).contains(ShardId.METADATA.toString());
+    assertThat(stoppedShards).isNotEmpty();
+    if (!stoppedShards.contains(ShardId.METADATA.toString())) {
+      assertThat(
+              cluster
+                  .waitFor("the catalog", cluster.hosts().getFirst().node().cluster().getCatalog())
+                  .collections())
+          .containsKey("items");
+    }
     for (Host host : cluster.hosts()) {
       assertThat(host.engine().listQuarantinedDatabases())
           .containsExactlyInAnyOrderElementsOf(stoppedShards);
@@ -268,7 +275,7 @@ class SelfHealingTest {
     world.runFor(3_000);
     assertThat(getStatus(0).isHealthy()).isFalse();
     assertThat(getStatus(0).shards().getFirst().warnings())
-        .contains("node-1: waiting for nodes [2] to confirm that this disk has lost nothing");
+        .contains("node-1: waiting for node-2 to confirm that this disk has lost nothing");
 
     change(0, new ClusterChange.VouchForDisk("node-1"));
     cluster.waitUntilHealthy();

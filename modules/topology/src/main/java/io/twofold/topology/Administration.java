@@ -25,14 +25,20 @@ public final class Administration {
   private final Topology topology;
   private final PeerDirectory peers;
   private final VouchChannel vouchChannel;
+  private final SharedSettings sharedSettings;
   private final ArrivalState arrivalState;
 
   Administration(
-      EventLoop loop, Topology topology, PeerDirectory peers, VouchChannel vouchChannel) {
+      EventLoop loop,
+      Topology topology,
+      PeerDirectory peers,
+      VouchChannel vouchChannel,
+      SharedSettings sharedSettings) {
     this.loop = loop;
     this.topology = topology;
     this.peers = peers;
     this.vouchChannel = vouchChannel;
+    this.sharedSettings = sharedSettings;
     this.arrivalState = new ArrivalState(loop, () -> createToken(0), topology::fetchMetadata);
   }
 
@@ -134,6 +140,13 @@ public final class Administration {
               change,
               NODES,
               current -> MemberChanges.evacuateNodes(current, names, NodeState.LEAVING));
+      case ClusterChange.SetSetting(String key, String value) ->
+          applyOnce(
+              token,
+              change,
+              "setting " + key,
+              current ->
+                  current.withState(sharedSettings.changeSetting(current.state(), key, value)));
       case ClusterChange.VouchForDisk(String name) ->
           resolveToken(token)
               .thenComposeAsync(

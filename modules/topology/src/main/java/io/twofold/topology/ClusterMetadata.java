@@ -14,8 +14,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** One version of what the metadata shard holds. Version 0 is derived from the configuration. */
 public record ClusterMetadata(
@@ -23,7 +25,8 @@ public record ClusterMetadata(
     Catalog catalog,
     List<Member> members,
     NavigableMap<ShardId, ShardPlacement> placement,
-    ChangeLog changeLog)
+    ChangeLog changeLog,
+    ClusterState state)
     implements Message {
   private static final int FORMAT_VERSION = 2;
 
@@ -36,19 +39,28 @@ public record ClusterMetadata(
     List<Member> members =
         config.getFoundingNodes().stream().map(node -> new Member(node, NodeState.ACTIVE)).toList();
     return new ClusterMetadata(
-        0, Catalog.EMPTY, members, Placement.createInitial(config), ChangeLog.EMPTY);
+        0,
+        Catalog.EMPTY,
+        members,
+        Placement.createInitial(config),
+        ChangeLog.EMPTY,
+        ClusterState.INITIAL);
   }
 
   public ClusterMetadata withCatalog(Catalog newCatalog) {
-    return new ClusterMetadata(version, newCatalog, members, placement, changeLog);
+    return new ClusterMetadata(version, newCatalog, members, placement, changeLog, state);
   }
 
   public ClusterMetadata withNextVersion() {
-    return new ClusterMetadata(version + 1, catalog, members, placement, changeLog);
+    return new ClusterMetadata(version + 1, catalog, members, placement, changeLog, state);
   }
 
   ClusterMetadata withChangeLog(ChangeLog newChangeLog) {
-    return new ClusterMetadata(version, catalog, members, placement, newChangeLog);
+    return new ClusterMetadata(version, catalog, members, placement, newChangeLog, state);
+  }
+
+  ClusterMetadata withState(ClusterState newState) {
+    return new ClusterMetadata(version, catalog, members, placement, changeLog, newState);
   }
 
   /** Replaces the members, and plans the placement for them if that is a change. */
@@ -56,18 +68,32 @@ public record ClusterMetadata(
     return newMembers.equals(members)
         ? this
         : new ClusterMetadata(
-            version, catalog, newMembers, Placement.plan(newMembers, placement), changeLog);
+            version, catalog, newMembers, Placement.plan(newMembers, placement), changeLog, state);
   }
 
   public ClusterMetadata withPlacement(ShardId shard, UnaryOperator<ShardPlacement> change) {
     NavigableMap<ShardId, ShardPlacement> changed = new TreeMap<>(placement);
     changed.put(shard, change.apply(getPlacement(shard)));
-    return new ClusterMetadata(version, catalog, members, changed, changeLog);
+    return new ClusterMetadata(version, catalog, members, changed, changeLog, state);
   }
 
   /** Returns the nodes of all members, removed ones included. */
   public List<NodeConfig> listNodes() {
     return members.stream().map(Member::node).toList();
+  }
+
+  List<Integer> listCurrentMemberIds() {
+    return members.stream()
+        .filter(member -> member.state() != NodeState.REMOVED)
+        .map(Member::id)
+        .toList();
+  }
+
+  Set<String> listRemovedNodeNames() {
+    return members.stream()
+        .filter(member -> member.state() == NodeState.REMOVED)
+        .map(member -> member.node().name())
+        .collect(Collectors.toSet());
   }
 
   public ShardPlacement getPlacement(ShardId shard) {
@@ -121,6 +147,7 @@ public record ClusterMetadata(
             placement.entrySet(),
             (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey().code())));
     changeLog.encode(writer);
+    state.encode(writer);
   }
 
   public static ClusterMetadata decode(ByteReader reader) {
@@ -141,6 +168,9 @@ public record ClusterMetadata(
         catalog,
         members,
         placement,
-        formatVersion == 1 ? ChangeLog.EMPTY : ChangeLog.decode(reader));
+        formatVersion == 1 ? ChangeLog.EMPTY : ChangeLog.decode(reader),
+        formatVersion == 1
+            ? ClusterState.createLegacy(placement.keySet())
+            : ClusterState.decode(reader));
   }
 }

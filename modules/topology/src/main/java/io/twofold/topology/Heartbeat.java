@@ -13,6 +13,7 @@ import java.util.List;
  * @param declinesLeadership whether the node is stopping or is short of disk space
  * @param isWarmingUp whether the node's JIT compiler is busy, so that it runs new work slowly
  * @param warnings empty unless a replica of the node, or a follower of one, is not in service
+ * @param nodeWarnings problems of the node itself, such as its settings or its certificate
  */
 record Heartbeat(
     long incarnation,
@@ -22,6 +23,7 @@ record Heartbeat(
     boolean isWarmingUp,
     List<Leadership> leaderships,
     List<Warning> warnings,
+    List<String> nodeWarnings,
     List<DatabaseReports.Report> databases)
     implements Message {
   static final int INTERVAL_MS = 100;
@@ -39,6 +41,7 @@ record Heartbeat(
         reader.readBoolean(),
         reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
+        reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode));
   }
 
@@ -61,6 +64,7 @@ record Heartbeat(
         .writeList(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))
+        .writeList(nodeWarnings, (text, output) -> output.writeString(text))
         .writeList(databases, DatabaseReports.Report::encode);
   }
 }

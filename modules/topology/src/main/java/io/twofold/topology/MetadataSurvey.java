@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * </ul>
  */
 final class MetadataSurvey {
-  /** Lets nodes that the configuration file does not list reconnect and send a heartbeat. */
-  private static final int FOUNDING_DELAY_ROUNDS = 7;
 
   private static final int CALL_TIMEOUT_MS = 3_000;
 
@@ -55,8 +53,6 @@ final class MetadataSurvey {
   /** For each node that has answered, whether it holds a replica. */
   private final Map<Integer, Boolean> answers = new HashMap<>();
 
-  private int roundCount;
-
   MetadataSurvey(EventLoop loop, ClusterConfig config, int requestAddress, int responseAddress) {
     this.loop = loop;
     this.config = config;
@@ -70,7 +66,7 @@ final class MetadataSurvey {
 
   /** Asks the shard's nodes, and all that have not answered. {@code observer} gets their copies. */
   void sendRound(ClusterMetadata metadata, Consumer<ClusterMetadata> observer) {
-    roundCount++;
+
     Set<Integer> nodeIds = findSilentNodeIds(metadata);
     nodeIds.addAll(metadata.getReplicas(ShardId.METADATA));
     for (int nodeId : nodeIds) {
@@ -90,7 +86,7 @@ final class MetadataSurvey {
   }
 
   /** Returns why no replica may be created yet, or null. {@code metadata} is the newest copy. */
-  @Nullable String getStallReason(ClusterMetadata metadata) {
+  @Nullable String getStallReason(ClusterMetadata metadata, boolean mayBeNew) {
     List<Integer> replicas = metadata.getReplicas(ShardId.METADATA);
     long holderCount = replicas.stream().filter(id -> answers.getOrDefault(id, false)).count();
     if (holderCount > replicas.size() / 2) {
@@ -101,13 +97,9 @@ final class MetadataSurvey {
       return "waiting for nodes %s to confirm that the shard has not moved"
           .formatted(silentNodeIds);
     }
-    if (holderCount > 0) {
-      return null;
-    }
-    if (metadata.version() > 0) {
-      return "unable to start: every replica of the shard is lost";
-    }
-    return roundCount < FOUNDING_DELAY_ROUNDS ? "founding a new cluster" : null;
+    return holderCount > 0 || mayBeNew
+        ? null
+        : "unable to start: every replica of the shard is lost";
   }
 
   private Set<Integer> findSilentNodeIds(ClusterMetadata metadata) {

@@ -10,22 +10,34 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Describes one version of the metadata, with what heartbeats add to it, by node name. */
 final class StatusBuilder {
+  /** How a warning lists nodes, because its author knows only their ids. */
+  private static final Pattern NODE_IDS = Pattern.compile("nodes \\[(\\d{1,5}(, \\d{1,5})*)]");
+
   private final ClusterMetadata metadata;
   private final PeerDirectory peers;
   private final LeaderDirectory leaders;
+  private final NodeIdentity identity;
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
   private final Map<ShardId, ClusterStatus.DatabaseState> databasesByShard = new HashMap<>();
 
-  StatusBuilder(ClusterMetadata metadata, PeerDirectory peers, LeaderDirectory leaders) {
+  StatusBuilder(
+      ClusterMetadata metadata,
+      PeerDirectory peers,
+      LeaderDirectory leaders,
+      NodeIdentity identity) {
     this.metadata = metadata;
     this.peers = peers;
     this.leaders = leaders;
+    this.identity = identity;
+    metadata.members().forEach(member -> namesById.put(member.id(), member.node().name()));
     for (Member member : metadata.members()) {
-      namesById.put(member.id(), member.node().name());
       Heartbeat heartbeat = peers.findHeartbeat(member.id());
       if (heartbeat != null) {
         heartbeat.warnings().forEach(warning -> addWarning(member, warning));
@@ -37,27 +49,45 @@ final class StatusBuilder {
   ClusterStatus describeCluster(ShardCounts shardCounts) {
     return new ClusterStatus(
         shardCounts,
-        metadata.members().stream()
-            .filter(member -> member.state() != NodeState.REMOVED)
-            .map(this::describeNode)
-            .toList(),
-        metadata.placement().keySet().stream().map(this::describeShard).toList());
+        describeNodes(),
+        metadata.placement().keySet().stream().map(this::describeShard).toList(),
+        metadata.state().clusterVersion(),
+        metadata.state().settings().overrides());
+  }
+
+  List<ClusterStatus.NodeStatus> describeNodes() {
+    return metadata.members().stream()
+        .filter(member -> member.state() != NodeState.REMOVED)
+        .map(this::describeNode)
+        .toList();
   }
 
   ClusterStatus.ShardStatus describeShard(ShardId shard) {
     ShardPlacement placement = metadata.getPlacement(shard);
     boolean moving = placement.move() != null || placement.needsMove();
+    List<String> warnings = new ArrayList<>(warningsByShard.getOrDefault(shard, List.of()));
+    List<Integer> unreachableIds =
+        placement.replicas().stream().filter(nodeId -> !peers.isReachable(nodeId)).toList();
+    if (unreachableIds.size() > placement.replicas().size() / 2) {
+      warnings.addFirst(
+          "too few replicas are reachable to elect a leader: start or reconnect "
+              + String.join(" or ", getNames(unreachableIds)));
+    }
     return new ClusterStatus.ShardStatus(
         shard,
         namesById.get(leaders.getLiveLeaderNodeId(shard)),
         getNames(placement.replicas()),
         moving ? getNames(placement.desired()) : List.of(),
-        warningsByShard.getOrDefault(shard, List.of()),
+        warnings,
         databasesByShard.get(shard));
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {
     NodeConfig node = member.node();
+    Heartbeat heartbeat = peers.findHeartbeat(node.id());
+    List<String> warnings =
+        new ArrayList<>(heartbeat == null ? List.of() : heartbeat.nodeWarnings());
+    identity.findProblem(node.id()).map(this::replaceNodeIds).ifPresent(warnings::addFirst);
     return new ClusterStatus.NodeStatus(
         node.name(),
         node.roles(),
@@ -67,13 +97,27 @@ final class StatusBuilder {
         node.httpPort(),
         peers.isReachable(node.id()),
         node.id(),
-        member.state());
+        member.state(),
+        identity.findRelease(node.id()),
+        warnings);
   }
 
   private void addWarning(Member reporter, Heartbeat.Warning warning) {
+    // A leader reports on its followers, and any other replica on itself.
+    boolean isLeader = leaders.getLiveLeaderNodeId(warning.shard()) == reporter.id();
     warningsByShard
         .computeIfAbsent(warning.shard(), _ -> new ArrayList<>())
-        .add(reporter.node().name() + ": " + warning.text());
+        .add((isLeader ? "" : reporter.node().name() + ": ") + replaceNodeIds(warning.text()));
+  }
+
+  private String replaceNodeIds(String text) {
+    return NODE_IDS
+        .matcher(text)
+        .replaceAll(
+            match ->
+                Stream.of(match.group(1).split(", "))
+                    .map(id -> namesById.getOrDefault(Integer.valueOf(id), "node " + id))
+                    .collect(Collectors.joining(", ")));
   }
 
   private void addDatabase(Member reporter, DatabaseReports.Report report) {

@@ -13,6 +13,7 @@ import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,23 +69,30 @@ public final class Topology {
   private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
+  private final SharedSettings sharedSettings;
+  private final NodeIdentity identity;
   private final Administration administration;
   private @Nullable Listener listener;
   private long incarnation;
   private long storedMetadataVersion;
-  private boolean isMetadataCurrent;
-  private boolean isRebalancing;
+
+  private boolean isMaintainingMetadata;
   private boolean isStopping;
   private boolean isWarmingUp;
   private boolean hasRequestedMetadata;
   private boolean isHeartbeatQueued;
 
   private volatile ClusterMetadata metadata;
+  private volatile boolean isMetadataCurrent;
   private volatile boolean isShortOfSpace;
+  private volatile List<String> credentialWarnings = List.of();
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public Topology(
-      NodeRuntime runtime, ClusterConfig config, UnaryOperator<ShardId> participantHosts)
+      NodeRuntime runtime,
+      ClusterConfig config,
+      SharedSettings sharedSettings,
+      UnaryOperator<ShardId> participantHosts)
       throws IOException {
     this.runtime = runtime;
     this.config = config;
@@ -101,10 +109,13 @@ public final class Topology {
     survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     file = new MetadataFile(runtime);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
+    this.sharedSettings = sharedSettings;
+    ClusterMetadata storedMetadata = file.load();
+    identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
     metadata =
-        Objects.requireNonNullElseGet(file.load(), () -> ClusterMetadata.createInitial(config));
+        Objects.requireNonNullElseGet(storedMetadata, () -> ClusterMetadata.createInitial(config));
     storedMetadataVersion = metadata.version();
-    administration = new Administration(loop, this, peers, vouchChannel);
+    administration = new Administration(loop, this, peers, vouchChannel, sharedSettings);
   }
 
   /** Starts the heartbeats. {@code listener} gets the current metadata and each newer version. */
@@ -125,6 +136,10 @@ public final class Topology {
           loop.register(
               METADATA_COPY_ADDRESS, (_, reader) -> adoptIfNewer(ClusterMetadata.decode(reader)));
           loop.scheduleRepeating(Heartbeat.INTERVAL_MS, this::onHeartbeatInterval);
+          NodeWarningLog warningLog = new NodeWarningLog();
+          loop.scheduleRepeating(
+              NodeWarningLog.POLL_INTERVAL_MS,
+              () -> warningLog.onPoll(createStatusBuilder().describeNodes()));
           publishMetadata();
           confirmMetadata();
           administration.start();
@@ -147,7 +162,29 @@ public final class Topology {
 
   /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
   public boolean mayCreateMetadataReplica() {
-    return isMetadataCurrent || survey.getStallReason(metadata) == null;
+    return isMetadataCurrent
+        || (identity.getLineage().isFounded() && findSurveyStallReason() == null);
+  }
+
+  /** Returns whether {@code shard} had never served when this node started (R21). */
+  public boolean mayBeNew(ShardId shard) {
+    return shard.equals(ShardId.METADATA)
+        ? metadata.version() == 0
+            && identity.getLineage().clusterVersion() == ProductVersions.NO_CLUSTER
+        : isMetadataCurrent && !metadata.state().createdShards().contains(shard);
+  }
+
+  /** Returns whether the founding and the creation of {@code shard} are recorded. */
+  boolean mayServe(ShardId shard) {
+    Lineage lineage = identity.getLineage();
+    return lineage.hasFoundingId()
+        && lineage.clusterVersion() != ProductVersions.NO_CLUSTER
+        && metadata.state().createdShards().contains(shard);
+  }
+
+  /** Returns the cluster's founding id, which is final before any shard with user data serves. */
+  public String getFoundingId() {
+    return identity.getLineage().foundingId();
   }
 
   /** Returns metadata that has every change completed before this call. */
@@ -181,11 +218,7 @@ public final class Topology {
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
   public long getClusterTimeMs() {
-    return peers.computeMedianWallClockMs(
-        metadata.members().stream()
-            .filter(member -> member.state() != NodeState.REMOVED)
-            .map(Member::id)
-            .toList());
+    return peers.computeMedianWallClockMs(metadata.listCurrentMemberIds());
   }
 
   public boolean isReachable(int nodeId) {
@@ -240,6 +273,11 @@ public final class Topology {
     return databaseReports;
   }
 
+  /** Sets what this node reports about its tokens and certificate in every node's status. */
+  public void setCredentialWarnings(List<String> warnings) {
+    credentialWarnings = List.copyOf(warnings);
+  }
+
   /** Sets or clears what this node reports about a shard in every node's status. */
   public void setWarning(ShardId shard, @Nullable String text) {
     if (text == null) {
@@ -254,11 +292,27 @@ public final class Topology {
   }
 
   public ClusterStatus getStatus() {
-    return new StatusBuilder(metadata, peers, directory).describeCluster(config.shardCounts());
+    return createStatusBuilder().describeCluster(config.shardCounts());
   }
 
   public ClusterStatus.ShardStatus getShardStatus(ShardId shard) {
-    return new StatusBuilder(metadata, peers, directory).describeShard(shard);
+    return createStatusBuilder().describeShard(shard);
+  }
+
+  private StatusBuilder createStatusBuilder() {
+    return new StatusBuilder(metadata, peers, directory, identity);
+  }
+
+  private List<String> listNodeWarnings() {
+    List<String> warnings = new ArrayList<>(credentialWarnings);
+    if (metadata.state().hasFoundingId()) {
+      warnings.addAll(sharedSettings.listContradictions(config.settings(), metadata.state()));
+    }
+    return warnings;
+  }
+
+  private @Nullable String findSurveyStallReason() {
+    return survey.getStallReason(metadata, mayBeNew(ShardId.METADATA));
   }
 
   /** Reads the metadata shard until that succeeds. No later version can predate this start. */
@@ -279,22 +333,27 @@ public final class Topology {
 
   private void surveyIfReplicaIsMissing() {
     Listener replicas = requireNonNull(listener);
-    if (isMetadataCurrent || replicas.hasMetadataReplica()) {
+    if (isMetadataCurrent || replicas.hasMetadataReplica() || !identity.getLineage().isFounded()) {
       return;
     }
     if (metadata.getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
       survey.sendRound(metadata, this::adoptIfNewer);
-      setWarning(ShardId.METADATA, survey.getStallReason(metadata));
+      setWarning(ShardId.METADATA, findSurveyStallReason());
       replicas.onMetadata(metadata, false);
     }
   }
 
-  private void rebalanceIfLeader() {
+  private void maintainMetadataIfLeader() {
     boolean leads = directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId();
-    if (leads && !isRebalancing && !rebalancer.takeStep(metadata).equals(metadata)) {
-      isRebalancing = true;
-      updateMetadata(rebalancer::takeStep).whenCompleteAsync((_, _) -> isRebalancing = false, loop);
+    if (leads && !isMaintainingMetadata && !takeMaintenanceStep(metadata).equals(metadata)) {
+      isMaintainingMetadata = true;
+      updateMetadata(this::takeMaintenanceStep)
+          .whenCompleteAsync((_, _) -> isMaintainingMetadata = false, loop);
     }
+  }
+
+  private ClusterMetadata takeMaintenanceStep(ClusterMetadata current) {
+    return rebalancer.takeStep(current.withState(identity.computeNextState(current)));
   }
 
   private void onHeartbeatInterval() {
@@ -303,7 +362,8 @@ public final class Topology {
     directory.onHeartbeatInterval();
     links.onHeartbeatInterval();
     queueHeartbeat();
-    rebalanceIfLeader();
+    identity.advanceLineage(metadata.state());
+    maintainMetadataIfLeader();
     surveyIfReplicaIsMissing();
   }
 
@@ -325,6 +385,7 @@ public final class Topology {
             isWarmingUp,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()),
+            listNodeWarnings(),
             databaseReports.listReports());
     for (Member member : metadata.members()) {
       // A removed node that still runs must learn that it was removed.
@@ -352,6 +413,7 @@ public final class Topology {
       logStateChanges(candidate);
       metadata = candidate;
       hasRequestedMetadata = false;
+      identity.advanceLineage(candidate.state());
       storeMetadata(candidate);
       publishMetadata();
     }
@@ -388,6 +450,7 @@ public final class Topology {
             .filter(member -> member.state() != NodeState.REMOVED)
             .map(Member::node)
             .toList());
+    runtime.setRevokedCertificates(metadata.listRemovedNodeNames());
     requireNonNull(listener).onMetadata(metadata, isMetadataCurrent);
     queueHeartbeat();
   }

@@ -59,7 +59,8 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatDatabases(List<ClusterStatus.DatabaseState> databases) {
-    TextTable text = new TextTable("DATABASE", "STATE", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
+    TextTable text =
+        new TextTable("DATABASE", "STATE", "VERSION", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
     for (ClusterStatus.DatabaseState database : databases) {
       text.addRow(
           database.name(),
@@ -89,6 +90,7 @@ public final class StatusCommand implements Callable<Integer> {
           node.id(),
           (node.reachable() ? "up" : "UNREACHABLE")
               + (node.state() == NodeState.ACTIVE ? "" : ", " + node.state().getLabel()),
+          node.version(),
           node.roles().stream().map(Role::getLabel).collect(Collectors.joining(",")),
           node.zone(),
           node.host(),
@@ -97,6 +99,12 @@ public final class StatusCommand implements Callable<Integer> {
           status.shards().stream().filter(shard -> shard.replicas().contains(node.name())).count(),
           status.shards().stream().filter(shard -> node.name().equals(shard.leader())).count());
     }
-    return text.format();
+    List<String> lines = new ArrayList<>(List.of(text.format(), ""));
+    lines.add("cluster version: " + status.clusterVersion());
+    status.settings().forEach((key, value) -> lines.add(key + ": " + value));
+    for (ClusterStatus.NodeStatus node : status.nodes()) {
+      node.warnings().forEach(warning -> lines.add("WARNING " + node.name() + ": " + warning));
+    }
+    return String.join("\n", lines);
   }
 }

@@ -3,12 +3,14 @@ package io.twofold.cli.local;
 import io.twofold.bench.NodeProcesses;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.DataDirectory;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.runtime.process.Signal;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -60,6 +62,8 @@ public final class LocalCluster implements NodeProcesses {
       throw new UncheckedIOException("cannot create the cluster's directory", e);
     }
     ConfigFile.write(directory.resolve(CONFIG_FILE_NAME), config);
+    DataDirectory.locateFirst(directory.resolve(CONFIG_FILE_NAME), config)
+        .requestFounding(FoundingRequest.NO_DEADLINE);
     return open(directory);
   }
 
@@ -93,11 +97,13 @@ public final class LocalCluster implements NodeProcesses {
     return new LocalCluster(configFile, newConfig, exitsWithThisProcess);
   }
 
-  /** Returns whether each node's data directory holds only its restored checkpoints. */
+  /** Returns whether each node's data directory holds restored checkpoints, and no log yet. */
   public boolean isFreshlyRestored() {
     return listNodes().stream()
-        .map(node -> node.getDataDirectory().toFile().list())
-        .allMatch(names -> names != null && names.length == 1);
+        .map(LocalNode::getDataDirectory)
+        .allMatch(
+            data ->
+                Files.exists(data.resolve("checkpoints")) && Files.notExists(data.resolve("log")));
   }
 
   /** Appends nodes to the configuration, starts them and adds them to the running cluster. */

@@ -2,6 +2,7 @@ package io.twofold.cli.security;
 
 import io.twofold.cli.CommandException;
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.DataDirectory;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.runtime.Settings;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -44,8 +47,12 @@ public final class InitCommand implements Callable<Integer> {
       Wrote the configuration of %d nodes to %s.
       1. Copy cluster.yaml, %sca.pem, token-hashes and nodes/HOST.pem to each host. Keep secrets/ here.
       2. On each host, run: twofold node --config cluster.yaml --name HOST
-      3. Give each application ca.pem and a token from secrets/.
+      3. Once, on %s, run: twofold cluster found --config cluster.yaml --name %<s
+      4. Give each application ca.pem and a token from secrets/.
       """;
+
+  /** A deployment tool may copy the written directory again later, which must found nothing. */
+  private static final Duration FOUNDING_PERIOD = Duration.ofHours(1);
 
   @Spec private CommandSpec spec;
 
@@ -116,6 +123,8 @@ public final class InitCommand implements Callable<Integer> {
     CredentialDirectory.locateBeside(configFile).create(config);
     DatabaseUrls urls = databases.getUrls();
     urls.writeBeside(configFile);
+    DataDirectory.locateFirst(configFile, config)
+        .requestFounding(Instant.now().plus(FOUNDING_PERIOD).toEpochMilli());
     ConfigFile.write(configFile, config);
     spec.commandLine()
         .getErr()
@@ -123,7 +132,8 @@ public final class InitCommand implements Callable<Integer> {
             NEXT_STEPS.formatted(
                 config.nodes().size(),
                 configFile,
-                urls.isEmpty() ? "" : DatabaseUrls.FILE_NAME + ", "));
+                urls.isEmpty() ? "" : DatabaseUrls.FILE_NAME + ", ",
+                config.nodes().getFirst().name()));
     spec.commandLine().getErr().flush();
     return 0;
   }

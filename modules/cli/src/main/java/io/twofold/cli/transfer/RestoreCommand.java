@@ -7,6 +7,7 @@ import io.twofold.cli.CommandException;
 import io.twofold.cli.LayoutOptions;
 import io.twofold.cli.OutputOption;
 import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.DataDirectory;
 import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.runtime.process.Ports;
@@ -111,6 +112,7 @@ public final class RestoreCommand implements Callable<Integer> {
     try (StorageEngine engine = RocksStorageEngine.open(stagingDirectory, config.settings())) {
       NodeRestorer.restoreNode(backup, config, node.id(), engine);
     }
+    new DataDirectory(dataDirectory, config, node).recordRestore(backup.getManifest().computeId());
     Files.move(stagingDirectory, checkpointDirectory, StandardCopyOption.ATOMIC_MOVE);
     Directories.sync(dataDirectory);
     System.err.println("restored " + node.name());

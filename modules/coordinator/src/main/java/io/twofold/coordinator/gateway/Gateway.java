@@ -6,6 +6,7 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.DecisionGate;
+import io.twofold.coordinator.Retention;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.gateway.RequestBinder.BoundRequest;
 import io.twofold.model.Catalog;
@@ -31,7 +32,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -65,7 +65,7 @@ public final class Gateway implements TransactionService {
     this.catalogFetcher = catalogFetcher;
     this.context = context;
     this.codec = codec;
-    this.binder = new RequestBinder(codec, context.shardCounts());
+    this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
     this.router = new CoordinatorRouter(loops, context);
     this.replyCounters = new ReplyCounters(context.meters(), "twofold.replies");
     this.lookupCounters = new ReplyCounters(context.meters(), "twofold.outcome.lookups");
@@ -74,14 +74,14 @@ public final class Gateway implements TransactionService {
   /**
    * Returns the service of a coordinator shard whose local replica runs on {@code loop}.
    *
-   * @param clusterClock returns the Unix milliseconds by which ids expire
+   * @param retentionPolicy decides when ids expire
    */
-  public LeaderService createCoordinatorService(EventLoop loop, LongSupplier clusterClock) {
+  public LeaderService createCoordinatorService(EventLoop loop, Retention.Policy retentionPolicy) {
     return store ->
         Coordinator.start(
             store,
             context,
-            clusterClock,
+            retentionPolicy,
             coordinator -> router.addLocalLeader(store, loop, coordinator));
   }
 
@@ -151,7 +151,7 @@ public final class Gateway implements TransactionService {
       try {
         bound = binder.bind(request, catalog, isBatched);
       } catch (TwofoldException e) {
-        onUnbound(e.getError());
+        onUnbound(e.getStatus(), e.getError());
         return future;
       }
       if (bound.id() != null && bound.request().id() == null) {
@@ -211,9 +211,9 @@ public final class Gateway implements TransactionService {
      * Answers a request that could not be bound. If the schemas are the cause, an earlier copy may
      * have run before they changed, and INVALID would then claim that nothing has changed.
      */
-    private void onUnbound(TransactionError error) {
+    private void onUnbound(Status status, TransactionError error) {
       if (!RequestBinder.dependsOnSchemas(request, error)) {
-        refuse(Status.INVALID, error);
+        refuse(status, error);
       } else if (!isCatalogFetched) {
         restartWithNewestCatalog();
       } else {

@@ -13,8 +13,12 @@ import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
 import io.twofold.transaction.AttemptId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +41,10 @@ final class RequestBinder {
 
   private final OperationCodec codec;
   private final ShardCounts shardCounts;
+  private final ShardRouter router;
 
-  RequestBinder(OperationCodec codec, ShardCounts shardCounts) {
+  RequestBinder(OperationCodec codec, ShardCounts shardCounts, ShardRouter router) {
+    this.router = router;
     this.codec = codec;
     this.shardCounts = shardCounts;
   }
@@ -181,6 +187,13 @@ final class RequestBinder {
         id == null
             ? handle.coordinatorShard() < shardCounts.coordinator()
             : handle.coordinatorShard() == shardCounts.locateId(id).index();
+    if (!isOfThisCluster
+        && router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA) == ShardRouter.NO_LEADER) {
+      // The shard count may be what is wrong, in a file that no peer has accepted.
+      throw new TwofoldException(
+          Status.UNKNOWN,
+          new TransactionError(ErrorCode.UNAVAILABLE, "this node has not heard from its cluster"));
+    }
     require(isOfThisCluster, "handle is not one that begin returned");
     require(step >= (kind == Kind.EXECUTE ? 1 : 0), "step counts from 1");
     return new BoundRequest(

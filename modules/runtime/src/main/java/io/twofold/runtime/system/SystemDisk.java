@@ -19,8 +19,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** A data directory, locked against other processes until it is closed. */
-final class SystemDisk implements Disk, AutoCloseable {
+/** A data directory, which other processes may use too unless it is locked. */
+public final class SystemDisk implements Disk, AutoCloseable {
   /** Bounds the direct buffer that the JDK keeps in each thread for heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
@@ -31,11 +31,15 @@ final class SystemDisk implements Disk, AutoCloseable {
   private final FileStore fileStore;
   private final FileChannel lockFile;
 
-  SystemDisk(Path directory) throws IOException {
+  public SystemDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
     createDirectories(root);
     fileStore = Files.getFileStore(root);
     lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+  }
+
+  /** Excludes other nodes until this disk is closed. */
+  void lock() throws IOException {
     if (!tryLock()) {
       lockFile.close();
       throw new IOException("data directory " + root + " is in use by another node");

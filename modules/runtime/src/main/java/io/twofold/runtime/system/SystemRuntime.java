@@ -94,6 +94,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     this.haltHandler = haltHandler;
     this.witness = SharedMemoryWitness.open(options.clusterId, options.nodeId, options.settings);
     this.disk = new SystemDisk(options.dataDirectory);
+    disk.lock();
     Counter dropCounter = options.meters.counter("twofold.network.drops");
     Dispatcher dispatcher = new Dispatcher(dropCounter);
     this.transport =

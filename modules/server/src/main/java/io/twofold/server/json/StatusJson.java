@@ -3,6 +3,7 @@ package io.twofold.server.json;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import java.util.List;
+import java.util.Map;
 
 /** Writes the status of nodes and shards. */
 public final class StatusJson {
@@ -13,6 +14,12 @@ public final class StatusJson {
         json -> {
           json.writeBooleanField("healthy", status.isHealthy());
           json.writeBooleanField("settled", status.isSettled());
+          json.writeNumberField("cluster_version", status.clusterVersion());
+          json.writeObjectFieldStart("settings");
+          for (Map.Entry<String, String> setting : status.settings().entrySet()) {
+            json.writeStringField(setting.getKey(), setting.getValue());
+          }
+          json.writeEndObject();
           JsonOutput.writeArrayField(json, "nodes", status.nodes(), StatusJson::encodeNode);
           JsonOutput.writeArrayField(json, "shards", status.shards(), StatusJson::encodeShard);
           JsonOutput.writeArrayField(
@@ -71,6 +78,8 @@ public final class StatusJson {
           json.writeBooleanField("reachable", node.reachable());
           json.writeNumberField("id", node.id());
           json.writeStringField("state", node.state().getLabel());
+          json.writeStringField("version", node.version());
+          JsonOutput.writeStringsField(json, "warnings", node.warnings());
         });
   }
 }

@@ -1,0 +1,51 @@
+package io.twofold.cli.config;
+
+import io.twofold.cli.CommandException;
+import io.twofold.node.Node;
+import io.twofold.runtime.system.SystemDisk;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
+import io.twofold.topology.LineageFile;
+import io.twofold.topology.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** A node's data directory, as the commands that prepare a new cluster see it. */
+public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
+  /** Returns the default directory of the first node, which founds the cluster. */
+  public static DataDirectory locateFirst(Path configFile, ClusterConfig config) {
+    NodeConfig node = config.nodes().getFirst();
+    return new DataDirectory(ConfigFile.getDataDirectory(configFile, node.name()), config, node);
+  }
+
+  /**
+   * Permits the node, running or not, to found the cluster until the Unix time {@code deadlineMs}.
+   * Returns false, and changes nothing, if the directory already belongs to the cluster.
+   */
+  public boolean requestFounding(long deadlineMs) {
+    NodeConfig first = config.nodes().getFirst();
+    if (!node.equals(first)) {
+      throw new CommandException("the first node founds the cluster; run this on " + first.name());
+    }
+    try (SystemDisk disk = new SystemDisk(path)) {
+      if (createLineageFile(disk).isFounded()) {
+        return false;
+      }
+      new FoundingRequest(disk).write(deadlineMs);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot request a founding in " + path, e);
+    }
+  }
+
+  public void recordRestore(String backupId) throws IOException {
+    try (SystemDisk disk = new SystemDisk(path)) {
+      createLineageFile(disk).recordRestore(backupId);
+    }
+  }
+
+  private LineageFile createLineageFile(SystemDisk disk) {
+    return new LineageFile(disk, config, Node.SHARED_SETTINGS, node.id());
+  }
+}

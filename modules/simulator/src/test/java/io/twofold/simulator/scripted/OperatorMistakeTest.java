@@ -1,0 +1,328 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.ClusterChange;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
+import io.twofold.node.Node;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.Host;
+import io.twofold.simulator.SimulatedCluster;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.FoundingRequest;
+import io.twofold.topology.LineageFile;
+import io.twofold.topology.ProductVersions;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Mistakes with directories and files cost time, and never change an answer (R20, R21, R23). */
+class OperatorMistakeTest extends ScriptedCluster {
+  private static final String RETENTION = "outcome_retention";
+
+  private final List<String> haltMessages = new ArrayList<>();
+
+  @BeforeEach
+  void startClusterWithOneCommit() {
+    world.setHaltHandler((_, cause) -> haltMessages.add(cause.getMessage()));
+    startCluster(StoreKind.ROWS);
+    assertThat(waitFor(submit(ID, first.increment())).status()).isEqualTo(Status.COMMITTED);
+    cluster.waitUntilSettled();
+  }
+
+  @Test
+  void nodeRefusesTheDirectoryOfAnotherCluster() {
+    Host.Image foreign = createForeignDirectory(3, "other");
+
+    restartAfter(host -> host.restoreImage(foreign), 3);
+
+    assertHalted("cluster_id is other in the data directory but simulated in the configuration");
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void peersRefuseADirectoryFromAnotherFoundingOfTheSameConfiguration() {
+    Host.Image foreign = createForeignDirectory(3, "simulated");
+
+    restartAfter(host -> host.restoreImage(foreign), 3);
+
+    assertThat(getWarnings(0, 3)).contains("refused", "founding id is");
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void emptyDirectoryDoesNotFollowASingleForeignPeer() {
+    Host.Image foreign = createForeignDirectory(6, "simulated");
+    restartAfter(host -> host.restoreImage(foreign), 6);
+    network.partition(List.of(3), List.of(0, 1, 2, 4, 5, 7, 8));
+    restartAfter(Host::eraseDisk, 3);
+
+    network.heal();
+    world.runFor(3_000);
+
+    assertThat(getStatus(0).nodes().get(3).reachable()).isTrue();
+  }
+
+  @Test
+  void nodeRefusesACopyOfAPeersDirectory() {
+    restartAfter(host -> host.restoreImage(getHost(4).takeImage()), 3);
+
+    assertHalted("the node's id is 4 in the data directory but 3 in the configuration");
+  }
+
+  @Test
+  void nodeRefusesAFileWithOtherShardCounts() {
+    restartAfter(host -> host.setClusterConfig(createConfig("simulated", 3)), 0);
+
+    assertHalted("shards.row is 2 in the data directory but 3 in the configuration");
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void peersRefuseAnEmptyNodeWithOtherShardCounts() {
+    getHost(2).setClusterConfig(createConfig("simulated", 3));
+    restartAfter(Host::eraseDisk, 2);
+    assertThat(getWarnings(0, 2)).contains("shards.row is 3 there but 2 on node-0");
+
+    restartAfter(host -> host.setClusterConfig(cluster.config()), 2);
+    cluster.waitUntilSettled();
+  }
+
+  @Test
+  void nodeRefusesAFileThatChangesAFixedSetting() {
+    restartAfter(host -> setInFile(host, "document_participant_placement", "coordinator"), 0);
+
+    assertHalted("document_participant_placement is store in the data directory");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void shardWithAMajorityOfEmptyReplicasIsLostUntilTheirDirectoriesReturn(int emptyCount) {
+    List<Host.Image> originals = cluster.hosts().stream().map(Host::takeImage).toList();
+    int[] nodeIds = IntStream.range(3, 3 + emptyCount).toArray();
+
+    restartAfter(Host::eraseDisk, nodeIds);
+    restartAfter(_ -> {}, nodeIds);
+
+    assertThat(getStatus(0).toString()).contains("the shard is lost");
+    assertThat(call(createOneShot(createId(), 2_000, first.read())).status())
+        .isEqualTo(Status.RETRY);
+
+    restartAfter(host -> host.restoreImage(originals.get(host.id())), nodeIds);
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void vouchingForEmptyReplicasRecoversFromTheSurvivor() {
+    restartAfter(Host::eraseDisk, 3, 4);
+
+    changeCluster(new ClusterChange.VouchForDisk("node-3"));
+    changeCluster(new ClusterChange.VouchForDisk("node-4"));
+
+    cluster.waitUntilSettled();
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void clusterOfEmptyDirectoriesIsFoundedOnlyOnRequest() throws IOException {
+    restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
+    new FoundingRequest(getHost(0).machine().disk()).write(getWallClockMs() - 1);
+    world.runFor(3_000);
+
+    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
+    assertThat(getWarnings(0, 0)).contains("twofold cluster found");
+
+    getHost(0).requestFounding();
+    cluster.waitUntilHealthy();
+    assertThat(getHost(0).machine().disk().list("")).doesNotContain("founding-request");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void evacuatedFoundersThatRestartEmptyFoundNoRival(boolean areRemoved) {
+    List<String> founders = cluster.hosts().stream().map(Host::toString).toList();
+    List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
+    changeCluster(
+        new ClusterChange.AddNodes(
+            Stream.generate(() -> cluster.startJoiningHost(roles).config().toNewNode())
+                .limit(3)
+                .toList()));
+    changeCluster(
+        areRemoved
+            ? new ClusterChange.RemoveNodes(founders)
+            : new ClusterChange.DrainNodes(founders));
+    cluster.waitUntilSettled();
+    // The founders hear from the cluster just long enough to learn its lineage.
+    network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
+    restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
+    network.heal();
+    world.runUntil(
+        "a founder has a lineage", 5_000, () -> areRemoved || getWarnings(0, 0).isEmpty());
+    network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
+    world.runFor(5_000);
+
+    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tuesday", "none"})
+  void clusterIsNotFoundedUntilEveryMachineHasTheSameBackup(String otherBackupId) {
+    restartAfter(
+        host -> restore(host, host.id() == 4 ? otherBackupId : "monday"),
+        IntStream.range(0, 9).toArray());
+
+    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
+    assertThat(getWarnings(0, 4))
+        .contains("restored backup is " + otherBackupId + " there but monday on node-0");
+
+    restartAfter(host -> restore(host, "monday"), 4);
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void peersRefuseAMachineThatAloneWasRestored() {
+    restartAfter(host -> restore(host, "monday"), 3);
+
+    assertThat(getWarnings(0, 3)).contains("restored backup is monday there but none on node-0");
+    assertCommitIsIntact();
+  }
+
+  @Test
+  void retentionInTheLeadersFileChangesNothing() {
+    String id = commitWithTimedId();
+    Host leader = getLeader(COORDINATOR);
+
+    restartAfter(host -> setInFile(host, RETENTION, "1s"), leader.id());
+    cluster.waitUntilSettled();
+    world.runFor(15_000);
+
+    assertThat(waitFor(submit(id, second.increment())).duplicate()).isTrue();
+    assertThat(getWarnings(1, leader.id())).contains("outcome_retention is 1s in its file", "35d");
+  }
+
+  @Test
+  void newClusterTakesTheRetentionOfMostFiles() {
+    setInFile(getHost(0), RETENTION, "35m");
+    restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
+    getHost(0).requestFounding();
+    cluster.waitUntilHealthy();
+
+    assertThat(getStatus(0).settings()).containsEntry(RETENTION, "35d");
+    assertThat(getStatus(0).clusterVersion()).isEqualTo(2);
+    assertThat(getStatus(0).nodes())
+        .allMatch(node -> ProductVersions.RELEASE.equals(node.version()));
+  }
+
+  @Test
+  void commandChangesTheRetentionWithoutARestart() {
+    String id = commitWithTimedId();
+
+    changeCluster(new ClusterChange.SetSetting(RETENTION, "1s"));
+    world.runFor(15_000);
+
+    assertThat(waitFor(submit(id, second.increment())).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
+  void commandRefusesInvalidSettings() {
+    assertThatThrownBy(() -> changeCluster(new ClusterChange.SetSetting(RETENTION, "35")))
+        .hasMessageContaining("invalid value '35'");
+    assertThatThrownBy(() -> changeCluster(new ClusterChange.SetSetting("disk_reserve", "1MiB")))
+        .hasMessageContaining("is not a cluster-wide setting");
+  }
+
+  private String commitWithTimedId() {
+    String id = "timed@" + getWallClockMs();
+    assertThat(waitFor(submit(id, second.increment())).status()).isEqualTo(Status.COMMITTED);
+    return id;
+  }
+
+  private void assertCommitIsIntact() {
+    assertThat(waitFor(submit(ID, first.increment())).duplicate()).isTrue();
+    assertThat(readCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  private void assertHalted(String expectedMessage) {
+    assertThat(haltMessages).singleElement().asString().contains(expectedMessage);
+  }
+
+  /** The foreign catalog is newer than this cluster's, and lacks its table. */
+  private Host.Image createForeignDirectory(int nodeId, String clusterId) {
+    SimulatedCluster foreign =
+        new SimulatedCluster(new SimulatedWorld(2), createConfig(clusterId, 2), 1);
+    foreign.waitUntilHealthy();
+    for (int index = 0; index < 20; index++) {
+      foreign.changeSchema(new SchemaChange.CreateCollection("foreign-" + index));
+    }
+    return foreign.hosts().get(nodeId).takeImage();
+  }
+
+  private ClusterConfig createConfig(String clusterId, int rowShardCount) {
+    ClusterConfig config = cluster.config();
+    return new ClusterConfig(
+        clusterId, new ShardCounts(1, rowShardCount, 2), 3, config.nodes(), config.settings());
+  }
+
+  private void setInFile(Host host, String key, String value) {
+    ClusterConfig config = cluster.config();
+    host.setClusterConfig(
+        new ClusterConfig(
+            config.clusterId(),
+            config.shardCounts(),
+            3,
+            config.nodes(),
+            config.settings().with(key, value)));
+  }
+
+  private void restore(Host host, String backupId) {
+    host.eraseDisk();
+    try {
+      new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
+          .recordRestore(backupId);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void restartAfter(Consumer<Host> change, int... nodeIds) {
+    List<Host> hosts = IntStream.of(nodeIds).mapToObj(this::getHost).toList();
+    hosts.forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    hosts.forEach(change);
+    hosts.forEach(host -> host.machine().start());
+    world.runFor(5_000);
+  }
+
+  private void changeCluster(ClusterChange change) {
+    waitFor(getGateway().node().cluster().changeCluster(change, null));
+  }
+
+  private String getWarnings(int observerId, int nodeId) {
+    return String.join("\n", getStatus(observerId).nodes().get(nodeId).warnings());
+  }
+
+  private ClusterStatus getStatus(int observerId) {
+    return getHost(observerId).node().cluster().getStatus().join();
+  }
+
+  private long getWallClockMs() {
+    return getHost(0).machine().loop().wallClockMs();
+  }
+
+  private Host getHost(int nodeId) {
+    return cluster.hosts().get(nodeId);
+  }
+}

@@ -1,0 +1,35 @@
+package io.twofold.topology;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Disk;
+import java.io.IOException;
+
+/**
+ * The operator's permission to found a cluster, once (R21). It is a file in the data directory of
+ * the first node, so that a directory which is wiped or not mounted holds none. Every method
+ * blocks.
+ */
+public final class FoundingRequest {
+
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private final ChecksummedFile file;
+
+  public FoundingRequest(Disk disk) {
+    file = new ChecksummedFile(disk, "", "founding-request");
+  }
+
+  /** Permits a founding until the Unix time {@code deadlineMs}. */
+  public void write(long deadlineMs) throws IOException {
+    file.write(writer -> writer.writeLong(deadlineMs));
+  }
+
+  boolean isValidAt(long wallClockMs) throws IOException {
+    ByteReader contents = file.read();
+    return contents != null && wallClockMs < contents.readLong();
+  }
+
+  void delete() throws IOException {
+    file.delete();
+  }
+}

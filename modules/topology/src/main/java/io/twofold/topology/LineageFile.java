@@ -1,0 +1,165 @@
+package io.twofold.topology;
+
+import io.twofold.model.Role;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Disk;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a data directory's {@link Lineage}, and checks it against the configuration. Every method
+ * blocks.
+ */
+public final class LineageFile {
+  private static final int FORMAT_VERSION = 1;
+
+  private final Disk disk;
+  private final ChecksummedFile file;
+  private final ClusterConfig config;
+  private final int nodeId;
+  private final Lineage emptyLineage;
+
+  public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
+    this.disk = disk;
+    this.file = new ChecksummedFile(disk, "", "lineage");
+    this.config = config;
+    this.nodeId = nodeId;
+    this.emptyLineage = Lineage.createEmpty(config, sharedSettings);
+  }
+
+  /** Marks the directory as filled from a backup. A restore also asks the first node to found. */
+  public void recordRestore(String backupId) throws IOException {
+    write(emptyLineage.withBackup(backupId));
+    if (nodeId == config.nodes().getFirst().id()) {
+      new FoundingRequest(disk).write(FoundingRequest.NO_DEADLINE);
+    }
+  }
+
+  /** Returns whether the directory belongs to a founded cluster. */
+  public boolean isFounded() throws IOException {
+    return read().isFounded();
+  }
+
+  /**
+   * Returns the lineage with which a node starts, before it writes anything else.
+   *
+   * @param metadata the directory's copy, if it has one
+   * @throws LineageException if the node must not start
+   */
+  Lineage open(@Nullable ClusterMetadata metadata) throws IOException {
+    Lineage lineage = read();
+    if (metadata != null) {
+      checkMetadata(lineage, metadata);
+    }
+    if (lineage.isFounded()) {
+      new FoundingRequest(disk).delete();
+    } else if (!file.exists()) {
+      write(lineage);
+    }
+    return lineage;
+  }
+
+  void write(Lineage lineage) throws IOException {
+    file.write(
+        writer ->
+            writer
+                .writeByte(FORMAT_VERSION)
+                .writeVarint(lineage.clusterVersion())
+                .writeVarint(nodeId)
+                .writeStringMap(lineage.parameters())
+                .writeString(lineage.foundingId())
+                .writeString(lineage.backupId()));
+    if (lineage.isFounded()) {
+      new FoundingRequest(disk).delete();
+    }
+  }
+
+  private Lineage read() throws IOException {
+    if (!file.exists()) {
+      return inferLineage();
+    }
+    ByteReader reader = file.read();
+    if (reader == null) {
+      throw new LineageException("the data directory's file 'lineage' fails its checksum");
+    }
+    int formatVersion = reader.readByte();
+    int clusterVersion = reader.readVarintAsInt();
+    if (formatVersion != FORMAT_VERSION || clusterVersion > ProductVersions.MAX_CLUSTER) {
+      throw new LineageException(
+          "a later release wrote the data directory: it has cluster version %d, and release %s supports %d"
+              .formatted(clusterVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
+    }
+    requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
+    Lineage stored =
+        new Lineage(
+            reader.readStringMap(), reader.readString(), reader.readString(), clusterVersion);
+    if (!stored.isFounded() && stored.backupId().equals(Lineage.NONE)) {
+      // The directory holds no data yet, so a corrected configuration may differ from the first.
+      return emptyLineage;
+    }
+    requireEqual(stored.parameters(), emptyLineage.parameters());
+
+    return emptyLineage
+        .withBackup(stored.backupId())
+        .withFounding(stored.foundingId(), clusterVersion);
+  }
+
+  /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */
+  private Lineage inferLineage() throws IOException {
+    if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
+      return emptyLineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
+    }
+    return disk.list("checkpoints").isEmpty()
+        ? emptyLineage
+        : emptyLineage.withBackup(Lineage.LEGACY);
+  }
+
+  /** The copy of the metadata is all that tells one legacy cluster from another. */
+  private void checkMetadata(Lineage lineage, ClusterMetadata metadata) throws LineageException {
+    if (lineage.foundingId().equals(Lineage.LEGACY)) {
+      requireEqual("replicas", metadata.getReplicationFactor(), config.replicationFactor());
+      for (Role role : Role.values()) {
+        long shardCount =
+            metadata.placement().keySet().stream().filter(shard -> shard.role() == role).count();
+        requireEqual("shards." + role.getLabel(), shardCount, config.shardCounts().getCount(role));
+      }
+      requireEqual(describePeers(metadata.listNodes()), describePeers(config.nodes()));
+    } else if (metadata.state().hasFoundingId()) {
+      if (!metadata.state().foundingId().equals(lineage.foundingId())) {
+        throw new LineageException(
+            "the data directory mixes files of two clusters, with founding ids %s and %s"
+                .formatted(lineage.foundingId(), metadata.state().foundingId()));
+      }
+    }
+  }
+
+  private Map<String, String> describePeers(List<NodeConfig> nodes) {
+    Map<String, String> addresses = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> node.id() != nodeId)
+        .forEach(
+            node ->
+                addresses.put(
+                    "the address of node " + node.id(), node.host() + ":" + node.peerPort()));
+    return addresses;
+  }
+
+  private static void requireEqual(String key, long stored, long configured)
+      throws LineageException {
+    requireEqual(Map.of(key, Long.toString(stored)), Map.of(key, Long.toString(configured)));
+  }
+
+  private static void requireEqual(Map<String, String> stored, Map<String, String> configured)
+      throws LineageException {
+    String differences =
+        Lineage.describeDifferences(
+            stored, "in the data directory", configured, "in the configuration");
+    if (!differences.isEmpty()) {
+      throw new LineageException(
+          "the data directory does not match the configuration: " + differences);
+    }
+  }
+}

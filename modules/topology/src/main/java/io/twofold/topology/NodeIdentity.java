@@ -1,0 +1,247 @@
+package io.twofold.topology;
+
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Invariants;
+import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Settings;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gives a node its lineage and presents it to the peers (R20, R21). Runs on the first loop; its
+ * getters are thread-safe.
+ *
+ * <p>The first node founds the cluster if it holds a {@link FoundingRequest} and every founder is
+ * as empty as itself, or restored from the same backup. Every other directory takes its lineage
+ * from the peers. A lineage is presented only once it is durable.
+ */
+final class NodeIdentity {
+  private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
+  private static final String RELEASE_KEY = "release";
+  private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
+
+  private final NodeRuntime runtime;
+  private final EventLoop loop;
+  private final ClusterConfig config;
+  private final SharedSettings sharedSettings;
+  private final PeerDirectory peers;
+  private final LineageFile file;
+  private final Executor worker;
+  private final Map<String, String> attributes;
+
+  /** Used if this process founds the cluster, or gives a legacy cluster its id. */
+  private final String drawnFoundingId;
+
+  private boolean isWorkerBusy;
+  private volatile Lineage lineage;
+  private volatile boolean hasFoundingRequest;
+  private volatile @Nullable String diskFailure;
+
+  private interface DiskTask {
+    void run() throws IOException;
+  }
+
+  NodeIdentity(
+      NodeRuntime runtime,
+      ClusterConfig config,
+      SharedSettings sharedSettings,
+      PeerDirectory peers,
+      @Nullable ClusterMetadata storedMetadata)
+      throws IOException {
+    this.runtime = runtime;
+    this.config = config;
+    this.sharedSettings = sharedSettings;
+    this.peers = peers;
+    loop = runtime.loops().getFirst();
+    file = new LineageFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
+    worker = runtime.createWorker("lineage", 1);
+    attributes = sharedSettings.getFileValues(config.settings());
+    attributes.put(RELEASE_KEY, ProductVersions.RELEASE);
+    attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
+    drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
+    lineage = file.open(storedMetadata);
+    runtime.setIdentity(lineage.toIdentity(attributes));
+  }
+
+  Lineage getLineage() {
+    return lineage;
+  }
+
+  /** Takes the next step toward the lineage of the cluster, if there is one to take. */
+  void advanceLineage(ClusterState state) {
+    if (state.hasFoundingId()) {
+      Lineage recorded = lineage.withFounding(state.foundingId(), state.clusterVersion());
+      Invariants.check(
+          !lineage.hasFoundingId() || lineage.foundingId().equals(state.foundingId()),
+          "the metadata has this node's founding id");
+      if (!recorded.equals(lineage)) {
+        runOnWorker(() -> store(recorded));
+      }
+    } else if (!lineage.hasFoundingId()) {
+      List<Lineage> offers =
+          runtime.getPeerIdentities().values().stream()
+              .flatMap(peer -> lineage.findAdoptable(peer).stream())
+              .toList();
+      if (!offers.isEmpty()) {
+        chooseLineage(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+      } else if (!lineage.isFounded() && runtime.nodeId() == config.nodes().getFirst().id()) {
+        foundIfRequested();
+      }
+    }
+  }
+
+  /**
+   * Returns what the metadata shard's leader should record next, which may equal the present state.
+   */
+  ClusterState computeNextState(ClusterMetadata metadata) {
+    ClusterState state = metadata.state();
+    if (!state.hasFoundingId()) {
+      state =
+          lineage.hasFoundingId()
+              ? state.withFounding(lineage.foundingId(), ProductVersions.MAX_CLUSTER)
+              : state.withFounding(drawnFoundingId, ProductVersions.LEGACY_CLUSTER);
+    }
+    PeerIdentity own = lineage.toIdentity(attributes);
+    List<Integer> memberIds = metadata.listCurrentMemberIds();
+    List<Map<String, String>> memberAttributes =
+        memberIds.stream()
+            .flatMap(nodeId -> findIdentity(nodeId).stream())
+            .filter(own::matches)
+            .map(PeerIdentity::attributes)
+            .toList();
+    if (lineage.hasFoundingId() && memberAttributes.size() == memberIds.size()) {
+      int supportedVersion =
+          memberAttributes.stream()
+              .mapToInt(member -> Integer.parseInt(member.get(MAX_CLUSTER_VERSION_KEY)))
+              .min()
+              .orElseThrow();
+      state =
+          state.withFounding(
+              state.foundingId(), Math.max(state.clusterVersion(), supportedVersion));
+    }
+    return sharedSettings.recordMajorityValues(
+        state, memberAttributes.stream().map(Settings::new).toList(), memberIds.size());
+  }
+
+  /** Returns the release that a node ran when it last connected, or null if it never has. */
+  @Nullable String findRelease(int nodeId) {
+    return findIdentity(nodeId).map(peer -> peer.attributes().get(RELEASE_KEY)).orElse(null);
+  }
+
+  /** Returns why this node has no lineage, or why it refuses the peer {@code nodeId}. */
+  Optional<String> findProblem(int nodeId) {
+    if (nodeId == runtime.nodeId()) {
+      return lineage.isFounded() || diskFailure != null
+          ? Optional.ofNullable(diskFailure)
+          : Optional.of(describeWait());
+    }
+    PeerIdentity own = lineage.toIdentity(attributes);
+    return findIdentity(nodeId)
+        .filter(peer -> !peer.matches(own))
+        .map(
+            peer ->
+                "refused (release %s): %s"
+                    .formatted(
+                        peer.attributes().get(RELEASE_KEY),
+                        Lineage.describeDifferences(
+                            peer.requirements(),
+                            "there",
+                            own.requirements(),
+                            "on nodes " + List.of(runtime.nodeId()))));
+  }
+
+  private String describeWait() {
+    return hasFoundingRequest
+        ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
+        : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
+            + " check that its volume is mounted. If the cluster is new, run `twofold cluster found` on "
+            + config.nodes().getFirst().name());
+  }
+
+  private Optional<PeerIdentity> findIdentity(int nodeId) {
+    return nodeId == runtime.nodeId()
+        ? Optional.of(lineage.toIdentity(attributes))
+        : Optional.ofNullable(runtime.getPeerIdentities().get(nodeId));
+  }
+
+  /**
+   * Chooses the lineage of most peers. One peer may run on a foreign directory, so an empty
+   * directory follows a single peer only once it has heard every founder.
+   */
+  private Optional<Lineage> chooseLineage(List<Lineage> offers) {
+    boolean hasHeardAll =
+        config.getFoundingNodes().stream().allMatch(node -> findIdentity(node.id()).isPresent());
+    boolean trustsOnePeer = hasHeardAll || lineage.isFounded();
+    int minCount =
+        Math.max(
+            offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
+    return offers.stream()
+        .filter(
+            offer ->
+                offers.stream()
+                        .filter(other -> other.foundingId().equals(offer.foundingId()))
+                        .count()
+                    >= minCount)
+        .max(Comparator.comparingInt(Lineage::clusterVersion));
+  }
+
+  private void foundIfRequested() {
+    boolean areFoundersReady = listMissingFounderIds().isEmpty();
+    long wallClockMs = loop.wallClockMs();
+    runOnWorker(
+        () -> {
+          hasFoundingRequest = new FoundingRequest(runtime.disk()).isValidAt(wallClockMs);
+          if (hasFoundingRequest && areFoundersReady) {
+            store(lineage.withFounding(drawnFoundingId, ProductVersions.NO_CLUSTER));
+          }
+        });
+  }
+
+  /** Only a peer with the same lineage is reachable. */
+  private List<Integer> listMissingFounderIds() {
+    return config.getFoundingNodes().stream()
+        .map(NodeConfig::id)
+        .filter(nodeId -> !peers.isReachable(nodeId))
+        .toList();
+  }
+
+  /** Drops {@code task} while another runs, and reports its failure. The next step repeats it. */
+  private void runOnWorker(DiskTask task) {
+    if (isWorkerBusy) {
+      return;
+    }
+    isWorkerBusy = true;
+    worker.execute(
+        () -> {
+          try {
+            task.run();
+            diskFailure = null;
+          } catch (IOException e) {
+            diskFailure = "cannot store the lineage: " + e.getMessage();
+          }
+          loop.execute(() -> isWorkerBusy = false);
+        });
+  }
+
+  private void store(Lineage next) throws IOException {
+    file.write(next);
+    loop.execute(
+        () -> {
+          logger.info(
+              "the data directory has founding id {} and cluster version {}",
+              next.foundingId(),
+              next.clusterVersion());
+          lineage = next;
+          runtime.setIdentity(next.toIdentity(attributes));
+        });
+  }
+}

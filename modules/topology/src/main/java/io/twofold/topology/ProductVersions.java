@@ -1,0 +1,23 @@
+package io.twofold.topology;
+
+/** What this build is and can work with. */
+public final class ProductVersions {
+  public static final String RELEASE = "0.2.0";
+
+  /** Nodes with different values refuse each other. */
+  static final int PEER_PROTOCOL = 2;
+
+  /** The cluster version until the metadata shard has recorded the founding. */
+  static final int NO_CLUSTER = 0;
+
+  /** The cluster version of release 0.1.0, whose data directories have no lineage. */
+  static final int LEGACY_CLUSTER = 1;
+
+  /**
+   * The highest cluster version of this build. A cluster moves to a version once all its members
+   * support it, so a later release can keep a new format or message unused until then.
+   */
+  static final int MAX_CLUSTER = 2;
+
+  private ProductVersions() {}
+}

@@ -227,11 +227,14 @@ public final class Node implements AutoCloseable {
 
   /** Returns everything that runs on a shard's leader. */
   private LeaderService createService(ShardId shard, EventLoop loop) {
+    ShardViews views = new ShardViews(loop, context, gateway::findDecisionGate);
     List<LeaderService> services = new ArrayList<>();
     switch (shard.role()) {
       case ROW ->
           services.add(
-              externalRows == null ? new RowStore(context) : externalRows.createService(loop));
+              externalRows == null
+                  ? new RowStore(context)
+                  : externalRows.createService(loop, views));
       case DOCUMENT -> services.add(documentServices.forDocumentShard());
       case METADATA -> services.add(topology.createMetadataService());
       case COORDINATOR -> {
@@ -242,7 +245,10 @@ public final class Node implements AutoCloseable {
     if (shard.equals(DeadlockDetector.SHARD)) {
       services.add(new DeadlockDetector(context));
     }
-    services.add(new ShardViews(loop, context, gateway::findDecisionGate));
+    // A view of the replica's own storage would omit the data that an external database holds.
+    if (!externalStores.storesByRole().containsKey(shard.role())) {
+      services.add(views);
+    }
     services.add(topology::announceLeadership);
     LeaderService all = store -> services.forEach(service -> service.start(store));
     return shard.role() == Role.METADATA

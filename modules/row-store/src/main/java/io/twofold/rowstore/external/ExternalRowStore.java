@@ -15,7 +15,6 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -134,10 +133,11 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   @Override
   public ShardView openView() {
     ExternalView view = new ExternalView(link.withLoop(replicaLoop), delegate.openView());
-    if (isServing()) {
+    String problem = reads.getProblem();
+    if (problem == null) {
       view.open(flusher);
     } else {
-      view.fail(Objects.requireNonNullElse(findProblem(), "it has not answered yet"));
+      view.fail(problem);
     }
     return view;
   }

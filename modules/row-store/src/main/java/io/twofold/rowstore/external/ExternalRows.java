@@ -48,10 +48,14 @@ public final class ExternalRows implements ExternalStore {
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
   }
 
-  /** Returns the service of a row shard whose replica runs on {@code loop}. */
-  public LeaderService createService(EventLoop loop) {
+  /**
+   * Returns the service of a row shard whose replica runs on {@code loop}. It starts {@code views}
+   * with a store that includes the external rows.
+   */
+  public LeaderService createService(EventLoop loop, LeaderService views) {
     return store ->
-        store.get(FlushState.KEY, stored -> startShard(store, loop, FlushState.decode(stored)));
+        store.get(
+            FlushState.KEY, stored -> startShard(store, loop, views, FlushState.decode(stored)));
   }
 
   @Override
@@ -85,9 +89,10 @@ public final class ExternalRows implements ExternalStore {
     servers.forEach(server -> server.database().close());
   }
 
-  private void startShard(ReplicatedStore store, EventLoop loop, FlushState state) {
+  private void startShard(
+      ReplicatedStore store, EventLoop loop, LeaderService views, FlushState state) {
     if (context.catalog().get().version() < state.catalogVersion()) {
-      store.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, state));
+      store.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, views, state));
       return;
     }
     DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
@@ -99,7 +104,11 @@ public final class ExternalRows implements ExternalStore {
         Integer.MAX_VALUE,
         records -> {
           ExternalRowStore rows = new ExternalRowStore(store, link, monitor, state, records);
-          rows.start(() -> new RowStore(context).start(rows, rows));
+          rows.start(
+              () -> {
+                new RowStore(context).start(rows, rows);
+                views.start(rows);
+              });
         });
   }
 

@@ -189,7 +189,7 @@ public final class ConfigFile {
               node.httpPort()));
     }
     text.append(
-        "\n# A node reads its settings when it starts. Comments show the defaults.\nsettings:\n");
+        "\n# A node reads its settings when it starts. Once the cluster has started, only\n# `twofold cluster set` changes outcome_retention. Comments show the defaults.\nsettings:\n");
     for (Setting<?> setting : Node.SETTINGS) {
       String override = config.settings().overrides().get(setting.key());
       text.append("  # ").append(setting.description()).append('\n');

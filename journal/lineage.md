@@ -1,0 +1,50 @@
+# Lineage, founding and cluster-wide settings
+
+## Problem
+
+Six operator mistakes changed answers in 0.1.0 with default settings: another cluster's directory, a restore from mixed backups, a file with
+more shards, unmounted volumes, wiped founders, and `35m` for `35d`. The cause was common. The only identity was `cluster_id` in each node's file,
+no directory recorded it, and "everyone that I can see is empty" meant "the cluster is new".
+
+## How a cluster is founded
+
+| Option | Why not |
+|---|---|
+| A founding id in `cluster.yaml` | Wiped founders with their original file found a rival under the same id. No file content can tell a first start from a later one. |
+| `node --found` | A flag stays in the unit file, and fires on the day that the volumes are not mounted. |
+| Format every directory first | Safe, but replacing a disk would need an operator, and the id must be carried to each machine. |
+| Survivors keep dialing removed founders | Fails under a partition, and dials retired addresses for ever. |
+| A call to a running node | Needs a token, and is one more request that can be delayed and replayed. |
+
+Chosen: a request file in the first node's data directory, used once. Whatever loses the data loses the request too. The founding id is drawn
+at that moment, so two restores of one backup differ. `init` leaves a request so that its two-command start still works in place; that one
+expires in an hour, because deployment tools copy the directory again.
+
+## How the others learn the lineage
+
+From the handshake alone: a refused peer still gets the answer. A join protocol would have needed messages that bypass the check.
+An empty directory wants two peers that agree, or an answer from every founder, since one peer may run on a foreign directory.
+
+The first design missed a case. Drained founders, all wiped, hear from the cluster once, take its lineage and lose contact. Each then sees only
+empty copies of the metadata, and they found a rival with the *right* id. So the lineage carries the cluster version, and a directory that has
+heard of a recorded founding never takes the metadata shard for new.
+
+## Recording a shard's creation
+
+Letting each founder claim its first replicas once needs no gate, but a crash between the claim and the first sync loses a new shard. Instead
+the first leader records the shard before it serves. By then a majority is durably not empty.
+
+## Retention
+
+Seeding it from the first leader's file would let one typo decide, and demanding equal files would stop an upgrade for it. The cluster takes the
+value of a majority of the members, and expires nothing until it has one.
+
+## What the simulator found
+
+An empty node with too many coordinator shards in its file was refused by every peer, yet answered a valid handle with INVALID, because it checked
+the handle against its own shard count (seed 150 of the first 200). It now answers UNKNOWN until it has heard from its cluster.
+
+## Not covered
+
+A directory of 0.1.0 holds no cluster id. It is checked by its shard counts and its peers' addresses, and is refused once the upgrade is
+complete. During the upgrade, one from an earlier cluster with the same addresses and shard counts would be accepted.

@@ -50,8 +50,12 @@ final class FlushScheduler {
     return waitingLinks.isEmpty();
   }
 
-  /** Returns how long the next frame must wait; 0 or less if it may go now. */
-  long getDelayNs(long nowNs) {
+  /** Returns the time from which the next frame may go. */
+  long getNextFrameNs() {
+    return nextFrameNs;
+  }
+
+  private long getDelayNs(long nowNs) {
     return nextFrameNs - nowNs;
   }
 

@@ -15,6 +15,7 @@ final class Inbox {
 
   private ByteWriter filling = new ByteWriter();
   private ByteWriter draining = new ByteWriter();
+  private volatile boolean isEmpty = true;
 
   /** Adds a message, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
@@ -23,11 +24,14 @@ final class Inbox {
     }
     filling.writeInt(senderNodeId).writeInt(address).writeInt(length);
     filling.writeRaw(source, offset, length);
+    if (isEmpty) {
+      isEmpty = false;
+    }
     return true;
   }
 
-  synchronized boolean isEmpty() {
-    return filling.size() == 0;
+  boolean isEmpty() {
+    return isEmpty;
   }
 
   /** Passes every waiting message to {@code receiver}. */
@@ -48,6 +52,7 @@ final class Inbox {
     ByteWriter full = filling;
     filling = draining;
     draining = full;
+    isEmpty = true;
   }
 
   /** Returns an empty buffer: {@code buffer} itself, unless a burst has made it large. */

@@ -1,55 +1,40 @@
 package io.twofold.runtime.system;
 
 /**
- * Chooses the least time between a thread's iterations from its load.
+ * Chooses how long a thread collects work between iterations, from the share of time that it is
+ * busy.
  *
  * <p>A lightly loaded thread reacts to each event at once. A busy one sleeps out the interval, so
  * its batches grow and nobody spends a system call on waking it.
  */
 final class Pacer {
   private static final long WINDOW_NS = 20_000_000;
+  private static final double UNPACED_LOAD = 0.25;
+  private static final double FULLY_PACED_LOAD = 0.45;
 
-  private final long maxIntervalNs;
-  private final double unpacedWorkPerSecond;
-  private final double fullyPacedWorkPerSecond;
   private long windowStartNs;
-  private long windowWork;
-  private volatile long intervalNs;
+  private long windowBusyNs;
+  private volatile double pace;
 
-  private Pacer(
-      long maxIntervalNs, double unpacedWorkPerSecond, double fullyPacedWorkPerSecond, long nowNs) {
-    this.maxIntervalNs = maxIntervalNs;
-    this.unpacedWorkPerSecond = unpacedWorkPerSecond;
-    this.fullyPacedWorkPerSecond = fullyPacedWorkPerSecond;
+  Pacer(long nowNs) {
     this.windowStartNs = nowNs;
   }
 
-  /** Returns a pacer whose unit of work is a message. */
-  static Pacer forMessageRate(long maxIntervalNs, long nowNs) {
-    return new Pacer(maxIntervalNs, 50_000, 250_000, nowNs);
+  /** Returns the share of the longest interval that applies now, from 0 to 1. Thread-safe. */
+  double getPace() {
+    return pace;
   }
 
-  /** Returns a pacer whose unit of work is a busy nanosecond. It paces from 14% to 36% load. */
-  static Pacer forBusyTime(long maxIntervalNs, long nowNs) {
-    return new Pacer(maxIntervalNs, 0.14e9, 0.36e9, nowNs);
-  }
-
-  long getIntervalNs() {
-    return intervalNs;
-  }
-
-  /** Counts an iteration's work and returns the interval that should follow its start. */
-  long recordIteration(long work, long nowNs) {
-    windowWork += work;
+  void recordIteration(long busyNs, long nowNs) {
+    windowBusyNs += busyNs;
     long elapsedNs = nowNs - windowStartNs;
     if (elapsedNs >= WINDOW_NS) {
-      double load =
-          (windowWork * 1e9 / elapsedNs - unpacedWorkPerSecond)
-              / (fullyPacedWorkPerSecond - unpacedWorkPerSecond);
-      intervalNs = (long) (maxIntervalNs * Math.clamp(load, 0, 1));
+      double load = (double) windowBusyNs / elapsedNs;
+      double target = Math.clamp((load - UNPACED_LOAD) / (FULLY_PACED_LOAD - UNPACED_LOAD), 0, 1);
+      // Pacing lowers the load that it follows, so an undamped pace would oscillate.
+      pace = load < UNPACED_LOAD / 2 ? 0 : (3 * pace + target) / 4;
       windowStartNs = nowNs;
-      windowWork = 0;
+      windowBusyNs = 0;
     }
-    return intervalNs;
   }
 }

@@ -1,5 +1,7 @@
 package io.twofold.runtime.system;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.Counter;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -29,15 +31,12 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The network thread: one connection for each peer process, and one frame on it for all that the
- * loops have queued since the last flush.
+ * One connection for each peer process, and one frame on it for all that the loops have queued
+ * since the last flush. The {@link NetworkThread} polls and flushes it.
  */
 final class PeerTransport {
   private static final int CONNECT_TIMEOUT_MS = 1_000;
@@ -49,50 +48,47 @@ final class PeerTransport {
   private final SystemRuntime.Options options;
   private final Dispatcher dispatcher;
   private final Executor resolver;
-  private final Thread thread;
+
   private final ManualIoEventLoop ioLoop;
   private final Map<Integer, PeerLink> links = new ConcurrentHashMap<>();
   private final Queue<PeerLink> pendingLinks = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean idle = new AtomicBoolean();
   private final PeerAdmission admission;
   private final ChannelGroup channels;
   private final FlushScheduler scheduler;
-  private final long batchIntervalNs;
-  private final Pacer pacer;
+
   private final Counter frameCounter;
   private final Counter byteCounter;
   private final Counter messageCounter;
   private final Counter rejectionCounter;
   private final byte[] scratch = new byte[1 << 20];
   private volatile Set<Integer> blockedNodeIds = Set.of();
-  private int receivedMessageCount;
+  private @Nullable LoopThread owner;
 
-  PeerTransport(
-      SystemRuntime.Options options,
-      Dispatcher dispatcher,
-      Executor resolver,
-      ThreadFactory threads) {
+  PeerTransport(SystemRuntime.Options options, Dispatcher dispatcher, Executor resolver) {
     Settings settings = options.settings();
     this.options = options;
     this.dispatcher = dispatcher;
     this.resolver = resolver;
     this.admission = new PeerAdmission(options.clusterId(), options.nodeId());
     this.scheduler =
-        new FlushScheduler(settings.get(RuntimeSettings.FRAMES_PER_SECOND), System.nanoTime());
-    this.batchIntervalNs = options.settings().get(RuntimeSettings.NETWORK_INTERVAL_US) * 1_000L;
-    this.pacer = Pacer.forMessageRate(batchIntervalNs, System.nanoTime());
+        new FlushScheduler(
+            settings.get(RuntimeSettings.FRAMES_PER_SECOND), LoopThread.readClockNs());
     this.frameCounter = options.meters().counter("twofold.network.sent.frames");
     this.byteCounter = options.meters().counter("twofold.network.sent.bytes");
     this.messageCounter = options.meters().counter("twofold.network.received.messages");
     this.rejectionCounter = options.meters().counter("twofold.network.rejections");
-    this.thread = threads.newThread(this::run);
-    this.ioLoop = new ManualIoEventLoop(thread, NioIoHandler.newFactory());
+    this.ioLoop = new ManualIoEventLoop(null, NioIoHandler.newFactory());
     this.channels = new DefaultChannelGroup(ioLoop);
   }
 
-  /** Starts the thread, listens, and returns the bound port. */
-  int start() throws IOException {
-    thread.start();
+  /** Sets the thread that polls and flushes, before that thread starts. */
+  void setOwner(LoopThread networkThread) {
+    owner = networkThread;
+    ioLoop.setOwningThread(networkThread.thread);
+  }
+
+  /** Listens, and returns the bound port. The owner must be running. */
+  int listen() throws IOException {
     ChannelFuture binding =
         new ServerBootstrap()
             .group(ioLoop)
@@ -110,12 +106,47 @@ final class PeerTransport {
     return ((InetSocketAddress) binding.channel().localAddress()).getPort();
   }
 
-  Thread getThread() {
-    return thread;
+  /** Handles the socket events that have occurred. */
+  void poll() {
+    ioLoop.runNow();
   }
 
-  void stop() {
+  /** Like {@link #poll}, but first waits for an event or {@link #interruptPoll}. */
+  void awaitAndPoll(long timeoutNs) {
+    ioLoop.run(timeoutNs);
+  }
+
+  void interruptPoll() {
+    ioLoop.wakeup();
+  }
+
+  /** Sends the waiting frames that {@code frames_per_second} allows. */
+  void flush(long nowNs) {
+    for (PeerLink link = pendingLinks.poll(); link != null; link = pendingLinks.poll()) {
+      scheduler.add(link, nowNs);
+    }
+    scheduler.flush(nowNs);
+  }
+
+  /** Returns whether the last flush has left a frame waiting. */
+  boolean hasDelayedFrame() {
+    return !scheduler.isEmpty();
+  }
+
+  /** Returns the time from which {@link #flush} has work. */
+  long findNextFlushNs() {
+    return pendingLinks.isEmpty() && scheduler.isEmpty()
+        ? Long.MAX_VALUE
+        : scheduler.getNextFrameNs();
+  }
+
+  /** Closes all sockets. */
+  void close() {
     ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    while (!ioLoop.isTerminated()) {
+      poll();
+    }
+    links.values().forEach(PeerLink::discardFrame);
   }
 
   void setPeerAddress(int nodeId, String host, int port) {
@@ -134,8 +165,8 @@ final class PeerTransport {
 
   /** Wakes the network thread if it has run out of work and a frame is waiting. */
   void requestFlush() {
-    if (idle.get() && !pendingLinks.isEmpty() && idle.compareAndSet(true, false)) {
-      ioLoop.wakeup();
+    if (!pendingLinks.isEmpty()) {
+      requireNonNull(owner).wakeUp();
     }
   }
 
@@ -183,7 +214,7 @@ final class PeerTransport {
   }
 
   void onFrameReceived(int senderNodeId, ByteBuf frame) {
-    receivedMessageCount += dispatcher.dispatch(senderNodeId, Frames.readBody(frame, scratch));
+    messageCounter.increment(dispatcher.dispatch(senderNodeId, Frames.readBody(frame, scratch)));
   }
 
   void countSentFrame(int size) {
@@ -219,41 +250,5 @@ final class PeerTransport {
         PeerConnection.install(PeerTransport.this, channel, dialingLink);
       }
     };
-  }
-
-  private void run() {
-    while (!ioLoop.isTerminated()) {
-      pollSockets();
-      long startNs = System.nanoTime();
-      for (PeerLink link = pendingLinks.poll(); link != null; link = pendingLinks.poll()) {
-        scheduler.add(link, startNs);
-      }
-      scheduler.flush(startNs);
-      long intervalNs = pacer.recordIteration(receivedMessageCount, startNs);
-      messageCounter.increment(receivedMessageCount);
-      receivedMessageCount = 0;
-      long endNs = System.nanoTime();
-      long pauseNs = startNs + intervalNs - endNs;
-      if (!scheduler.isEmpty()) {
-        // The selector's timeout has a resolution of a millisecond, which is too coarse here.
-        long waitNs = Math.min(scheduler.getDelayNs(endNs), batchIntervalNs);
-        pauseNs = Math.max(pauseNs, waitNs);
-      }
-      if (pauseNs > 0) {
-        LockSupport.parkNanos(pauseNs);
-      }
-    }
-    links.values().forEach(PeerLink::discardFrame);
-  }
-
-  /** Handles socket events, and waits for one if there is nothing to send. */
-  private void pollSockets() {
-    idle.set(scheduler.isEmpty());
-    if (scheduler.isEmpty() && pendingLinks.isEmpty() && !ioLoop.isShuttingDown()) {
-      ioLoop.run(0);
-    } else {
-      ioLoop.runNow();
-    }
-    idle.set(false);
   }
 }

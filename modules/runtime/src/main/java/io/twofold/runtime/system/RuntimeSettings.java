@@ -22,7 +22,7 @@ public final class RuntimeSettings {
   public static final Setting<Integer> BATCH_INTERVAL_US =
       Setting.ofCount(
           "batch_interval_us",
-          1_500,
+          1_000,
           "Microseconds for which a fully loaded event loop collects work. It waits less at less load.");
   public static final Setting<Integer> NETWORK_INTERVAL_US =
       Setting.ofCount(

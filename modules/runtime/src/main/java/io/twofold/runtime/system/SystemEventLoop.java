@@ -1,5 +1,8 @@
 package io.twofold.runtime.system;
 
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Timer;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
@@ -10,50 +13,52 @@ import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.LockSupport;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.MpscUnboundedArrayQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An event loop on its own thread. An iteration runs tasks, messages, timers and end-of-iteration
- * tasks, in that order, and then flushes the outbox.
+ * An event loop that a {@link LoopThread} runs. An iteration runs tasks, messages, timers and
+ * end-of-iteration tasks, in that order, and then flushes the outbox.
+ *
+ * <p>Only the owning thread passes the loop on to another, between iterations. That volatile write
+ * publishes the state of everything that runs on the loop.
  */
 final class SystemEventLoop implements EventLoop {
   private static final long NS_PER_MS = 1_000_000;
-  private static final long ORIGIN_NS = System.nanoTime();
+
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private final int nodeId;
   private final Dispatcher dispatcher;
   private final Outbox outbox;
-  private final Pacer pacer;
-  private final Thread thread;
+  private final Timer longIterationTimer;
   private final Inbox inbox = new Inbox();
   private final Inbox.Receiver receiver = this::deliver;
   // Each producer bounds its own tasks by admission control; refusing one would lose a callback.
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final ArrayDeque<Runnable> iterationEndTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(SECURE_RANDOM.nextLong());
-  private final AtomicBoolean idle = new AtomicBoolean();
-  private final AtomicLong busyNs = new AtomicLong();
-  private long nowMs = readClockNs() / NS_PER_MS;
-  private final TimerWheel timers = new TimerWheel(nowMs);
-  private volatile boolean stopped;
 
-  SystemEventLoop(
-      int nodeId,
-      Dispatcher dispatcher,
-      Outbox outbox,
-      long batchIntervalNs,
-      ThreadFactory threads) {
+  private final AtomicLong busyNs = new AtomicLong();
+  private long nowMs = LoopThread.readClockNs() / NS_PER_MS;
+  private final TimerWheel timers = new TimerWheel(nowMs);
+  private volatile @Nullable LoopThread owner;
+  private volatile @Nullable LoopThread nextOwner;
+
+  /**
+   * The thread that is in an iteration, or null. Another thread may read a stale value, but never
+   * itself.
+   */
+  private @Nullable Thread runningThread;
+
+  SystemEventLoop(int nodeId, Dispatcher dispatcher, Outbox outbox, Timer longIterationTimer) {
     this.nodeId = nodeId;
     this.dispatcher = dispatcher;
     this.outbox = outbox;
-    this.pacer = Pacer.forBusyTime(batchIntervalNs, readClockNs());
-    this.thread = threads.newThread(this::run);
+    this.longIterationTimer = longIterationTimer;
   }
 
   @Override
@@ -106,51 +111,63 @@ final class SystemEventLoop implements EventLoop {
     return dispatcher.register(address, this, handler);
   }
 
-  Thread getThread() {
-    return thread;
-  }
-
   Inbox getInbox() {
     return inbox;
   }
 
-  /** Returns the current least time between iterations. Thread-safe. */
-  long getIntervalNs() {
-    return pacer.getIntervalNs();
+  /** Returns the time spent in iterations. Thread-safe. */
+  long getBusyNs() {
+    return busyNs.get();
   }
 
-  double getBusySeconds() {
-    return busyNs.get() / 1e9;
+  /** Has the loop move to {@code thread} before its next iteration. */
+  void assignTo(LoopThread thread) {
+    nextOwner = thread;
+    if (owner == null) {
+      owner = thread;
+    } else if (!isOwnedBy(thread)) {
+      wakeUp();
+    }
   }
 
-  /** Wakes the loop if it has run out of work, but not if it is only pacing itself. */
+  boolean isOwnedBy(LoopThread thread) {
+    return thread.equals(owner);
+  }
+
   void wakeUp() {
-    if (idle.get() && idle.compareAndSet(true, false)) {
-      LockSupport.unpark(thread);
+    requireNonNull(owner).wakeUp();
+  }
+
+  /** Returns the time of the next iteration, or 0 if it is due. Called by the owner. */
+  long findNextWorkNs() {
+    boolean isDue = !tasks.isEmpty() || !inbox.isEmpty() || !isOwnedBy(requireNonNull(nextOwner));
+    return isDue ? 0 : timers.findNextTickMs() * NS_PER_MS;
+  }
+
+  /** Does the work that is due, or passes the loop on. Called by the owner. */
+  void runIteration() {
+    LoopThread assigned = requireNonNull(nextOwner);
+    if (!isOwnedBy(assigned)) {
+      owner = assigned;
+      assigned.wakeUp();
+      return;
+    }
+    long startNs = LoopThread.readClockNs();
+    if (findNextWorkNs() > startNs) {
+      return;
+    }
+    nowMs = startNs / NS_PER_MS;
+    runningThread = Thread.currentThread();
+    runDueWork();
+    runningThread = null;
+    long durationNs = LoopThread.readClockNs() - startNs;
+    busyNs.lazySet(busyNs.get() + durationNs);
+    if (durationNs > NS_PER_MS) {
+      longIterationTimer.record(durationNs, TimeUnit.NANOSECONDS);
     }
   }
 
-  void stop() {
-    stopped = true;
-    LockSupport.unpark(thread);
-  }
-
-  private void run() {
-    while (!stopped) {
-      long startNs = readClockNs();
-      nowMs = startNs / NS_PER_MS;
-      runIteration();
-      long endNs = readClockNs();
-      busyNs.lazySet(busyNs.get() + endNs - startNs);
-      long pauseNs = startNs + pacer.recordIteration(endNs - startNs, endNs) - endNs;
-      if (pauseNs > 0) {
-        LockSupport.parkNanos(pauseNs);
-      }
-      awaitWork();
-    }
-  }
-
-  private void runIteration() {
+  private void runDueWork() {
     int taskCount = tasks.size();
     for (int i = 0; i < taskCount; i++) {
       tasks.remove().run();
@@ -170,30 +187,11 @@ final class SystemEventLoop implements EventLoop {
     }
   }
 
-  private void awaitWork() {
-    if (hasWork()) {
-      return;
-    }
-    idle.set(true);
-    if (!hasWork()) {
-      LockSupport.parkNanos(timers.findNextTickMs() * NS_PER_MS - readClockNs());
-    }
-    idle.set(false);
-  }
-
-  private boolean hasWork() {
-    return stopped || !tasks.isEmpty() || !inbox.isEmpty();
-  }
-
   private boolean isOnLoop() {
-    return Thread.currentThread().equals(thread);
+    return Thread.currentThread().equals(runningThread);
   }
 
   private void checkOnLoop() {
     Invariants.check(isOnLoop(), "only execute and register are called from other threads");
-  }
-
-  private static long readClockNs() {
-    return System.nanoTime() - ORIGIN_NS;
   }
 }

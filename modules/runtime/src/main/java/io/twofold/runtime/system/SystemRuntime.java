@@ -3,10 +3,12 @@ package io.twofold.runtime.system;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
+import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.Witness;
 import java.io.IOException;
@@ -73,8 +75,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
       this(clusterId, nodeId, bindHost, peerPort, dataDirectory, loopCount, meters, settings, null);
     }
 
-    long getBatchIntervalNs() {
-      return TimeUnit.MICROSECONDS.toNanos(settings.get(RuntimeSettings.BATCH_INTERVAL_US));
+    long getIntervalNs(Setting<Integer> microseconds) {
+      return TimeUnit.MICROSECONDS.toNanos(settings.get(microseconds));
     }
   }
 
@@ -83,6 +85,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final Witness witness;
   private final SystemDisk disk;
   private final PeerTransport transport;
+  private final LoopScheduler scheduler;
   private final List<SystemEventLoop> systemLoops = new ArrayList<>();
   private final List<EventLoop> loops = Collections.unmodifiableList(systemLoops);
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
@@ -97,20 +100,20 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     disk.lock();
     Counter dropCounter = options.meters.counter("twofold.network.drops");
     Dispatcher dispatcher = new Dispatcher(dropCounter);
-    this.transport =
-        new PeerTransport(
-            options, dispatcher, createWorker("resolver", 2), createThreadFactory("network"));
-    ThreadFactory loopThreads = createThreadFactory("loop");
+    this.transport = new PeerTransport(options, dispatcher, createWorker("resolver", 2));
+    Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
     for (int i = 0; i < options.loopCount; i++) {
       Outbox outbox = new Outbox(options.nodeId, dispatcher, transport, dropCounter);
       SystemEventLoop loop =
-          new SystemEventLoop(
-              options.nodeId, dispatcher, outbox, options.getBatchIntervalNs(), loopThreads);
-      FunctionCounter.builder("twofold.loop.busy.seconds", loop, SystemEventLoop::getBusySeconds)
+          new SystemEventLoop(options.nodeId, dispatcher, outbox, longIterationTimer);
+      FunctionCounter.builder(
+              "twofold.loop.busy.seconds", loop, measured -> measured.getBusyNs() / 1e9)
           .tag("loop", Integer.toString(i))
           .register(options.meters);
       systemLoops.add(loop);
     }
+    this.scheduler =
+        new LoopScheduler(systemLoops, transport, options, createThreadFactory("loop"));
   }
 
   /** Starts a runtime whose {@link #halt} ends the process with {@link #HALT_EXIT_STATUS}. */
@@ -122,13 +125,14 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   public static SystemRuntime start(Options options, Consumer<Throwable> haltHandler)
       throws IOException {
     SystemRuntime runtime = new SystemRuntime(options, haltHandler);
+    runtime.scheduler.getThreads().forEach(loopThread -> loopThread.thread.start());
     try {
-      runtime.peerPort = runtime.transport.start();
+      runtime.peerPort = runtime.transport.listen();
     } catch (IOException e) {
       runtime.close();
       throw e;
     }
-    runtime.systemLoops.forEach(loop -> loop.getThread().start());
+
     return runtime;
   }
 
@@ -188,19 +192,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   @Override
   public Executor createBatchWorker(String name) {
+    // Less than a loop's interval, so that a worker that one thread feeds is ready for each batch.
+    long maxIntervalNs = options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US) * 2 / 3;
     ExecutorService worker =
-        new PacedWorker(createThreadFactory(name), this::computeWorkerIntervalNs);
+        new PacedWorker(
+            createThreadFactory(name), () -> (long) (scheduler.getPace() * maxIntervalNs));
     workers.add(worker);
     return worker;
-  }
-
-  /** Two thirds of the loops' mean interval, because each of several loops feeds a worker. */
-  private long computeWorkerIntervalNs() {
-    long sumNs = 0;
-    for (SystemEventLoop loop : systemLoops) {
-      sumNs += loop.getIntervalNs();
-    }
-    return sumNs / systemLoops.size() * 2 / 3;
   }
 
   @Override
@@ -245,10 +243,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     closed = true;
     stopThreads();
     try (disk) {
-      for (SystemEventLoop loop : systemLoops) {
-        loop.getThread().join(CLOSE_TIMEOUT.toMillis());
+      for (LoopThread loopThread : scheduler.getThreads()) {
+        loopThread.thread.join(CLOSE_TIMEOUT.toMillis());
       }
-      transport.getThread().join(CLOSE_TIMEOUT.toMillis());
       for (ExecutorService worker : workers) {
         worker.awaitTermination(CLOSE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
       }
@@ -260,9 +257,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   private void stopThreads() {
-    systemLoops.forEach(SystemEventLoop::stop);
+    scheduler.getThreads().forEach(LoopThread::stop);
     workers.forEach(ExecutorService::shutdown);
-    transport.stop();
   }
 
   private ThreadFactory createThreadFactory(String name) {

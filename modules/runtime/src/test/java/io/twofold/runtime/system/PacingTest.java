@@ -10,12 +10,17 @@ class PacingTest {
   private static final long SECOND_NS = 1_000_000_000;
 
   @Test
-  void pacesOnlyWhileTheEventRateIsHigh() {
-    Pacer pacer = Pacer.forMessageRate(250_000, 0);
+  void pacesOnlyWhileTheThreadIsBusy() {
+    Pacer pacer = new Pacer(0);
 
-    assertThat(pacer.recordIteration(1_000, SECOND_NS)).isZero();
-    assertThat(pacer.recordIteration(300_000, 2 * SECOND_NS)).isEqualTo(250_000);
-    assertThat(pacer.recordIteration(1, 3 * SECOND_NS)).isZero();
+    pacer.recordIteration(SECOND_NS / 10, SECOND_NS);
+    assertThat(pacer.getPace()).isZero();
+    for (int second = 2; second < 20; second++) {
+      pacer.recordIteration(SECOND_NS * 3 / 4, second * SECOND_NS);
+    }
+    assertThat(pacer.getPace()).isBetween(0.99, 1.0);
+    pacer.recordIteration(1, 20 * SECOND_NS);
+    assertThat(pacer.getPace()).isZero();
   }
 
   @Test

@@ -19,8 +19,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -51,7 +53,7 @@ class SystemRuntimeTest {
 
     Received message = received.take();
     assertThat(message.senderNodeId).isEqualTo(1);
-    assertThat(message.threadName).isEqualTo("loop-1");
+    assertThat(message.threadName).startsWith("loop-");
     assertThat(message.payload).containsExactly(1, 2, 3);
   }
 
@@ -168,31 +170,41 @@ class SystemRuntimeTest {
   }
 
   @Test
-  void dropsMessagesForALoopThatIsStuck() throws Exception {
-    SystemRuntime runtime = startNode(1);
-    CompletableFuture<Void> resume = new CompletableFuture<>();
-    CompletableFuture<Void> stuck = new CompletableFuture<>();
-    runtime
-        .loops()
-        .get(1)
-        .execute(
-            () -> {
-              stuck.complete(null);
-              resume.join();
-            });
-    stuck.get();
+  void dropsMessagesForALoopThatIsStuck() {
+    Inbox inbox = new Inbox();
     byte[] payload = new byte[8 << 20];
-    Counter drops = runtime.meters().counter("twofold.network.drops");
 
-    int sentCount = 0;
-    for (; drops.count() == 0; sentCount++) {
-      send(runtime, 1, payload);
-      CompletableFuture.runAsync(() -> {}, runtime.loops().getFirst()).get();
+    int acceptedCount = 0;
+    while (inbox.offer(1, ADDRESS, payload, 0, payload.length)) {
+      acceptedCount++;
     }
-    resume.complete(null);
 
-    assertThat(sentCount).isBetween(16, 20);
-    assertThat(received.take().payload).hasSameSizeAs(payload);
+    List<Integer> lengths = new ArrayList<>();
+    inbox.drainTo((_, _, reader) -> lengths.add(reader.remaining()));
+    assertThat(acceptedCount).isBetween(15, 19);
+    assertThat(lengths).hasSize(acceptedCount).containsOnly(payload.length);
+    assertThat(inbox.offer(1, ADDRESS, payload, 0, payload.length)).isTrue();
+  }
+
+  @Test
+  void runsEveryTaskInOrderWhileALoopMovesBetweenThreads() throws Exception {
+    EventLoop loop = startNode(1).loops().getFirst();
+    List<Integer> executed = new ArrayList<>();
+    int taskCount = 0;
+
+    for (boolean isBusy : List.of(false, true, false, true)) {
+      // Tasks that block count as load, which moves the loop off the network thread.
+      while (isBusy
+          == CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), loop)
+              .get()
+              .equals("loop-0")) {
+        int number = taskCount++;
+        loop.execute(() -> executed.add(number));
+        (isBusy ? loop : (Executor) Runnable::run).execute(() -> LockSupport.parkNanos(10_000_000));
+      }
+    }
+
+    assertThat(executed).isSorted().hasSize(taskCount);
   }
 
   @Test

@@ -1,0 +1,93 @@
+package io.twofold.runtime.system;
+
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * The threads of a node's event loops. It measures the loops' load and moves them between threads
+ * as its {@link LoopBalancer} decides. Runs on the network thread, except where noted.
+ */
+final class LoopScheduler {
+  private static final long WINDOW_NS = 50_000_000;
+
+  private final List<SystemEventLoop> loops;
+  private final List<LoopThread> threads = new ArrayList<>();
+  private final LoopBalancer balancer;
+  private final long[] loopBusyNsAtWindowStart;
+  private long socketBusyNsAtWindowStart;
+  private long windowStartNs = LoopThread.readClockNs();
+  private volatile int threadCount;
+
+  LoopScheduler(
+      List<SystemEventLoop> loops,
+      PeerTransport transport,
+      SystemRuntime.Options options,
+      ThreadFactory threadFactory) {
+    this.loops = loops;
+    this.balancer = new LoopBalancer(loops.size());
+    this.loopBusyNsAtWindowStart = new long[loops.size()];
+    this.threadCount = balancer.getThreadCount();
+    threads.add(new NetworkThread(loops, this, transport, options, threadFactory));
+    for (int index = 0; index < loops.size(); index++) {
+      threads.add(
+          new LoopThread(
+              loops, options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US), threadFactory));
+    }
+    assignLoops();
+    Gauge.builder("twofold.loop.threads", () -> threadCount).register(options.meters());
+  }
+
+  /** Returns all threads, whether they are in use or not. Thread-safe. */
+  List<LoopThread> getThreads() {
+    return threads;
+  }
+
+  /** Returns whether the loops run on other threads than the network thread. */
+  boolean hasLoopThreads() {
+    return threadCount > 1;
+  }
+
+  /**
+   * Returns the mean {@linkplain Pacer#getPace pace} of the threads that run loops. Thread-safe.
+   */
+  double getPace() {
+    int count = threadCount;
+    int firstIndex = count > 1 ? 1 : 0;
+    double sum = 0;
+    for (int index = firstIndex; index < count; index++) {
+      sum += threads.get(index).pacer.getPace();
+    }
+    return sum / (count - firstIndex);
+  }
+
+  /** Returns when an idle network thread must wake to measure the other threads. */
+  long findNextRebalanceNs() {
+    return hasLoopThreads() ? windowStartNs + WINDOW_NS : Long.MAX_VALUE;
+  }
+
+  void rebalanceIfDue(long socketBusyNs, long nowNs) {
+    double elapsedNs = (double) (nowNs - windowStartNs);
+    if (elapsedNs < WINDOW_NS) {
+      return;
+    }
+    double[] loopLoads = new double[loops.size()];
+    for (int index = 0; index < loopLoads.length; index++) {
+      long busyNs = loops.get(index).getBusyNs();
+      loopLoads[index] = (busyNs - loopBusyNsAtWindowStart[index]) / elapsedNs;
+      loopBusyNsAtWindowStart[index] = busyNs;
+    }
+    balancer.rebalance((socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs, loopLoads);
+    socketBusyNsAtWindowStart = socketBusyNs;
+    windowStartNs = nowNs;
+    threadCount = balancer.getThreadCount();
+    assignLoops();
+  }
+
+  private void assignLoops() {
+    for (int index = 0; index < loops.size(); index++) {
+      loops.get(index).assignTo(threads.get(balancer.getThreadIndex(index)));
+    }
+  }
+}

@@ -7,6 +7,9 @@ import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Retention;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.storage.Directories;
 import io.twofold.storage.KeyValue;
@@ -81,7 +84,7 @@ public final class BackupWriter {
   private Manifest writeFiles(Executor executor) throws IOException {
     for (ViewAddress view : cut.views()) {
       if (view.shard().role() == Role.COORDINATOR) {
-        reader.readKeyspace(view, CoordinatorKeys.COMMIT_RECORD, this::addCommitRecord);
+        readTransientLog(view, CoordinatorKeys.COMMIT_RECORD).forEach(this::addCommitRecord);
         reader.readKeyspace(view, CoordinatorKeys.RETENTION, this::addRetention);
       }
     }
@@ -103,13 +106,23 @@ public final class BackupWriter {
     return manifest;
   }
 
-  private void addCommitRecord(KeyValue entry) {
-    CommitRecord commit = CommitRecord.decode(entry.key(), entry.value());
-    for (CommitRecord.Vote vote : commit.votes()) {
-      committedVotes
-          .computeIfAbsent(vote.participant(), _ -> new HashMap<>())
-          .put(commit.attempt(), vote.token());
-    }
+  private List<ReplicatedStore.Entry> readTransientLog(ViewAddress view, byte keyspace)
+      throws IOException {
+    List<ReplicatedStore.Entry> entries = new ArrayList<>();
+    reader.readKeyspace(
+        view,
+        keyspace,
+        entry -> entries.add(new ReplicatedStore.Entry(entry.key(), entry.value())));
+    return TransientLog.decodeRecords(keyspace, entries);
+  }
+
+  private void addCommitRecord(ReplicatedStore.Entry entry) {
+    CommitRecord commit = CommitRecord.decode(entry);
+    commit.forEachVote(
+        (participant, token) ->
+            committedVotes
+                .computeIfAbsent(participant, _ -> new HashMap<>())
+                .put(commit.getAttempt(), token));
   }
 
   /** Keeps the highest watermark, since below it some shard may have dropped outcomes (R17). */
@@ -140,8 +153,16 @@ public final class BackupWriter {
     Map<AttemptId, byte[]> votes = committedVotes.getOrDefault(shard, Map.of());
     try (DataFileWriter file = new DataFileWriter(directory, shard)) {
       switch (shard.role()) {
-        case ROW -> copySettled(view, new RowSettlement(cut.catalog(), votes), file);
-        case DOCUMENT -> copySettled(view, new DocumentSettlement(cut.catalog(), votes), file);
+        case ROW -> {
+          RowSettlement settlement = new RowSettlement(cut.catalog(), votes);
+          readTransientLog(view, RowKeys.PREPARE_KEYSPACE).forEach(settlement::addPrepared);
+          copySettled(view, settlement, file);
+        }
+        case DOCUMENT -> {
+          DocumentSettlement settlement = new DocumentSettlement(cut.catalog(), votes);
+          reader.readKeyspace(view, settlement.getPreparedKeyspace(), settlement::addPrepared);
+          copySettled(view, settlement, file);
+        }
         case COORDINATOR -> {
           reader.readKeyspace(view, CoordinatorKeys.TIMED_OUTCOME, file::write);
           reader.readKeyspace(view, CoordinatorKeys.PERMANENT_OUTCOME, file::write);
@@ -157,7 +178,6 @@ public final class BackupWriter {
   /** Writes the stored keys merged with those that exist only in prepared attempts. */
   private void copySettled(ViewAddress view, ShardSettlement settlement, DataFileWriter file)
       throws IOException {
-    reader.readKeyspace(view, settlement.getPreparedKeyspace(), settlement::addPrepared);
     TreeSet<ByteKey> changedKeys = new TreeSet<>(settlement.getChangedKeys());
     reader.readKeyspace(
         view,

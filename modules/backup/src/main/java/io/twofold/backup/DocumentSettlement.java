@@ -28,8 +28,7 @@ final class DocumentSettlement implements ShardSettlement {
     this.committedVotes = committedVotes;
   }
 
-  @Override
-  public int getPreparedKeyspace() {
+  int getPreparedKeyspace() {
     return DocumentFormat.ATTACHMENT_KEYSPACE;
   }
 
@@ -38,8 +37,7 @@ final class DocumentSettlement implements ShardSettlement {
     return DocumentFormat.BODY_KEYSPACE;
   }
 
-  @Override
-  public void addPrepared(KeyValue entry) {
+  void addPrepared(KeyValue entry) {
     ByteKey key = DocumentFormat.toDocumentKey(entry.key());
     DocumentFormat.Attachment attachment = DocumentFormat.Attachment.decode(entry.value());
     Intent intent = Intent.decode(attachment.bytes());

@@ -1,12 +1,12 @@
 package io.twofold.backup;
 
 import io.twofold.model.Catalog;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.PreparedWrite;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
-import io.twofold.storage.KeyValue;
 import io.twofold.transaction.AttemptId;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,17 +29,12 @@ final class RowSettlement implements ShardSettlement {
   }
 
   @Override
-  public int getPreparedKeyspace() {
-    return RowKeys.PREPARE_KEYSPACE;
-  }
-
-  @Override
   public int getValueKeyspace() {
     return RowKeys.ROW_KEYSPACE;
   }
 
-  @Override
-  public void addPrepared(KeyValue entry) {
+  /** Takes a prepare record. All must precede the first {@link #settleValue}. */
+  void addPrepared(ReplicatedStore.Entry entry) {
     for (PreparedWrite write : PreparedWrite.decodeAll(entry.key(), entry.value())) {
       if (Arrays.equals(write.getVoteToken(), committedVotes.get(write.getAttempt()))) {
         writesByKey.computeIfAbsent(write.getRowKey(), _ -> new ArrayList<>()).add(write);

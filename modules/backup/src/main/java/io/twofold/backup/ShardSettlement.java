@@ -1,7 +1,6 @@
 package io.twofold.backup;
 
 import io.twofold.runtime.ByteKey;
-import io.twofold.storage.KeyValue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -10,14 +9,9 @@ import org.jspecify.annotations.Nullable;
  * its prepared attempts that the cut's commit records name.
  */
 interface ShardSettlement {
-  /** Returns the keyspace of prepared attempts. */
-  int getPreparedKeyspace();
 
   /** Returns the keyspace of committed values. */
   int getValueKeyspace();
-
-  /** Takes note of a record of the prepared keyspace, before any value is settled. */
-  void addPrepared(KeyValue entry);
 
   /** Returns the keys that committed attempts have still to change, whether stored or not. */
   Set<ByteKey> getChangedKeys();

@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import io.twofold.coordinator.Calls.Call;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * Limits the one-shot transactions that run at once, and queues the others before they take a lock.
@@ -24,6 +25,7 @@ final class Admission {
   /** For each tick of the window, the transactions that started in it and still run. */
   private final int[] runningCounts = new int[WINDOW_TICKS];
 
+  private IntConsumer queueListener = _ -> {};
   private long tick;
   private int runningCount;
 
@@ -31,6 +33,15 @@ final class Admission {
   Admission(int limit, Consumer<Call> starter) {
     this.limit = limit;
     this.starter = starter;
+  }
+
+  void setQueueListener(IntConsumer listener) {
+    queueListener = listener;
+  }
+
+  void clearQueue() {
+    queueListener.accept(-queue.size());
+    queue.clear();
   }
 
   int getQueueLength() {
@@ -48,6 +59,7 @@ final class Admission {
       call.wasQueued = true;
       queue.addLast(call);
     }
+    queueListener.accept(1);
     return false;
   }
 
@@ -72,6 +84,7 @@ final class Admission {
 
   void startQueuedCalls() {
     for (int freeCount = limit - runningCount; freeCount > 0 && !queue.isEmpty(); freeCount--) {
+      queueListener.accept(-1);
       starter.accept(queue.removeFirst());
     }
   }

@@ -10,8 +10,10 @@ import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.Preloading;
 import io.twofold.transaction.AttemptId;
-import io.twofold.transaction.Command;
+import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -36,6 +38,8 @@ final class Attempt {
     /** A participant is asked to prepare. This is called once for each such participant. */
     void onPreparing();
 
+    void onVoted(ShardId participant);
+
     /** All operations ran and are confirmed. After the last step, all writes are prepared. */
     void onStepSucceeded(List<ShardResult> results);
 
@@ -56,22 +60,6 @@ final class Attempt {
     ENDED
   }
 
-  /** The attempt's state on one participant. */
-  private static final class Branch {
-    final ShardId participant;
-    byte[] lockToken = ParticipantRequest.NO_TOKEN;
-    byte[] voteToken = ParticipantRequest.NO_TOKEN;
-    boolean hasWritten;
-    boolean hasRead;
-    List<Command> commands = List.of();
-    List<byte[]> results = List.of();
-    boolean hasWithheldResults;
-
-    Branch(ShardId participant) {
-      this.participant = participant;
-    }
-  }
-
   final AttemptId id;
   final long createdAtMs;
   private final long startTimeMs;
@@ -79,7 +67,8 @@ final class Attempt {
   private final ParticipantLinks links;
   private final ByteBudget.Account resultMemory;
   private final Listener listener;
-  private final List<Branch> branches = new ArrayList<>(4);
+  private final List<Enlistment> enlistments = new ArrayList<>(4);
+  private final CommitRecord commitRecord;
 
   private Phase phase = Phase.IDLE;
   private Work work = Work.NONE;
@@ -87,7 +76,8 @@ final class Attempt {
   private long deadlineMs;
   private long catalogVersion;
   private int requestNumber;
-  private @Nullable Round round;
+  private int awaitedCount;
+  private @Nullable ResendTimer resendTimer;
   private boolean isStepConfirmed;
 
   /**
@@ -110,6 +100,7 @@ final class Attempt {
       ByteBudget.Account resultMemory,
       Listener listener) {
     this.id = id;
+    this.commitRecord = new CommitRecord(id);
     this.createdAtMs = loop.nowMs();
     this.startTimeMs = startTimeMs;
     this.loop = loop;
@@ -133,23 +124,23 @@ final class Attempt {
   void onResponse(ParticipantResponse response) {
     switch (response) {
       case ParticipantResponse.Executed executed -> {
-        int index = markAnswered(executed.participant(), executed.requestNumber());
-        if (index != Round.NOT_AWAITED) {
-          onExecuted(branches.get(index), executed);
+        Enlistment enlistment = markAnswered(executed.participant(), executed.requestNumber());
+        if (enlistment != null) {
+          onExecuted(enlistment, executed);
           advanceIfAnswered();
         }
       }
       case ParticipantResponse.Confirmed confirmed -> {
-        int index = markAnswered(confirmed.participant(), confirmed.requestNumber());
-        if (index != Round.NOT_AWAITED) {
-          if (branches.get(index).hasWithheldResults) {
-            branches.get(index).results = confirmed.results();
+        Enlistment enlistment = markAnswered(confirmed.participant(), confirmed.requestNumber());
+        if (enlistment != null) {
+          if (enlistment.hasWithheldResults) {
+            enlistment.results = confirmed.results();
           }
           advanceIfAnswered();
         }
       }
       case ParticipantResponse.Refused refused -> {
-        if (markAnswered(refused.participant(), refused.requestNumber()) != Round.NOT_AWAITED) {
+        if (markAnswered(refused.participant(), refused.requestNumber()) != null) {
           listener.onRefused(refused.error());
         }
       }
@@ -166,14 +157,22 @@ final class Attempt {
   void onTick() {
     if (phase == Phase.AWAITING_LEADERS) {
       executeIfLeadersAreKnown();
-    } else if (round != null) {
-      checkRound(round);
+    } else if (awaitedCount > 0) {
+      checkRound();
     }
+  }
+
+  /** Reads what a vote or the commit uses, for {@link Preloading}. */
+  int preload() {
+    return commitRecord.preload()
+        + (enlistments.isEmpty()
+            ? 0
+            : (int) (enlistments.getFirst().lockToken + enlistments.getLast().lockToken));
   }
 
   /** Returns the names of the shards that have not answered the running step. */
   List<String> listAwaitedShards() {
-    return round == null ? List.of() : round.listAwaited().stream().map(ShardId::toString).toList();
+    return listAwaited().stream().map(ShardId::toString).toList();
   }
 
   /** Ends the attempt with the intention to commit, and returns the record to log. */
@@ -182,20 +181,21 @@ final class Attempt {
         phase == Phase.IDLE && isLastStep && rejection == null,
         "only a fully voted attempt commits");
     phase = Phase.ENDED;
-    List<CommitRecord.Vote> votes = new ArrayList<>(branches.size());
-    for (Branch branch : branches) {
-      if (branch.voteToken.length > 0) {
-        votes.add(new CommitRecord.Vote(branch.participant, branch.voteToken));
-      }
-    }
-    return new CommitRecord(id, votes);
+    return commitRecord;
+  }
+
+  CommitRecord getCommitRecord() {
+    return commitRecord;
   }
 
   /** Releases the locks of the participants that a durable commit record does not list. */
   void releaseNonVoters() {
-    for (Branch branch : branches) {
-      if (branch.voteToken.length == 0) {
-        links.send(branch.participant, new ParticipantRequest.Abort(id));
+    if (commitRecord.getVoteCount() == enlistments.size()) {
+      return;
+    }
+    for (Enlistment enlistment : enlistments) {
+      if (!enlistment.hasVoted) {
+        links.send(enlistment.participant, new ParticipantRequest.Abort(id));
       }
     }
   }
@@ -212,16 +212,17 @@ final class Attempt {
   void abort() {
     if (phase != Phase.ENDED) {
       phase = Phase.ENDED;
-      round = null;
-      for (Branch branch : branches) {
-        links.send(branch.participant, new ParticipantRequest.Abort(id));
+      awaitedCount = 0;
+      for (Enlistment enlistment : enlistments) {
+        links.send(enlistment.participant, new ParticipantRequest.Abort(id));
       }
     }
   }
 
   private void executeIfLeadersAreKnown() {
+    List<Work.Part> parts = work.listParts();
     boolean allAvailable = true;
-    for (Work.Part part : work.parts()) {
+    for (Work.Part part : parts) {
       Availability availability = links.getAvailability(part.shard());
       if (availability != Availability.AVAILABLE) {
         if (availability == Availability.UNAVAILABLE || loop.nowMs() >= deadlineMs) {
@@ -232,19 +233,19 @@ final class Attempt {
       }
     }
     if (allAvailable) {
-      execute();
+      execute(parts);
     }
   }
 
-  private void execute() {
-    for (Work.Part part : work.parts()) {
-      Branch branch = findBranch(part.shard());
-      if (branch == null) {
-        branch = new Branch(part.shard());
-        branches.add(branch);
+  private void execute(List<Work.Part> parts) {
+    for (Work.Part part : parts) {
+      Enlistment enlistment = requestNumber == 0 ? null : findEnlistment(part.shard());
+      if (enlistment == null) {
+        enlistment = new Enlistment(part.shard());
+        enlistments.add(enlistment);
       }
-      branch.commands = part.commands();
-      branch.hasWritten |= part.writes();
+      enlistment.part = part;
+      enlistment.hasWritten |= part.writes();
     }
     isStepConfirmed = false;
     startRound(Phase.EXECUTING);
@@ -253,60 +254,73 @@ final class Attempt {
   private void startRound(Phase roundPhase) {
     phase = roundPhase;
     requestNumber++;
-    round = new Round(links, branches.size());
-    for (int index = 0; index < branches.size(); index++) {
-      Branch branch = branches.get(index);
+    resendTimer = new ResendTimer(loop.nowMs());
+    for (Enlistment enlistment : enlistments) {
       boolean takesPart =
           phase == Phase.CONFIRMING
-              ? branch.hasRead || branch.hasWithheldResults
-              : !branch.commands.isEmpty() || getMode(branch) == Mode.PREPARE;
+              ? enlistment.hasRead || enlistment.hasWithheldResults
+              : enlistment.part != null || getMode(enlistment) == Mode.PREPARE;
       if (takesPart) {
-        if (phase == Phase.EXECUTING && getMode(branch) == Mode.PREPARE) {
+        if (phase == Phase.EXECUTING && getMode(enlistment) == Mode.PREPARE) {
           listener.onPreparing();
         }
-        round.send(index, branch.participant, createRequest(index));
+        enlistment.isAwaited = true;
+        awaitedCount++;
+        links.send(enlistment.participant, createRequest(enlistment));
       }
     }
     advanceIfAnswered();
   }
 
-  private ParticipantRequest createRequest(int branchIndex) {
-    Branch branch = branches.get(branchIndex);
+  private Message createRequest(Enlistment enlistment) {
     if (phase == Phase.CONFIRMING) {
       return new ParticipantRequest.Confirm(
-          id, requestNumber, branch.lockToken, branch.hasWithheldResults && rejection == null);
+          id,
+          requestNumber,
+          enlistment.lockToken,
+          enlistment.hasWithheldResults && rejection == null);
     }
     int timeoutMs = (int) Math.max(1, deadlineMs - loop.nowMs());
-    return new ParticipantRequest.Execute(
-        id,
-        requestNumber,
-        branch.lockToken,
-        getMode(branch),
-        startTimeMs,
-        catalogVersion,
-        timeoutMs,
-        branch.commands,
-        listener.isPreemptible());
+    ParticipantRequest.Execute header =
+        new ParticipantRequest.Execute(
+            id,
+            requestNumber,
+            enlistment.lockToken,
+            getMode(enlistment),
+            startTimeMs,
+            catalogVersion,
+            timeoutMs,
+            List.of(),
+            listener.isPreemptible());
+    return writer -> {
+      header.encodeHeader(writer);
+      enlistment.encodeCommands(writer);
+    };
   }
 
-  private Mode getMode(Branch branch) {
-    if (isLastStep && branch.hasWritten) {
+  private Mode getMode(Enlistment enlistment) {
+    if (isLastStep && enlistment.hasWritten) {
       return Mode.PREPARE;
     }
-    return branches.size() == 1 ? Mode.CONFIRM : Mode.LOCK;
+    return enlistments.size() == 1 ? Mode.CONFIRM : Mode.LOCK;
   }
 
-  private void onExecuted(Branch branch, ParticipantResponse.Executed executed) {
-    branch.lockToken = executed.lockToken();
-    branch.voteToken = executed.voteToken();
-    receiveResults(branch, executed);
-    Mode mode = getMode(branch);
+  private void onExecuted(Enlistment enlistment, ParticipantResponse.Executed executed) {
+    enlistment.lockToken = executed.lockToken();
+    if (executed.voteToken().length > 0) {
+      enlistment.hasVoted = true;
+      listener.onVoted(enlistment.participant);
+      commitRecord.addVote(enlistment.participant, executed.voteToken());
+    }
+    receiveResults(enlistment, executed);
+    Mode mode = getMode(enlistment);
     TransactionError error = executed.rejection();
-    boolean hasVoted = mode == Mode.PREPARE && error == null;
-    // A prepare makes earlier reads durable. Any other read is confirmed again in each later step.
-    branch.hasRead =
-        executed.needsConfirmation()
-            || (!hasVoted && (branch.hasRead || mode == Mode.CONFIRM || error != null));
+    // R12: a rejection reveals state, and what one step has confirmed, each later step confirms
+    // again.
+    boolean hasRevealedState = enlistment.hasRead || mode == Mode.CONFIRM || error != null;
+    // R13: a prepare makes reads durable, except for those that the participant reports.
+    boolean areReadsDurable = mode == Mode.PREPARE && error == null;
+    enlistment.hasRead = executed.needsConfirmation() || (hasRevealedState && !areReadsDurable);
     isStepConfirmed = mode == Mode.CONFIRM && !executed.needsConfirmation();
     if (error != null
         && (rejection == null || error.operationIndex() < rejection.operationIndex())) {
@@ -314,13 +328,11 @@ final class Attempt {
     }
   }
 
-  private void receiveResults(Branch branch, ParticipantResponse.Executed executed) {
-    long byteCount = 0;
-    for (byte[] result : executed.results()) {
-      byteCount += result.length;
-    }
-    branch.results = reserveResults(byteCount) ? executed.results() : List.of();
-    branch.hasWithheldResults = executed.withheldBytes() > 0;
+  private void receiveResults(Enlistment enlistment, ParticipantResponse.Executed executed) {
+    long byteCount = CommandResults.countBytes(executed.results());
+    enlistment.results =
+        byteCount > 0 && reserveResults(byteCount) ? executed.results() : List.of();
+    enlistment.hasWithheldResults = executed.withheldBytes() > 0;
     withheldBytes += executed.withheldBytes();
   }
 
@@ -338,7 +350,7 @@ final class Attempt {
   }
 
   private void advanceIfAnswered() {
-    if (!requireNonNull(round).isAnswered()) {
+    if (awaitedCount > 0) {
       return;
     }
     if (phase == Phase.CONFIRMING) {
@@ -354,17 +366,18 @@ final class Attempt {
       listener.onRefused(
           new TransactionError(
               ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node"));
-    } else if (withheldBytes > 0 || (!isStepConfirmed && hasReadAnywhere())) {
+    } else if (withheldBytes > 0 || hasUnconfirmedRead()) {
       startRound(Phase.CONFIRMING);
     } else {
       finishStep();
     }
   }
 
-  private boolean hasReadAnywhere() {
-    for (Branch branch : branches) {
-      if (branch.hasRead) {
-        return true;
+  /** Returns whether a read is not confirmed since the last lock was granted (R12, R13). */
+  private boolean hasUnconfirmedRead() {
+    for (Enlistment enlistment : enlistments) {
+      if (enlistment.hasRead) {
+        return !isStepConfirmed;
       }
     }
     return false;
@@ -372,7 +385,6 @@ final class Attempt {
 
   private void finishStep() {
     phase = Phase.IDLE;
-    round = null;
     List<ShardResult> results = takeResults();
     work = Work.NONE;
     if (rejection != null) {
@@ -384,22 +396,15 @@ final class Attempt {
 
   private List<ShardResult> takeResults() {
     List<ShardResult> results = new ArrayList<>();
-    for (Branch branch : branches) {
-      for (int i = 0; i < branch.results.size(); i++) {
-        if (branch.results.get(i).length > 0) {
-          results.add(
-              new ShardResult(branch.commands.get(i).operationIndex(), branch.results.get(i)));
-        }
-      }
-      branch.commands = List.of();
-      branch.results = List.of();
-      branch.hasWithheldResults = false;
+    for (Enlistment enlistment : enlistments) {
+      enlistment.drainResultsTo(results);
     }
     return results;
   }
 
-  private void checkRound(Round openRound) {
-    for (ShardId participant : openRound.listAwaited()) {
+  private void checkRound() {
+    List<ShardId> awaited = listAwaited();
+    for (ShardId participant : awaited) {
       if (links.getAvailability(participant) == Availability.UNAVAILABLE) {
         refuseAsUnavailable(participant);
         return;
@@ -413,7 +418,23 @@ final class Attempt {
         return;
       }
     }
-    openRound.resendIfDue(this::createRequest);
+    if (requireNonNull(resendTimer).restartIfDue(links, awaited)) {
+      for (Enlistment enlistment : enlistments) {
+        if (enlistment.isAwaited) {
+          links.resend(enlistment.participant, createRequest(enlistment));
+        }
+      }
+    }
+  }
+
+  private List<ShardId> listAwaited() {
+    List<ShardId> participants = new ArrayList<>(awaitedCount);
+    for (Enlistment enlistment : enlistments) {
+      if (enlistment.isAwaited && awaitedCount > 0) {
+        participants.add(enlistment.participant);
+      }
+    }
+    return participants;
   }
 
   private void refuseAsUnavailable(ShardId shard) {
@@ -421,16 +442,24 @@ final class Attempt {
         new TransactionError(ErrorCode.UNAVAILABLE, "shard " + shard + " has no reachable leader"));
   }
 
-  private int markAnswered(ShardId participant, int answeredRequestNumber) {
-    return round == null || answeredRequestNumber != requestNumber
-        ? Round.NOT_AWAITED
-        : round.markAnswered(participant);
+  /** Stops awaiting a participant, or returns null if that answer is not awaited. */
+  private @Nullable Enlistment markAnswered(ShardId participant, int answeredRequestNumber) {
+    Enlistment enlistment =
+        awaitedCount > 0 && answeredRequestNumber == requestNumber
+            ? findEnlistment(participant)
+            : null;
+    if (enlistment == null || !enlistment.isAwaited) {
+      return null;
+    }
+    enlistment.isAwaited = false;
+    awaitedCount--;
+    return enlistment;
   }
 
-  private @Nullable Branch findBranch(ShardId participant) {
-    for (int i = 0; i < branches.size(); i++) {
-      if (branches.get(i).participant.equals(participant)) {
-        return branches.get(i);
+  private @Nullable Enlistment findEnlistment(ShardId participant) {
+    for (int i = 0; i < enlistments.size(); i++) {
+      if (enlistments.get(i).participant.equals(participant)) {
+        return enlistments.get(i);
       }
     }
     return null;

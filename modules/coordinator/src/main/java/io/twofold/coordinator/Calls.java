@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloading;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,16 @@ final class Calls {
 
     CoordinatorRequest request() {
       return requireNonNull(request);
+    }
+
+    long getArrivalTimeMs() {
+      return deadlineMs - request().timeoutMs();
+    }
+
+    int preload() {
+      return request().fingerprint().length
+          + (key == null ? 0 : key.outcomeKey().length)
+          + Preloading.readHeader(responder);
     }
 
     void reply(CoordinatorReply reply) {

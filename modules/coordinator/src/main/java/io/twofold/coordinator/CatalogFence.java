@@ -37,7 +37,7 @@ final class CatalogFence {
   }
 
   boolean admits(Work work) {
-    return work.catalogVersion() >= minVersion || work.parts().isEmpty();
+    return work.catalogVersion() >= minVersion || work.isEmpty();
   }
 
   /**

@@ -2,108 +2,191 @@ package io.twofold.coordinator;
 
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
-import io.twofold.runtime.Invariants;
+import io.twofold.runtime.SequenceRing;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import io.twofold.transaction.inspection.InspectionOrder;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Phase two: resends each durable commit until all of its participants acknowledge it (R4). */
+/**
+ * Phase two: resends each durable commit until all of its participants acknowledge it (R4).
+ *
+ * <p>The commits for one participant are numbered, and it acknowledges ranges of numbers. The
+ * streams of different participants are independent, so one that is unreachable delays no other.
+ */
 final class CommitDelivery {
-  private record Delivery(CommitRecord commit, long term, long startTimeMs, Round round) {
-    ParticipantRequest createRequest(int voteIndex) {
-      return new ParticipantRequest.Commit(commit.attempt(), commit.votes().get(voteIndex).token());
+  /** Delivery numbers start with the term, so an acknowledgement to another leader matches none. */
+  private static final int TERM_SHIFT = 44;
+
+  /** A commit that some participant has not acknowledged. */
+  private static final class Delivery {
+    final CommitRecord commit;
+    final long recordHandle;
+    final long startTimeMs;
+    int awaitedCount;
+
+    Delivery(CommitRecord commit, long recordHandle, long startTimeMs) {
+      this.commit = commit;
+      this.recordHandle = recordHandle;
+      this.startTimeMs = startTimeMs;
+      this.awaitedCount = commit.getVoteCount();
     }
   }
 
+  /** The deliveries that one participant has not acknowledged. */
+  private final class CommitStream {
+    final ShardId participant;
+    final SequenceRing<Delivery> deliveries = new SequenceRing<>(term << TERM_SHIFT);
+
+    /** The timer of the oldest delivery, once that is old enough to need one. */
+    private @Nullable ResendTimer resendTimer;
+
+    /** The newest delivery that {@link #resendTimer} covers. */
+    private long lastTimedNumber;
+
+    /** The numbers of deliveries by attempt. Inquiries fill it, and each tick discards it. */
+    private @Nullable Map<AttemptId, Long> numbersByAttempt;
+
+    private long firstUnindexedNumber;
+
+    CommitStream(ShardId participant) {
+      this.participant = participant;
+    }
+
+    ParticipantRequest createRequest(Delivery delivery, long number) {
+      return new ParticipantRequest.Commit(
+          delivery.commit.getAttempt(), delivery.commit.getVoteToken(participant), number);
+    }
+
+    @Nullable ParticipantRequest findRequest(AttemptId attempt) {
+      if (numbersByAttempt == null) {
+        numbersByAttempt = new HashMap<>();
+        firstUnindexedNumber = deliveries.getFirstNumber();
+      }
+      for (; firstUnindexedNumber != deliveries.getNextNumber(); firstUnindexedNumber++) {
+        Delivery delivery = deliveries.find(firstUnindexedNumber);
+        if (delivery != null) {
+          numbersByAttempt.put(delivery.commit.getAttempt(), firstUnindexedNumber);
+        }
+      }
+      long number = numbersByAttempt.getOrDefault(attempt, deliveries.getNextNumber());
+      Delivery delivery = deliveries.find(number);
+      return delivery == null ? null : createRequest(delivery, number);
+    }
+
+    void onTick() {
+      numbersByAttempt = null;
+      long latestStartTimeMs = links.nowMs() - ResendTimer.MIN_AGE_MS;
+      if (deliveries.isEmpty() || deliveries.getFirst().startTimeMs > latestStartTimeMs) {
+        return;
+      }
+      if (resendTimer == null || deliveries.getFirstNumber() - lastTimedNumber > 0) {
+        lastTimedNumber = deliveries.getFirstNumber();
+        resendTimer = new ResendTimer(deliveries.getFirst().startTimeMs);
+      }
+      if (resendTimer.restartIfDue(links, List.of(participant))) {
+        deliveries.forEach(
+            (delivery, number) -> {
+              if (delivery.startTimeMs <= latestStartTimeMs) {
+                links.resend(participant, createRequest(delivery, number));
+                lastTimedNumber = number;
+              }
+            });
+      }
+    }
+  }
+
+  private final long term;
   private final DecisionLog decisionLog;
   private final ParticipantLinks links;
   private final PreparedAttemptGauge preparedGauge;
-
-  /** Oldest first. */
-  private final Long2ObjectLinkedOpenHashMap<Delivery> deliveries =
-      new Long2ObjectLinkedOpenHashMap<>();
+  private final List<CommitStream> streams = new ArrayList<>();
+  private final @Nullable CommitStream[] streamsByShardCode;
 
   CommitDelivery(
-      DecisionLog decisionLog, ParticipantLinks links, PreparedAttemptGauge preparedGauge) {
+      long term,
+      DecisionLog decisionLog,
+      ParticipantLinks links,
+      PreparedAttemptGauge preparedGauge) {
+    this.term = term;
     this.decisionLog = decisionLog;
     this.links = links;
     this.preparedGauge = preparedGauge;
+    this.streamsByShardCode = new CommitStream[links.getShardCodeCount()];
   }
 
-  void start(CommitRecord commit) {
-    List<CommitRecord.Vote> votes = commit.votes();
-    if (votes.isEmpty()) {
-      return;
-    }
-    Delivery delivery =
-        new Delivery(
-            commit, commit.attempt().term(), links.nowMs(), new Round(links, votes.size()));
-    Invariants.check(
-        deliveries.put(toKey(commit.attempt()), delivery) == null,
-        "open commits have distinct keys");
+  /** Sends a durable commit that has votes, and later removes its record from the log. */
+  void start(CommitRecord commit, long recordHandle) {
+    Delivery delivery = new Delivery(commit, recordHandle, links.nowMs());
     preparedGauge.add(1);
-    for (int index = 0; index < votes.size(); index++) {
-      delivery.round.send(index, votes.get(index).participant(), delivery.createRequest(index));
-    }
+    commit.forEachVote(
+        (participant, token) -> {
+          long number = getStream(participant).deliveries.add(delivery);
+          links.send(
+              participant, new ParticipantRequest.Commit(commit.getAttempt(), token, number));
+        });
   }
 
-  void onAcknowledged(AttemptId attempt, ShardId participant) {
-    Delivery delivery = findDelivery(attempt);
-    if (delivery != null
-        && delivery.round.markAnswered(participant) != Round.NOT_AWAITED
-        && delivery.round.isAnswered()) {
-      deliveries.remove(toKey(attempt));
-      preparedGauge.add(-1);
-      decisionLog.forgetCommit(attempt);
+  void onAcknowledged(ParticipantResponse.Committed acknowledgement) {
+    SequenceRing<Delivery> deliveries = getStream(acknowledgement.participant()).deliveries;
+    for (int offset = 0; offset < acknowledgement.count(); offset++) {
+      Delivery delivery = deliveries.remove(acknowledgement.deliveryNumber() + offset);
+      if (delivery != null && --delivery.awaitedCount == 0) {
+        preparedGauge.add(-1);
+        decisionLog.forgetCommit(delivery.recordHandle);
+      }
     }
   }
 
   /** Returns what a participant must do with an attempt that has ended: abort is presumed (R3). */
   ParticipantRequest getDecision(AttemptId attempt, ShardId participant) {
-    Delivery delivery = findDelivery(attempt);
-    if (delivery != null) {
-      for (CommitRecord.Vote vote : delivery.commit.votes()) {
-        if (vote.participant().equals(participant)) {
-          return new ParticipantRequest.Commit(attempt, vote.token());
-        }
-      }
-    }
-    return new ParticipantRequest.Abort(attempt);
+    ParticipantRequest commit = getStream(participant).findRequest(attempt);
+    return commit != null ? commit : new ParticipantRequest.Abort(attempt);
   }
 
   void onTick() {
-    for (Delivery delivery : deliveries.values()) {
-      if (links.nowMs() - delivery.startTimeMs < Round.MIN_RESEND_AGE_MS) {
-        break;
-      }
-      delivery.round.resendIfDue(delivery::createRequest);
-    }
+    streams.forEach(CommitStream::onTick);
   }
 
+  /** Describes the oldest deliveries, oldest first. */
   Stream<Inspection.OpenTransaction> describeDeliveries() {
-    return deliveries.values().stream().map(this::describe);
+    Map<Delivery, List<String>> awaitedShards = new LinkedHashMap<>();
+    for (CommitStream stream : streams) {
+      String shardName = stream.participant.toString();
+      stream.deliveries.asCollection().stream()
+          .limit(InspectionOrder.MAX_ENTRIES + 1)
+          .forEach(
+              delivery ->
+                  awaitedShards.computeIfAbsent(delivery, _ -> new ArrayList<>()).add(shardName));
+    }
+    return awaitedShards.entrySet().stream()
+        .sorted(Comparator.comparingLong(entry -> entry.getKey().startTimeMs))
+        .map(
+            entry ->
+                new Inspection.OpenTransaction(
+                    entry.getKey().commit.getAttempt().toString(),
+                    null,
+                    Inspection.State.COMMITTING,
+                    links.nowMs() - entry.getKey().startTimeMs,
+                    entry.getValue()));
   }
 
-  private Inspection.OpenTransaction describe(Delivery delivery) {
-    return new Inspection.OpenTransaction(
-        delivery.commit.attempt().toString(),
-        null,
-        Inspection.State.COMMITTING,
-        links.nowMs() - delivery.startTimeMs,
-        delivery.round.listAwaited().stream().map(ShardId::toString).toList());
-  }
-
-  private @Nullable Delivery findDelivery(AttemptId attempt) {
-    Delivery delivery = deliveries.get(toKey(attempt));
-    return delivery != null && delivery.term == attempt.term() ? delivery : null;
-  }
-
-  /** Packs an attempt id, so that a lookup follows no pointer to a key. */
-  private static long toKey(AttemptId attempt) {
-    return (attempt.term() << 44) + attempt.sequence();
+  private CommitStream getStream(ShardId participant) {
+    CommitStream stream = streamsByShardCode[participant.code()];
+    if (stream == null) {
+      stream = new CommitStream(participant);
+      streamsByShardCode[participant.code()] = stream;
+      streams.add(stream);
+    }
+    return stream;
   }
 }

@@ -8,18 +8,23 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.GroupingHandler;
+import io.twofold.runtime.Preloading;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.TransactionSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The leader of one coordinator shard during one term. It routes requests to transactions. */
@@ -44,11 +49,13 @@ public final class Coordinator {
   final DecisionLog decisionLog;
   final ParticipantLinks links;
   final CommitDelivery commitDelivery;
+  final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
   final Admission admission;
   final ByteBudget.Account resultMemory;
   final CatalogFence catalogFence;
   final Counter retryCounter;
+  final StageTimers stageTimers;
   final Counter deadlockCounter;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
@@ -75,12 +82,16 @@ public final class Coordinator {
     store.onClose(preparedGauge::close);
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
-    commitDelivery = new CommitDelivery(decisionLog, links, preparedGauge);
+    commitDelivery = new CommitDelivery(store.term(), decisionLog, links, preparedGauge);
+    committing =
+        new DurabilityQueue<>(
+            store, new Preloading<>(Transaction::preloadAll, Transaction::onCommitted)::handleAll);
     admission =
         new Admission(
             Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW)),
             this::handle);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
+    stageTimers = new StageTimers(context.meters());
     retryCounter = context.meters().counter("twofold.coordinator.retries");
     deadlockCounter = context.meters().counter("twofold.deadlock.wounds");
     inheritedCommitCounter = context.meters().counter("twofold.coordinator.inherited.commits");
@@ -97,15 +108,16 @@ public final class Coordinator {
     coordinator.catalogFence.load(
         () ->
             coordinator.decisionLog.recover(
-                commits -> {
-                  coordinator.serve(commits);
+                coordinator::resumeCommit,
+                () -> {
+                  coordinator.serve();
                   onReady.accept(coordinator);
                 }));
   }
 
-  /** Returns the number of requests that wait for admission. Called on the shard's loop. */
-  public int getQueueLength() {
-    return isClosed ? 0 : admission.getQueueLength();
+  /** Has {@code listener} told by how much the queue of requests that await admission grows. */
+  public void setQueueListener(IntConsumer listener) {
+    admission.setQueueListener(listener);
   }
 
   public DecisionGate getDecisionGate() {
@@ -148,17 +160,22 @@ public final class Coordinator {
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }
 
-  private void serve(List<CommitRecord> unfinishedCommits) {
-    inheritedCommitCounter.increment(unfinishedCommits.size());
-    unfinishedCommits.forEach(commitDelivery::start);
+  private void resumeCommit(CommitRecord commit, long recordHandle) {
+    inheritedCommitCounter.increment();
+    commitDelivery.start(commit, recordHandle);
+  }
+
+  private void serve() {
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
-        (senderNodeId, reader) -> onResponse(senderNodeId, ParticipantResponse.decode(reader)));
+        new GroupingHandler<>(
+            loop, ParticipantResponse::decode, this::preloadResponses, this::onResponse));
     inspector.serve(store.shard());
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(
         () -> {
           isClosed = true;
+          admission.clearQueue();
           calls.replyToAll(NOT_LEADER);
         });
   }
@@ -287,10 +304,21 @@ public final class Coordinator {
     }
   }
 
+  private int preloadResponses(List<ParticipantResponse> responses) {
+    List<Transaction> transactions = new ArrayList<>(responses.size());
+    for (ParticipantResponse response : responses) {
+      Transaction transaction = table.findByAttempt(response.attempt());
+      if (transaction != null) {
+        transactions.add(transaction);
+      }
+    }
+    return Transaction.preloadAll(transactions);
+  }
+
   private void onResponse(int senderNodeId, ParticipantResponse response) {
     AttemptId attempt = response.attempt();
     if (response instanceof ParticipantResponse.Committed committed) {
-      commitDelivery.onAcknowledged(attempt, committed.participant());
+      commitDelivery.onAcknowledged(committed);
       return;
     }
     Transaction transaction = table.findByAttempt(attempt);
@@ -309,7 +337,7 @@ public final class Coordinator {
 
   private void onTick() {
     links.onTick();
-    for (Transaction transaction : table.listForTick(loop.nowMs() - Round.MIN_RESEND_AGE_MS)) {
+    for (Transaction transaction : table.listForTick(loop.nowMs() - ResendTimer.MIN_AGE_MS)) {
       if (!transaction.hasEnded()) {
         transaction.onTick();
       }

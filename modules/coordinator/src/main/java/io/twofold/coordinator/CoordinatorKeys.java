@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.transaction.AttemptId;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
@@ -90,11 +89,5 @@ public final class CoordinatorKeys {
       prefix[TIME_BYTES - i] = (byte) (timeMs >>> (i * Byte.SIZE));
     }
     return prefix;
-  }
-
-  static byte[] encodeCommitKey(AttemptId attempt) {
-    ByteWriter writer = new ByteWriter(32).writeByte(COMMIT_RECORD);
-    attempt.encode(writer);
-    return writer.toByteArray();
   }
 }

@@ -1,11 +1,11 @@
 package io.twofold.coordinator;
 
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Invariants;
-import io.twofold.transaction.AttemptId;
-import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,30 +17,26 @@ import org.jspecify.annotations.Nullable;
 final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
+  private final TransientLog commitRecords;
 
   DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
     this.store = store;
+    this.commitRecords = new TransientLog(store, CoordinatorKeys.COMMIT_RECORD);
     store.excludeFromCache(CoordinatorKeys.TIMED_OUTCOME);
     store.excludeFromCache(CoordinatorKeys.PERMANENT_OUTCOME);
     this.retention = new Retention(store, retentionPolicy);
   }
 
-  /** Loads the watermark, and passes on the commits that earlier leaders did not finish. */
-  void recover(Consumer<List<CommitRecord>> callback) {
-    byte[] fromKey = {CoordinatorKeys.COMMIT_RECORD};
-    byte[] toKey = {CoordinatorKeys.COMMIT_RECORD + 1};
+  /**
+   * Loads the watermark, and visits the commits that earlier leaders did not finish, with their
+   * handles.
+   */
+  void recover(ObjLongConsumer<CommitRecord> visitor, Runnable onRecovered) {
     retention.load(
         () ->
-            store.scan(
-                fromKey,
-                toKey,
-                Integer.MAX_VALUE,
-                Integer.MAX_VALUE,
-                entries ->
-                    callback.accept(
-                        entries.stream()
-                            .map(entry -> CommitRecord.decode(entry.key(), entry.value()))
-                            .toList())));
+            commitRecords.recover(
+                (entry, handle) -> visitor.accept(CommitRecord.decode(entry), handle),
+                onRecovered));
   }
 
   /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */
@@ -60,23 +56,29 @@ final class DecisionLog {
     store.whenDurable(onDurable);
   }
 
-  /** Logs a commit. The moment at which {@code onDurable} becomes due is the commit point (R1). */
-  void logCommit(TransactionKey key, Outcome outcome, CommitRecord commit, Runnable onDurable) {
-    if (!commit.votes().isEmpty()) {
-      store.putTransient(CoordinatorKeys.encodeCommitKey(commit.attempt()), commit.encodeVotes());
-    }
-    logOutcome(key, outcome, onDurable);
+  /**
+   * Logs a commit and returns its record's handle. The commit point is when that is durable (R1).
+   */
+  long logCommit(TransactionKey key, Outcome outcome, CommitRecord commit) {
+    writeOutcome(key, outcome);
+    return commit.getVoteCount() == 0
+        ? TransientLog.NO_RECORD
+        : commitRecords.add(commit.getAttempt(), commit);
   }
 
   void logOutcome(TransactionKey key, Outcome outcome, Runnable onDurable) {
-    Invariants.check(!isExpired(key), "an expired id gets no outcome");
-    retention.onOutcomeLogged(key.timeMs());
-    store.put(key.outcomeKey(), outcome.toBytes());
+    writeOutcome(key, outcome);
     store.whenDurable(onDurable);
   }
 
+  private void writeOutcome(TransactionKey key, Outcome outcome) {
+    Invariants.check(!isExpired(key), "an expired id gets no outcome");
+    retention.onOutcomeLogged(key.timeMs());
+    store.put(key.outcomeKey(), outcome.toBytes());
+  }
+
   /** Deletes a commit record. If a crash loses the deletion, the commit is merely sent again. */
-  void forgetCommit(AttemptId attempt) {
-    store.deleteTransient(CoordinatorKeys.encodeCommitKey(attempt));
+  void forgetCommit(long recordHandle) {
+    commitRecords.remove(recordHandle);
   }
 }

@@ -174,7 +174,7 @@ final class InteractiveTransaction extends Transaction {
           "the transaction's operations exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
       return;
     }
-    if (work.catalogVersion() < boundVersion && !work.parts().isEmpty()) {
+    if (work.catalogVersion() < boundVersion && !work.isEmpty()) {
       call.reply(Coordinator.STALE_CATALOG);
       return;
     }

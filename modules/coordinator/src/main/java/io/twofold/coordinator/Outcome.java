@@ -114,7 +114,7 @@ record Outcome(
   }
 
   private @Nullable List<ShardResult> getResults(Work work) {
-    if (results == null || work.parts().isEmpty()) {
+    if (results == null || work.isEmpty()) {
       return List.of();
     }
     return Arrays.equals(results.workFingerprint, work.fingerprint()) ? results.values : null;

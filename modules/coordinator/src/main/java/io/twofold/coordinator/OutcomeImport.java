@@ -4,7 +4,6 @@ import io.twofold.model.Status;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +45,6 @@ public final class OutcomeImport {
   private static CoordinatorRequest createRequest(
       CoordinatorRequest.Kind kind, @Nullable String id, byte[] fingerprint, Message payload) {
     return new CoordinatorRequest(
-        kind, id, null, 0, TIMEOUT_MS, fingerprint, new Work(0, payload.toBytes(), List.of()));
+        kind, id, null, 0, TIMEOUT_MS, fingerprint, Work.createEmpty(0, payload.toBytes()));
   }
 }

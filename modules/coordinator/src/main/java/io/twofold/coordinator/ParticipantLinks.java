@@ -7,7 +7,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.transaction.ParticipantRequest;
+import io.twofold.runtime.Message;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,15 +40,20 @@ final class ParticipantLinks {
         shard -> leaderTerms[shard.code()] = router.getLeaderTerm(Endpoint.PARTICIPANT, shard));
   }
 
+  /** Returns a number above the code of every participant. */
+  int getShardCodeCount() {
+    return leaderTerms.length;
+  }
+
   long nowMs() {
     return loop.nowMs();
   }
 
-  void send(ShardId participant, ParticipantRequest request) {
+  void send(ShardId participant, Message request) {
     router.send(loop, Endpoint.PARTICIPANT, participant, request);
   }
 
-  void resend(ShardId participant, ParticipantRequest request) {
+  void resend(ShardId participant, Message request) {
     resendCounter.increment();
     send(participant, request);
   }

@@ -5,9 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.TransientLog;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloading;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,9 @@ abstract sealed class Transaction implements Attempt.Listener
   private List<Call> waitingCalls = List.of();
   private boolean hasEnded;
   private boolean isPreparing;
+  private long stageStartMs;
+  private long commitHandle = TransientLog.NO_RECORD;
+  private List<ShardResult> committedResults = List.of();
   long admissionPermit = Admission.NO_PERMIT;
   Attempt attempt;
 
@@ -83,7 +90,23 @@ abstract sealed class Transaction implements Attempt.Listener
     if (!isPreparing) {
       isPreparing = true;
       coordinator.preparedGauge.add(1);
+      stageStartMs = requireNonNull(activeCall).getArrivalTimeMs();
+      recordStage(StageTimers.Stage.ADMISSION);
+      stageStartMs = coordinator.loop.nowMs();
     }
+  }
+
+  @Override
+  public final void onVoted(ShardId participant) {
+    recordStage(
+        participant.role() == Role.ROW
+            ? StageTimers.Stage.ROW_VOTE
+            : StageTimers.Stage.DOCUMENT_VOTE);
+  }
+
+  private void recordStage(StageTimers.Stage stage) {
+    coordinator.stageTimers.recordIfSampled(
+        attempt.id, stage, coordinator.loop.nowMs() - stageStartMs);
   }
 
   private void removeAttempt() {
@@ -139,24 +162,46 @@ abstract sealed class Transaction implements Attempt.Listener
       return;
     }
     CommitRecord commit = attempt.endForCommit();
-    Runnable onCommitted =
-        () -> {
-          coordinator.commitDelivery.start(commit);
-          removeAttempt();
-          attempt.releaseNonVoters();
-          finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
-        };
+    committedResults = results.isEmpty() ? List.of() : results;
     end();
     if (key == null) {
-      Invariants.check(commit.votes().isEmpty(), "a transaction without an id writes nothing");
-      onCommitted.run();
+      Invariants.check(commit.getVoteCount() == 0, "a transaction without an id writes nothing");
+      onCommitted();
     } else {
       Work work = requireNonNull(activeCall).request().work();
       long commitTimeMs = Math.max(0, coordinator.loop.wallClockMs());
       Outcome outcome =
           Outcome.ofCommit(attempt.id, fingerprint, work, results, commitTimeMs, listStepDigests());
-      coordinator.decisionLog.logCommit(key, outcome, commit, onCommitted);
+      commitHandle = coordinator.decisionLog.logCommit(key, outcome, commit);
+      stageStartMs = coordinator.loop.nowMs();
+      coordinator.committing.add(this);
     }
+  }
+
+  /** Starts phase two and answers the client, once the decision is durable. */
+  final void onCommitted() {
+    if (commitHandle != TransientLog.NO_RECORD) {
+      recordStage(StageTimers.Stage.DECISION);
+      coordinator.commitDelivery.start(attempt.getCommitRecord(), commitHandle);
+    }
+    removeAttempt();
+    attempt.releaseNonVoters();
+    finishCall(CoordinatorReply.ofResults(Status.COMMITTED, committedResults));
+  }
+
+  /** Reads what votes and commits use, for {@link Preloading}. */
+  static int preloadAll(List<Transaction> transactions) {
+    int checksum = 0;
+    for (Transaction transaction : transactions) {
+      checksum += (int) transaction.attempt.createdAtMs;
+    }
+    for (Transaction transaction : transactions) {
+      checksum += transaction.attempt.preload();
+    }
+    for (Transaction transaction : transactions) {
+      checksum += transaction.activeCall == null ? 0 : transaction.activeCall.preload();
+    }
+    return checksum;
   }
 
   /** Decides to abort for good. The client hears of it only once that is logged (R16). */

@@ -4,47 +4,104 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
+import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.Command;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The operations of one request, bound and grouped by shard.
+ * The operations of one request, bound and grouped by shard. All commands lie in one array, from
+ * which they are copied into messages without being decoded.
  *
  * @param fingerprint a hash of the operations' meaning (R15)
+ * @param parts for each shard: its code, whether it is written to, the length of what follows, and
+ *     its list of {@link Command}s in request order
  * @param storeIds the ids of the tables and collections that a step of an interactive transaction
  *     names
  */
 public record Work(
-    long catalogVersion, byte[] fingerprint, List<Part> parts, List<Integer> storeIds)
+    long catalogVersion, byte[] fingerprint, boolean writes, byte[] parts, List<Integer> storeIds)
     implements Message {
-  public static final Work NONE = new Work(0, new byte[0], List.of());
+  public static final Work NONE = createEmpty(0, new byte[0]);
 
-  /** The commands for one shard, in request order. */
-  public record Part(ShardId shard, boolean writes, List<Command> commands) {}
+  private static final int MAX_FRAMING_BYTES = 20;
 
-  public Work(long catalogVersion, byte[] fingerprint, List<Part> parts) {
-    this(catalogVersion, fingerprint, parts, List.of());
+  /** The encoded commands for one shard: a slice of {@code array}. */
+  record Part(ShardId shard, boolean writes, byte[] array, int offset, int length) {
+    List<Command> decodeCommands() {
+      return Command.decodeList(new ByteReader(array, offset, length));
+    }
+  }
+
+  public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
+    return new Work(catalogVersion, fingerprint, false, new byte[0], List.of());
+  }
+
+  /** Groups a request's operations by shard. */
+  public static Work create(long catalogVersion, byte[] fingerprint, BoundOperation[] operations) {
+    long[] commands = sortCommands(operations);
+    int capacity = 0;
+    for (long command : commands) {
+      capacity += operations[(int) command].command().length + MAX_FRAMING_BYTES;
+    }
+    ByteWriter writer = new ByteWriter(capacity);
+    boolean writes = false;
+    for (int start = 0, end = 0; start < commands.length; start = end) {
+      long shardCode = commands[start] >>> Integer.SIZE;
+      boolean partWrites = false;
+      for (; end < commands.length && commands[end] >>> Integer.SIZE == shardCode; end++) {
+        partWrites |= operations[(int) commands[end]].writes();
+      }
+      int offset = writer.writeVarint(shardCode).writeBoolean(partWrites).writeInt(0).size();
+      writer.writeVarint(end - start);
+      for (int index = start; index < end; index++) {
+        int operationIndex = (int) commands[index];
+        new Command(operationIndex, operations[operationIndex].command()).encode(writer);
+      }
+      writer.setInt(offset - Integer.BYTES, writer.size() - offset);
+      writes |= partWrites;
+    }
+    return new Work(catalogVersion, fingerprint, writes, writer.toByteArray(), List.of());
+  }
+
+  /** Returns each command's shard code and operation index in one number, in ascending order. */
+  private static long[] sortCommands(BoundOperation[] operations) {
+    LongArrayList commands = new LongArrayList(operations.length);
+    for (int index = 0; index < operations.length; index++) {
+      for (ShardId shard : operations[index].shards()) {
+        commands.add((long) shard.code() << Integer.SIZE | index);
+      }
+    }
+    long[] sorted = commands.toLongArray();
+    Arrays.sort(sorted);
+    return sorted;
   }
 
   public Work withStoreIds(List<Integer> newStoreIds) {
-    return new Work(catalogVersion, fingerprint, parts, newStoreIds);
+    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds);
   }
 
-  public boolean writes() {
-    for (Part part : parts) {
-      if (part.writes) {
-        return true;
-      }
-    }
-    return false;
+  public boolean isEmpty() {
+    return parts.length == 0;
   }
 
-  public long getByteCount() {
-    long byteCount = 0;
-    for (Part part : parts) {
-      byteCount += Command.countBytes(part.commands);
+  /** Returns the size of the commands without their framing. */
+  long getByteCount() {
+    return listParts().stream().mapToLong(part -> Command.countBytes(part.decodeCommands())).sum();
+  }
+
+  List<Part> listParts() {
+    List<Part> list = new ArrayList<>(4);
+    ByteReader reader = new ByteReader(parts);
+    while (reader.hasRemaining()) {
+      ShardId shard = ShardId.fromCode(reader.readVarintAsInt());
+      boolean partWrites = reader.readBoolean();
+      int length = reader.readInt();
+      list.add(new Part(shard, partWrites, parts, reader.skip(length), length));
     }
-    return byteCount;
+    return list;
   }
 
   @Override
@@ -52,13 +109,8 @@ public record Work(
     writer
         .writeVarint(catalogVersion)
         .writeBytes(fingerprint)
-        .writeList(
-            parts,
-            (part, output) ->
-                output
-                    .writeVarint(part.shard.code())
-                    .writeBoolean(part.writes)
-                    .writeList(part.commands, Command::encode))
+        .writeBoolean(writes)
+        .writeBytes(parts)
         .writeList(storeIds, (id, output) -> output.writeVarint(id));
   }
 
@@ -66,12 +118,8 @@ public record Work(
     return new Work(
         reader.readVarint(),
         reader.readBytes(),
-        reader.readList(
-            input ->
-                new Part(
-                    ShardId.fromCode(input.readVarintAsInt()),
-                    input.readBoolean(),
-                    input.readList(Command::decode))),
+        reader.readBoolean(),
+        reader.readBytes(),
         reader.readList(ByteReader::readVarintAsInt));
   }
 }

@@ -45,10 +45,13 @@ final class LeaderStore implements ReplicatedStore {
   private final UnappliedWrites unappliedWrites = new UnappliedWrites();
   private final MutationBatch batch = new MutationBatch();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private final ArrayDeque<Runnable> batchEndWriters = new ArrayDeque<>();
   private final List<Runnable> closeCallbacks = new ArrayList<>();
 
-  /** The newest batch that has a write. It is still open unless {@link #batch} is empty. */
+  /** The newest batch that has a write. */
   private long lastBatchNumber;
+
+  private boolean isBatchOpen;
 
   private long appliedBatchNumber;
   private long unappliedBytes;
@@ -134,6 +137,13 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public void writeAtBatchEnd(Runnable writer) {
+    if (openBatch()) {
+      batchEndWriters.add(writer);
+    }
+  }
+
+  @Override
   public void deleteRange(byte[] fromKey, byte[] toKey) {
     KeyRange range = new KeyRange(fromKey, toKey).intersect(KeyRange.USER_KEYS);
     if (!range.isEmpty() && openBatch()) {
@@ -205,7 +215,7 @@ final class LeaderStore implements ReplicatedStore {
     if (closed) {
       return;
     }
-    if (batch.isEmpty()) {
+    if (!isBatchOpen) {
       Runnable onConfirmed = new Countdown(2, callback);
       whenDurable(onConfirmed);
       raft.confirmLeadership(onConfirmed);
@@ -280,7 +290,8 @@ final class LeaderStore implements ReplicatedStore {
 
   /** Prepares {@link #batch} for a write. Returns false if the leadership has ended. */
   private boolean openBatch() {
-    if (!closed && batch.isEmpty()) {
+    if (!closed && !isBatchOpen) {
+      isBatchOpen = true;
       lastBatchNumber++;
       loop.runAtIterationEnd(this::proposeBatch);
     }
@@ -288,6 +299,10 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   private void proposeBatch() {
+    while (!batchEndWriters.isEmpty()) {
+      batchEndWriters.remove().run();
+    }
+    isBatchOpen = false;
     unappliedBytes += batch.getByteCount();
     raft.propose(batch.drain());
   }

@@ -44,6 +44,13 @@ public interface ReplicatedStore {
   /** Deletes a record written by {@link #putTransient}. */
   void deleteTransient(byte[] key);
 
+  /**
+   * Runs {@code writer}, whose writes are atomic with those of the current loop callback and count
+   * as made now. It may run at once, or after more callbacks, whose data it can then write
+   * together. Either the caller or {@code writer} must write.
+   */
+  void writeAtBatchEnd(Runnable writer);
+
   /** Appends to a value, or creates it, at a cost independent of the value's size. */
   void append(byte[] key, byte[] suffix);
 

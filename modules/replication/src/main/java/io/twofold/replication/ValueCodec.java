@@ -20,7 +20,7 @@ public final class ValueCodec {
 
   public static void encode(Value value, ByteWriter writer) {
     switch (value) {
-      case Value.Int64(long number) -> writer.writeByte(INT64).writeSignedVarint(number);
+      case Value.Int64(long number) -> encodeInt64(number, writer);
       case Value.Null _ -> writer.writeByte(NULL);
       case Value.Float64(double number) ->
           writer.writeByte(FLOAT64).writeLong(Double.doubleToLongBits(number));
@@ -35,6 +35,10 @@ public final class ValueCodec {
               .writeSignedVarint(time.getEpochSecond())
               .writeVarint(time.getNano());
     }
+  }
+
+  public static void encodeInt64(long number, ByteWriter writer) {
+    writer.writeByte(INT64).writeSignedVarint(number);
   }
 
   public static Value decode(ByteReader reader) {

@@ -4,8 +4,6 @@ import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteKey;
-import io.twofold.transaction.lock.LockTable;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -16,15 +14,15 @@ final class DroppedTableCleaner {
 
   private final ReplicatedStore store;
   private final Supplier<Catalog> catalog;
-  private final LockTable lockTable;
+  private final TableLocks tableLocks;
 
   /** The catalog version of the latest pass, or -1 if that pass must be repeated. */
   private long cleanedVersion = -1;
 
-  DroppedTableCleaner(ReplicatedStore store, Supplier<Catalog> catalog, LockTable lockTable) {
+  DroppedTableCleaner(ReplicatedStore store, Supplier<Catalog> catalog, TableLocks tableLocks) {
     this.store = store;
     this.catalog = catalog;
-    this.lockTable = lockTable;
+    this.tableLocks = tableLocks;
   }
 
   void start() {
@@ -40,18 +38,21 @@ final class DroppedTableCleaner {
     Set<Integer> liveIds = new HashSet<>();
     current.tables().values().forEach(table -> liveIds.add(table.id()));
     current.collections().values().forEach(collection -> liveIds.add(collection.id()));
+    Set<Integer> idsInUse = tableLocks.listTableIdsInUse();
     for (int id = 1; id < current.nextId(); id++) {
-      if (!liveIds.contains(id)) {
+      if (liveIds.contains(id)) {
+        continue;
+      }
+      if (idsInUse.contains(id)) {
+        cleanedVersion = -1;
+      } else {
         deleteRows(RowKeys.encodeTablePrefix(id));
       }
     }
   }
 
   private void deleteRows(byte[] prefix) {
-    if (lockTable.isLocked(new ByteKey(prefix))) {
-      cleanedVersion = -1;
-      return;
-    }
+
     // Range deletions slow later reads, so a table that is already empty gets none.
     byte[] end = KeyCodec.getPrefixEnd(prefix);
     store.scan(

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * decoding one array then costs less than visiting an object for each column.
  */
 final class LockedRow {
-  private static final Value[] NO_DEFAULTS = {};
+
   private static final int MAX_RETAINED_BYTES = 2 << 10;
 
   private boolean isLoaded;
@@ -101,7 +101,7 @@ final class LockedRow {
 
   /** Returns the row as it would be after an attempt's adds. */
   byte[] previewAdds(PendingWrite.Adds adds) {
-    return adds.applyTo(RowCodec.decode(requireNonNull(encodedRow), NO_DEFAULTS));
+    return adds.applyTo(requireNonNull(encodedRow));
   }
 
   /** Commits an attempt's adds and returns the new row. */
@@ -111,6 +111,11 @@ final class LockedRow {
     }
     encodedRow = previewAdds(adds);
     return encodedRow;
+  }
+
+  int preload() {
+    return (encodedRow == null ? 0 : encodedRow.length)
+        + (firstEscrowColumn == null ? 0 : firstEscrowColumn.index);
   }
 
   void releaseAdds(PendingWrite.Adds adds) {

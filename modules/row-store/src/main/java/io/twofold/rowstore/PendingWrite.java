@@ -1,6 +1,5 @@
 package io.twofold.rowstore;
 
-import io.twofold.model.Value;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +28,17 @@ sealed interface PendingWrite {
       return first;
     }
 
-    /** Adds to {@code values} and returns them as an encoded row. */
-    byte[] applyTo(Value[] values) {
+    /** Returns {@code row}, which stores a number for each added column, after the adds. */
+    byte[] applyTo(byte[] row) {
+      int columnCount = 0;
       for (Reservation own = first; own != null; own = own.next) {
-        values[own.columnIndex] =
-            Value.of(Math.addExact(values[own.columnIndex].asLong(), own.sum));
+        columnCount = Math.max(columnCount, own.columnIndex + 1);
       }
-      return RowCodec.encode(values);
+      long[] deltas = new long[columnCount];
+      for (Reservation own = first; own != null; own = own.next) {
+        deltas[own.columnIndex] = own.sum;
+      }
+      return RowCodec.addToColumns(row, deltas);
     }
   }
 
@@ -47,6 +50,15 @@ sealed interface PendingWrite {
       case AfterImage image -> image.row;
       case Adds adds -> row.previewAdds(adds);
     };
+  }
+
+  /** Reads what a commit of the hold uses, and returns a checksum. */
+  static int preload(Hold hold) {
+    int checksum = hold.getLock().getAttachment() instanceof LockedRow row ? row.preload() : 0;
+    return checksum
+        + (hold.getAttachment() instanceof Adds adds && adds.first != null
+            ? adds.first.columnIndex
+            : 0);
   }
 
   /** Discards the holder's change, if it has one. */

@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.Hold;
@@ -45,29 +46,19 @@ final class PrepareRecord {
 
   private PrepareRecord() {}
 
-  static byte[] encodeKey(AttemptId id, ByteWriter writer) {
-    writer.truncate(0);
-    writer.writeByte(RowKeys.PREPARE_KEYSPACE);
-    id.encode(writer);
-    return writer.toByteArray();
-  }
-
   /** Encodes an attempt. Large results are left out, and a repeated prepare is then refused. */
-  static byte[] encodeValue(RowAttempt attempt, List<byte[]> results, ByteWriter writer) {
-    long resultBytes = 0;
-    for (byte[] result : results) {
-      resultBytes += result.length;
-    }
-    boolean hasResults = resultBytes <= Limits.MAX_STORED_RESULT_BYTES;
-    writer.truncate(0);
-    return writer
+  static void encodeValue(RowAttempt attempt, List<byte[]> results, ByteWriter writer) {
+    boolean hasResults = CommandResults.countBytes(results) <= Limits.MAX_STORED_RESULT_BYTES;
+    writer
         .writeByte(FORMAT_VERSION)
         .writeVarint(attempt.getRequestNumber())
-        .writeBytes(attempt.getLockToken())
-        .writeBoolean(hasResults)
-        .writeList(hasResults ? results : List.of(), (result, output) -> output.writeBytes(result))
-        .writeList(attempt.getHolds(), PrepareRecord::encodeHold)
-        .toByteArray();
+        .writeBytes(LockToken.toBytes(attempt.voteToken))
+        .writeBoolean(hasResults);
+    List<Hold> holds = attempt.getHolds();
+    CommandResults.encode(hasResults ? results : List.of(), writer).writeVarint(holds.size());
+    for (Hold hold : holds) {
+      encodeHold(hold, writer);
+    }
   }
 
   /**
@@ -85,14 +76,14 @@ final class PrepareRecord {
                 stored.id(),
                 shard,
                 stored.requestNumber(),
-                token,
+                LockToken.decode(new ByteReader(token)),
                 token,
                 false,
                 stored.results(),
                 null,
                 0);
     RowAttempt attempt = server.adoptPrepared(stored.id(), vote);
-    attempt.voteToken = token;
+    attempt.voteToken = LockToken.decode(new ByteReader(token));
     for (StoredHold storedHold : stored.holds()) {
       Hold hold =
           server.getLockTable().acquire(attempt, storedHold.key(), storedHold.mode(), () -> {});
@@ -112,7 +103,7 @@ final class PrepareRecord {
     int requestNumber = reader.readVarintAsInt();
     byte[] token = reader.readBytes();
     boolean hasResults = reader.readBoolean();
-    List<byte[]> results = reader.readList(ByteReader::readBytes);
+    List<byte[]> results = CommandResults.decode(reader);
     List<StoredHold> holds =
         reader.readList(
             input ->

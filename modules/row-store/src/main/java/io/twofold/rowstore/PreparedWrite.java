@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.AttemptId;
@@ -49,7 +50,8 @@ public final class PreparedWrite {
   public byte @Nullable [] applyTo(byte @Nullable [] row, TableLayout layout) {
     return switch (write) {
       case PendingWrite.AfterImage image -> image.row();
-      case PendingWrite.Adds adds -> adds.applyTo(layout.decodeValues(requireNonNull(row)));
+      case PendingWrite.Adds adds ->
+          adds.applyTo(RowCodec.encode(layout.decodeValues(requireNonNull(row))));
     };
   }
 }

@@ -8,6 +8,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * returns null, and {@link #run} later starts it again from the top.
  */
 final class RequestExecution implements Runnable {
-  static final byte[] NO_RESULT = {};
+  static final byte[] NO_RESULT = CommandResults.EMPTY;
 
   private static final long MAX_LOCKED_BYTES = 256 << 20;
   private static final int BYTES_PER_LOCK = 256;
@@ -177,7 +178,7 @@ final class RequestExecution implements Runnable {
   private @Nullable Hold acquireLocks(TableLayout layout, RowCommand command) {
     byte[] keyBytes = command.key();
     if (command.isWrite()) {
-      if (lockTable.acquire(attempt, layout.getPrefix(), LockMode.INTENTION, this) == null
+      if (!participant.getTableLocks().lockForWrite(attempt, layout.getPrefix(), this)
           || !participant.getScannedRanges().lockForWrite(attempt, keyBytes, this)) {
         return null;
       }

@@ -1,12 +1,24 @@
 package io.twofold.rowstore;
 
+import io.twofold.replication.TransientLog;
 import io.twofold.transaction.Attempt;
+import io.twofold.transaction.LockToken;
+import io.twofold.transaction.Participant;
+import io.twofold.transaction.lock.Hold;
+import java.util.Arrays;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt on a row shard. Its writes are the {@link PendingWrite}s of its holds. */
 final class RowAttempt extends Attempt {
-  /** The token of its prepare record, or null if it has none. */
-  byte @Nullable [] voteToken;
+  /** The handle of its prepare record. */
+  long prepareHandle = TransientLog.NO_RECORD;
+
+  /** The token of its prepare record. */
+  long voteToken = LockToken.NONE;
+
+  /** Takes its vote once the prepare record is durable. */
+  @Nullable Consumer<Participant.Vote> onPrepared;
 
   /** The bytes of its after-images, which bound its prepare record. */
   long writtenBytes;
@@ -16,4 +28,19 @@ final class RowAttempt extends Attempt {
 
   /** The row that it will write once a scanned range is free, or null. */
   byte @Nullable [] awaitedRowKey;
+
+  /**
+   * Returns whether it has a pending write from {@code fromKey} up to but excluding {@code toKey}.
+   */
+  boolean isWritingIn(byte[] fromKey, byte[] toKey) {
+    for (Hold hold : getHolds()) {
+      byte[] key = hold.getLock().getKey().bytes();
+      if (hold.getAttachment() != null
+          && Arrays.compareUnsigned(key, fromKey) >= 0
+          && Arrays.compareUnsigned(key, toKey) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
 }

@@ -136,6 +136,10 @@ sealed interface RowCommand extends Message {
     }
   }
 
+  static byte[] decodeKey(byte[] command) {
+    return new ByteReader(command, 1, command.length - 1).readBytes();
+  }
+
   static RowCommand decode(ByteReader reader) {
     int type = reader.readByte();
     byte[] key = reader.readBytes();

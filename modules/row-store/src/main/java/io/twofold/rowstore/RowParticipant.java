@@ -1,23 +1,28 @@
 package io.twofold.rowstore;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloading;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -31,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  * and is sent the same decision. Whoever writes next is prepared after them in the log.
  */
 final class RowParticipant implements Participant<RowAttempt> {
-  private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
 
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
@@ -39,10 +43,10 @@ final class RowParticipant implements Participant<RowAttempt> {
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowAttempt> server;
   private final ScannedRanges scannedRanges;
+  private final TableLocks tableLocks;
+  private final TransientLog prepareLog;
+  private final DurabilityQueue<RowAttempt> preparing;
   private long commitCount;
-
-  /** Reused for every encoding, so that a prepared attempt's objects lie close together. */
-  private ByteWriter buffer = new ByteWriter();
 
   /** The reads that recovery waits for. */
   private int pendingRecoveryReadCount;
@@ -53,6 +57,12 @@ final class RowParticipant implements Participant<RowAttempt> {
     this.catalog = context.catalog();
     this.server = new ParticipantServer<>(store.loop(), store.shard(), store.term(), context, this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
+    this.tableLocks = new TableLocks(server.getLockTable(), server.getAttempts());
+    this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
+    this.preparing =
+        new DurabilityQueue<>(
+            store,
+            new Preloading<>(RowParticipant::preloadVotes, RowParticipant::castVote)::handleAll);
   }
 
   void start() {
@@ -70,6 +80,10 @@ final class RowParticipant implements Participant<RowAttempt> {
 
   LockTable getLockTable() {
     return server.getLockTable();
+  }
+
+  TableLocks getTableLocks() {
+    return tableLocks;
   }
 
   ScannedRanges getScannedRanges() {
@@ -90,25 +104,21 @@ final class RowParticipant implements Participant<RowAttempt> {
     Runnable onReadDone =
         () -> {
           if (--pendingRecoveryReadCount == 0) {
-            new DroppedTableCleaner(store, catalog, getLockTable()).start();
+            new DroppedTableCleaner(store, catalog, tableLocks).start();
             restrictions.setReadFailureHandler(this::refuseUnpreparedAttempts);
             onRecovered.run();
           }
         };
-    byte[] keyspace = {RowKeys.PREPARE_KEYSPACE};
     pendingRecoveryReadCount = 1;
-    // The admission limit bounds the records, and all of them must be in memory anyway.
-    store.scan(
-        keyspace,
-        KeyCodec.getPrefixEnd(keyspace),
-        Integer.MAX_VALUE,
-        Integer.MAX_VALUE,
-        entries -> {
-          for (ReplicatedStore.Entry entry : entries) {
-            RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);
-            scannedRanges.restore(attempt);
-            loadEscrowRows(attempt, onReadDone);
-          }
+    prepareLog.recover(
+        (entry, handle) -> {
+          RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);
+          attempt.prepareHandle = handle;
+          scannedRanges.restore(attempt);
+          loadEscrowRows(attempt, onReadDone);
+        },
+        () -> {
+          tableLocks.restore();
           onReadDone.run();
         });
   }
@@ -164,18 +174,44 @@ final class RowParticipant implements Participant<RowAttempt> {
   @Override
   public void prepare(RowAttempt attempt, List<byte[]> results, Consumer<Vote> onPrepared) {
     attempt.voteToken = attempt.getLockToken();
-    store.putTransient(
-        PrepareRecord.encodeKey(attempt.getId(), buffer),
-        PrepareRecord.encodeValue(attempt, results, buffer));
-    if (buffer.size() > MAX_RETAINED_BUFFER_BYTES) {
-      buffer = new ByteWriter();
+    attempt.prepareHandle =
+        prepareLog.add(
+            attempt.getId(), writer -> PrepareRecord.encodeValue(attempt, results, writer));
+    attempt.onPrepared = onPrepared;
+    preparing.add(attempt);
+  }
+
+  private static int preloadVotes(List<RowAttempt> attempts) {
+    int checksum = 0;
+    for (RowAttempt attempt : attempts) {
+      checksum += attempt.getId().coordinatorShard() + Preloading.readHeader(attempt.onPrepared);
     }
-    store.whenDurable(() -> onPrepared.accept(new Vote(attempt.getLockToken(), false)));
+    return checksum;
+  }
+
+  private static void castVote(RowAttempt attempt) {
+    requireNonNull(attempt.onPrepared)
+        .accept(new Vote(LockToken.toBytes(attempt.voteToken), false));
+    attempt.onPrepared = null;
+  }
+
+  @Override
+  public void preloadValues(List<Command> commands) {
+    List<byte[]> keys = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      keys.add(RowCommand.decodeKey(command.bytes()));
+    }
+    store.preload(keys);
+  }
+
+  @Override
+  public int preload(RowAttempt attempt) {
+    return attempt.getHolds().isEmpty() ? 0 : PendingWrite.preload(attempt.getHolds().getLast());
   }
 
   @Override
   public void commit(RowAttempt attempt, byte[] voteToken, Runnable onDurable) {
-    if (!Arrays.equals(voteToken, attempt.voteToken)) {
+    if (LockToken.decode(new ByteReader(voteToken)) != attempt.voteToken) {
       // The named prepare was committed earlier, unless this leader is stale and never saw it (R4).
       abort(attempt);
       store.confirmLeadership(onDurable);
@@ -187,7 +223,7 @@ final class RowParticipant implements Participant<RowAttempt> {
         applyWrite(hold, write);
       }
     }
-    store.deleteTransient(PrepareRecord.encodeKey(attempt.getId(), buffer));
+    prepareLog.remove(attempt.prepareHandle);
     attempt.end();
     store.whenDurable(onDurable);
   }
@@ -216,7 +252,7 @@ final class RowParticipant implements Participant<RowAttempt> {
   public void abort(RowAttempt attempt) {
     attempt.getHolds().forEach(PendingWrite::discardWrite);
     if (attempt.isPrepared()) {
-      store.deleteTransient(PrepareRecord.encodeKey(attempt.getId(), buffer));
+      prepareLog.remove(attempt.prepareHandle);
     }
     attempt.end();
   }

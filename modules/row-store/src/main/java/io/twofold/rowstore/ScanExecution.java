@@ -19,6 +19,7 @@ final class ScanExecution {
   private final RowAttempt attempt;
   private final RowCommand.Scan scan;
   private final Runnable continuation;
+  private final ByteKey tablePrefix;
 
   /** Null until a table scan has found the end of its page. */
   private @Nullable ByteKey lockKey;
@@ -41,7 +42,8 @@ final class ScanExecution {
     this.continuation = continuation;
     this.endKey = scan.toKey();
     ByteKey prefix = new ByteKey(scan.key());
-    this.lockKey = prefix.equals(layout.getPrefix()) ? null : prefix;
+    this.tablePrefix = layout.getPrefix();
+    this.lockKey = prefix.equals(tablePrefix) ? null : prefix;
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */
@@ -57,6 +59,9 @@ final class ScanExecution {
       lockKey = rangeKey != null ? rangeKey : new ByteKey(scan.key());
     }
     if (!isLocked) {
+      if (lockKey.equals(tablePrefix)) {
+        participant.getTableLocks().prepareScan(tablePrefix);
+      }
       if (participant.getLockTable().acquire(attempt, lockKey, LockMode.SHARED, continuation)
           == null) {
         return null;

@@ -6,6 +6,7 @@ import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
@@ -55,7 +56,7 @@ final class ScannedRanges {
     }
     ByteWriter lockKey =
         RowKeys.startRangeLockKey(tablePrefix).writeBytes(fromKey).writeBytes(toKey);
-    lockKey.writeRaw(scanner.getLockToken());
+    LockToken.encode(scanner.getLockToken(), lockKey);
     Range range = new Range(scanner, fromKey, toKey, new ByteKey(lockKey.toByteArray()));
     if (lockTable.isLocked(range.lockKey)) {
       // The scanner has read this range before.
@@ -63,7 +64,7 @@ final class ScannedRanges {
     }
     for (RowAttempt attempt : attempts) {
       if (!attempt.equals(scanner)
-          && (isWritingIn(attempt, range) || isQueuedFor(attempt, range))) {
+          && (attempt.isWritingIn(fromKey, toKey) || isQueuedFor(attempt, range))) {
         requireNonNull(lockTable.acquire(attempt, range.lockKey, LockMode.INTENTION, () -> {}));
       }
     }
@@ -118,14 +119,5 @@ final class ScannedRanges {
         && added.contains(rowKey)
         && ranges.stream()
             .noneMatch(range -> range.scanner.equals(added.scanner) && range.contains(rowKey));
-  }
-
-  private static boolean isWritingIn(RowAttempt attempt, Range range) {
-    for (Hold hold : attempt.getHolds()) {
-      if (hold.getAttachment() != null && range.contains(hold.getLock().getKey().bytes())) {
-        return true;
-      }
-    }
-    return false;
   }
 }

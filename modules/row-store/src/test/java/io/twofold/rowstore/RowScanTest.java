@@ -171,12 +171,44 @@ class RowScanTest {
   @Test
   void scanPastTheLimitOfRangesLocksItsTable() {
     commitDepots(10, 20, 30, 40);
-    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT; i++) {
-      shard.begin().execute(scanTable("events", 0, null));
-    }
+    fillScannedRanges();
 
     assertThat(listIds(shard.begin().execute(scanTable("depots", 1, null)))).containsExactly(10L);
     assertThat(shard.begin().prepare(putDepot(40, 1)).isWaiting()).isTrue();
+  }
+
+  @Test
+  void scanOfAWholeTableWaitsForWritersThatPrecededItsLock() {
+    commitDepots(10);
+    Transaction inherited = shard.begin().prepare(putDepot(20, 1));
+    fillScannedRanges();
+    shard.begin().execute(scanTable("depots", 9, null)).abort();
+    Transaction inheritedWithLock = shard.begin().prepare(putDepot(30, 1));
+    shard.failOver();
+    fillScannedRanges();
+
+    Transaction scanner = shard.begin().execute(scanTable("depots", 9, null));
+    inheritedWithLock.commit();
+    assertThat(scanner.isWaiting()).isTrue();
+    inherited.commit();
+
+    assertThat(listIds(scanner)).containsExactly(10L, 20L, 30L);
+  }
+
+  @Test
+  void writerThatLocksItsWholeTableExcludesOtherScans() {
+    fillScannedRanges();
+    Transaction writer =
+        shard.begin().execute(putDepot(10, 1)).execute(scanTable("depots", 9, null));
+
+    assertThat(listIds(writer)).containsExactly(10L);
+    assertThat(shard.begin().execute(scanTable("depots", 9, null)).isWaiting()).isTrue();
+  }
+
+  private void fillScannedRanges() {
+    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT; i++) {
+      shard.begin().execute(scanTable("events", 0, null));
+    }
   }
 
   private void commitDepots(long... ids) {

@@ -24,6 +24,8 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.CommitAcknowledger;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -106,7 +108,8 @@ final class RowShardFixture implements ShardRouter {
   /** Sends a request and leaves time for any reply that needs no other transaction. */
   void send(ParticipantRequest request) {
     coordinatorLoop.send(SHARD_NODE, Endpoint.PARTICIPANT.getAddress(SHARD), request);
-    world.runFor(10);
+    world.runFor(
+        request instanceof ParticipantRequest.Commit ? 10 + CommitAcknowledger.DELAY_MS : 10);
   }
 
   @Override
@@ -149,7 +152,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     void commit() {
-      send(new ParticipantRequest.Commit(id, getReply().voteToken()));
+      send(new ParticipantRequest.Commit(id, getReply().voteToken(), 0));
       assertThat(listResponses(ParticipantResponse.Committed.class)).isNotEmpty();
     }
 
@@ -217,9 +220,9 @@ final class RowShardFixture implements ShardRouter {
       return this;
     }
 
-    private byte[] getLockToken() {
+    private long getLockToken() {
       List<Executed> replies = listResponses(Executed.class);
-      return replies.isEmpty() ? ParticipantRequest.NO_TOKEN : replies.getFirst().lockToken();
+      return replies.isEmpty() ? LockToken.NONE : replies.getFirst().lockToken();
     }
   }
 }

@@ -27,7 +27,10 @@ public abstract class Attempt extends LockOwner {
   long arrivalTimeMs;
   long lockDeadlineMs;
   long nextInquiryTimeMs;
-  byte[] lockToken = ParticipantRequest.NO_TOKEN;
+  long lockToken;
+
+  /** Its number in the queue of inquiries. */
+  long inquiryNumber;
 
   /** The number of the latest request, or -1 before the first. */
   int requestNumber = -1;
@@ -78,7 +81,7 @@ public abstract class Attempt extends LockOwner {
   }
 
   /** Returns the token of this attempt's locks, which no other execution on the shard has. */
-  public final byte[] getLockToken() {
+  public final long getLockToken() {
     return lockToken;
   }
 

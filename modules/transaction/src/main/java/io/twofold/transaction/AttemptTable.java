@@ -10,11 +10,12 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.SequenceRing;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,10 @@ final class AttemptTable<A extends Attempt> {
   private final ShardRouter router;
   private final Counter inquiryCounter;
 
-  /** In the order of their next inquiries. */
-  private final LinkedHashMap<AttemptId, A> attempts = new LinkedHashMap<>(16, LOAD_FACTOR);
+  private final Map<AttemptId, A> attempts = new HashMap<>(16, LOAD_FACTOR);
+
+  /** The same attempts, in the order of their next inquiries. */
+  private final SequenceRing<A> inquiryQueue = new SequenceRing<>(0);
 
   /** Prepared attempts of replaced coordinators. They block others, so every sweep inquires. */
   private final Set<A> inDoubtAttempts = new LinkedHashSet<>();
@@ -63,22 +66,25 @@ final class AttemptTable<A extends Attempt> {
   }
 
   Collection<A> getAll() {
-    return Collections.unmodifiableCollection(attempts.values());
+    return inquiryQueue.asCollection();
   }
 
   void add(A attempt) {
     attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
     Invariants.check(attempts.put(attempt.getId(), attempt) == null, "an attempt is added once");
+    attempt.inquiryNumber = inquiryQueue.add(attempt);
     scheduleSweep();
   }
 
   void remove(Attempt attempt) {
     Invariants.check(attempts.remove(attempt.getId(), attempt), "an attempt is removed once");
+    inquiryQueue.remove(attempt.inquiryNumber);
   }
 
   void postponeInquiry(A attempt) {
     attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    attempts.putLast(attempt.getId(), attempt);
+    inquiryQueue.remove(attempt.inquiryNumber);
+    attempt.inquiryNumber = inquiryQueue.add(attempt);
   }
 
   /** Asks at once about an attempt that another instance prepared. */
@@ -139,9 +145,8 @@ final class AttemptTable<A extends Attempt> {
     }
     inDoubtAttempts.removeIf(attempt -> !attempt.isActive());
     inDoubtAttempts.forEach(this::inquire);
-    while (!attempts.isEmpty()
-        && attempts.firstEntry().getValue().nextInquiryTimeMs <= loop.nowMs()) {
-      onLingering(attempts.firstEntry().getValue());
+    while (!attempts.isEmpty() && inquiryQueue.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
+      onLingering(inquiryQueue.getFirst());
     }
     if (!attempts.isEmpty()) {
       scheduleSweep();
@@ -149,7 +154,7 @@ final class AttemptTable<A extends Attempt> {
   }
 
   private void fenceAttempts() {
-    for (A attempt : List.copyOf(attempts.values())) {
+    for (A attempt : List.copyOf(getAll())) {
       if (isFenced(attempt.getId())) {
         if (attempt.isPrepared) {
           inDoubtAttempts.add(attempt);

@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -11,7 +12,19 @@ import java.util.List;
  * @param operationIndex the operation's index in the client's request
  */
 public record Command(int operationIndex, byte[] bytes) implements Message {
-  public static Command decode(ByteReader reader) {
+  public static List<Command> decodeList(ByteReader reader) {
+    int count = reader.readVarintAsInt();
+    if (count == 1) {
+      return List.of(decode(reader));
+    }
+    List<Command> commands = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      commands.add(decode(reader));
+    }
+    return commands;
+  }
+
+  private static Command decode(ByteReader reader) {
     return new Command(reader.readVarintAsInt(), reader.readBytes());
   }
 

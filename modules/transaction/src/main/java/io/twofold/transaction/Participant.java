@@ -2,6 +2,7 @@ package io.twofold.transaction;
 
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Preloading;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,11 @@ public interface Participant<A extends Attempt> {
    * @param results one for each command, or none if there is a rejection
    * @param rejection the first command whose condition failed; its lock stays held (R12)
    */
-  record Execution(List<byte[]> results, @Nullable TransactionError rejection) {}
+  record Execution(List<byte[]> results, @Nullable TransactionError rejection) {
+    public Execution {
+      results = CommandResults.intern(results);
+    }
+  }
 
   /**
    * A promise that commit cannot fail (R9).
@@ -70,6 +75,14 @@ public interface Participant<A extends Attempt> {
 
   /** Discards the attempt's writes and its prepare, if any, and calls {@link Attempt#end}. */
   void abort(A attempt);
+
+  /** Loads into the CPU cache the stored values that {@code commands} are about to read. */
+  default void preloadValues(List<Command> commands) {}
+
+  /** Reads what the commit of {@code attempt} is about to use, for {@link Preloading}. */
+  default int preload(A attempt) {
+    return 0;
+  }
 
   /** Returns whether new prepares should be refused because the store lags. */
   boolean isCongested();

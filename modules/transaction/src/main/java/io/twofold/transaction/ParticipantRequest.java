@@ -10,10 +10,6 @@ import java.util.List;
  * A message from a coordinator to {@link Endpoint#PARTICIPANT}. It may be lost or replayed (R6).
  */
 public sealed interface ParticipantRequest extends Message {
-  /**
-   * The lock token of an attempt's first request, and the vote token of a reply that is no vote.
-   */
-  byte[] NO_TOKEN = {};
 
   AttemptId attempt();
 
@@ -43,7 +39,7 @@ public sealed interface ParticipantRequest extends Message {
   record Execute(
       AttemptId attempt,
       int requestNumber,
-      byte[] lockToken,
+      long lockToken,
       Mode mode,
       long startTimeMs,
       long catalogVersion,
@@ -53,16 +49,40 @@ public sealed interface ParticipantRequest extends Message {
       implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
+      encodeHeader(writer);
+      writer.writeList(commands, Command::encode);
+    }
+
+    /** Writes all but the commands, for a sender that has those encoded already. */
+    public void encodeHeader(ByteWriter writer) {
       attempt.encode(writer.writeByte(0));
-      writer
-          .writeVarint(requestNumber)
-          .writeBytes(lockToken)
+      LockToken.encode(lockToken, writer.writeVarint(requestNumber))
           .writeEnum(mode)
           .writeVarint(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
-          .writeList(commands, Command::encode)
           .writeBoolean(isPreemptible);
+    }
+
+    private static Execute decode(AttemptId attempt, ByteReader reader) {
+      int requestNumber = reader.readVarintAsInt();
+      long lockToken = LockToken.decode(reader);
+      Mode mode = reader.readEnum(Mode.VALUES);
+      long startTimeMs = reader.readVarint();
+      long catalogVersion = reader.readVarint();
+      int timeoutMs = reader.readVarintAsInt();
+      boolean isPreemptible = reader.readBoolean();
+      List<Command> commands = Command.decodeList(reader);
+      return new Execute(
+          attempt,
+          requestNumber,
+          lockToken,
+          mode,
+          startTimeMs,
+          catalogVersion,
+          timeoutMs,
+          commands,
+          isPreemptible);
     }
   }
 
@@ -71,23 +91,26 @@ public sealed interface ParticipantRequest extends Message {
    *
    * @param fetchesResults whether the reply is to carry the results that Executed has withheld
    */
-  record Confirm(AttemptId attempt, int requestNumber, byte[] lockToken, boolean fetchesResults)
+  record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults)
       implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writer.writeByte(1));
-      writer.writeVarint(requestNumber).writeBytes(lockToken).writeBoolean(fetchesResults);
+      LockToken.encode(lockToken, writer.writeVarint(requestNumber)).writeBoolean(fetchesResults);
     }
   }
 
   /**
    * Applies the prepare that matches the token and aborts any other (R6). Answered by Committed.
+   *
+   * @param deliveryNumber counts the commits that one coordinator leader sends to the participant
    */
-  record Commit(AttemptId attempt, byte[] voteToken) implements ParticipantRequest {
+  record Commit(AttemptId attempt, byte[] voteToken, long deliveryNumber)
+      implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writer.writeByte(2));
-      writer.writeBytes(voteToken);
+      writer.writeBytes(voteToken).writeLong(deliveryNumber);
     }
   }
 
@@ -106,20 +129,11 @@ public sealed interface ParticipantRequest extends Message {
     int type = reader.readByte();
     AttemptId attempt = AttemptId.decode(reader);
     return switch (type) {
-      case 0 ->
-          new Execute(
-              attempt,
-              reader.readVarintAsInt(),
-              reader.readBytes(),
-              reader.readEnum(Mode.VALUES),
-              reader.readVarint(),
-              reader.readVarint(),
-              reader.readVarintAsInt(),
-              reader.readList(Command::decode),
-              reader.readBoolean());
+      case 0 -> Execute.decode(attempt, reader);
       case 1 ->
-          new Confirm(attempt, reader.readVarintAsInt(), reader.readBytes(), reader.readBoolean());
-      case 2 -> new Commit(attempt, reader.readBytes());
+          new Confirm(
+              attempt, reader.readVarintAsInt(), LockToken.decode(reader), reader.readBoolean());
+      case 2 -> new Commit(attempt, reader.readBytes(), reader.readLong());
       case 3 -> new Abort(attempt);
       default -> throw new DecodingException("unknown participant request type " + type);
     };

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A message to {@link Endpoint#COORDINATOR} of an attempt's coordinator shard. */
 public sealed interface ParticipantResponse extends Message {
+  /** The vote token of a reply that is no vote. */
+  byte[] NO_VOTE = {};
+
   AttemptId attempt();
 
   ShardId participant();
@@ -33,7 +36,7 @@ public sealed interface ParticipantResponse extends Message {
       AttemptId attempt,
       ShardId participant,
       int requestNumber,
-      byte[] lockToken,
+      long lockToken,
       byte[] voteToken,
       boolean needsConfirmation,
       List<byte[]> results,
@@ -42,12 +45,11 @@ public sealed interface ParticipantResponse extends Message {
       implements ParticipantResponse {
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 0, attempt, participant)
-          .writeVarint(requestNumber)
-          .writeBytes(lockToken)
+      LockToken.encode(
+              lockToken, writeHeader(writer, 0, attempt, participant).writeVarint(requestNumber))
           .writeBytes(voteToken)
-          .writeBoolean(needsConfirmation)
-          .writeList(results, (result, output) -> output.writeBytes(result))
+          .writeBoolean(needsConfirmation);
+      CommandResults.encode(results, writer)
           .writeOptional(rejection, ErrorCodec::encode)
           .writeVarint(withheldBytes);
     }
@@ -58,9 +60,8 @@ public sealed interface ParticipantResponse extends Message {
       implements ParticipantResponse {
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 1, attempt, participant)
-          .writeVarint(requestNumber)
-          .writeList(results, (result, output) -> output.writeBytes(result));
+      CommandResults.encode(
+          results, writeHeader(writer, 1, attempt, participant).writeVarint(requestNumber));
     }
   }
 
@@ -74,11 +75,16 @@ public sealed interface ParticipantResponse extends Message {
     }
   }
 
-  /** The commit is durable on the participant and its prepare is gone (R4). */
-  record Committed(AttemptId attempt, ShardId participant) implements ParticipantResponse {
+  /**
+   * {@code count} commits with consecutive delivery numbers are durable on the participant, and
+   * their prepares are gone (R4). {@code attempt} and {@code deliveryNumber} are those of the
+   * first.
+   */
+  record Committed(AttemptId attempt, ShardId participant, long deliveryNumber, int count)
+      implements ParticipantResponse {
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 3, attempt, participant);
+      writeHeader(writer, 3, attempt, participant).writeLong(deliveryNumber).writeVarint(count);
     }
   }
 
@@ -111,21 +117,18 @@ public sealed interface ParticipantResponse extends Message {
               attempt,
               participant,
               reader.readVarintAsInt(),
-              reader.readBytes(),
+              LockToken.decode(reader),
               reader.readBytes(),
               reader.readBoolean(),
-              reader.readList(ByteReader::readBytes),
+              CommandResults.decode(reader),
               reader.readOptional(ErrorCodec::decode),
               reader.readVarint());
       case 1 ->
           new Confirmed(
-              attempt,
-              participant,
-              reader.readVarintAsInt(),
-              reader.readList(ByteReader::readBytes));
+              attempt, participant, reader.readVarintAsInt(), CommandResults.decode(reader));
       case 2 ->
           new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
-      case 3 -> new Committed(attempt, participant);
+      case 3 -> new Committed(attempt, participant, reader.readLong(), reader.readVarintAsInt());
       case 4 -> new Inquire(attempt, participant);
       case 5 -> new Wound(attempt, participant, reader.readString());
       default -> throw new DecodingException("unknown participant response type " + type);

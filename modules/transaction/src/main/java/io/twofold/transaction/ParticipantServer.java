@@ -8,23 +8,21 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
-import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.GroupingHandler;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.ParticipantRequest.Abort;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Confirm;
 import io.twofold.transaction.ParticipantRequest.Execute;
-import io.twofold.transaction.ParticipantResponse.Committed;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Refused;
 import io.twofold.transaction.deadlock.DeadlockPolicies;
 import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.lock.LockTable;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,17 +45,17 @@ public final class ParticipantServer<A extends Attempt> {
 
   private final EventLoop loop;
   private final ShardId shard;
-  private final long hostTerm;
+
   private final ClusterContext context;
   private final Participant<A> participant;
   private final LockTable lockTable;
   private final ParticipantInspector inspector;
   private final int maxAttemptCount;
   private final AttemptTable<A> attempts;
-  private final ByteWriter tokenBuffer = new ByteWriter();
+  private final CommitAcknowledger acknowledger;
   private final PreparedAttemptGauge preparedGauge;
   private final Counter refusalCounter;
-  private long nextGrantNumber;
+  private long nextLockToken;
 
   /**
    * Creates a server that is idle until {@link #start}.
@@ -75,7 +73,7 @@ public final class ParticipantServer<A extends Attempt> {
       Participant<A> participant) {
     this.loop = loop;
     this.shard = shard;
-    this.hostTerm = hostTerm;
+    this.nextLockToken = LockToken.getFirst(hostTerm);
     this.context = context;
     this.participant = participant;
     MeterRegistry meters = context.meters();
@@ -91,6 +89,7 @@ public final class ParticipantServer<A extends Attempt> {
     this.maxAttemptCount = context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT);
     this.attempts = new AttemptTable<>(loop, shard, context);
     this.memory = new AttemptMemory(loop, shard, context.budgets().participants());
+    this.acknowledger = new CommitAcknowledger(loop, shard, context.shardCounts().coordinator());
     this.preparedGauge = new PreparedAttemptGauge(meters, shard);
     this.refusalCounter = meters.counter("twofold.participant.refusals");
   }
@@ -102,8 +101,13 @@ public final class ParticipantServer<A extends Attempt> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(inspector.inspect(attempts.getAll()))));
-    participant.recover(
-        () -> loop.register(Endpoint.PARTICIPANT.getAddress(shard), this::onMessage));
+    MessageHandler handler =
+        new GroupingHandler<>(
+            loop,
+            ParticipantRequest::decode,
+            new RequestPreloader<>(attempts, participant)::preload,
+            this::onRequest);
+    participant.recover(() -> loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler));
   }
 
   /** Frees the server's gauge and memory. To be called when the host's term ends. */
@@ -165,8 +169,7 @@ public final class ParticipantServer<A extends Attempt> {
             context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT) / 4);
   }
 
-  private void onMessage(int senderNodeId, ByteReader reader) {
-    ParticipantRequest request = ParticipantRequest.decode(reader);
+  private void onRequest(int senderNodeId, ParticipantRequest request) {
     attempts.observeRequest(request.attempt());
     switch (request) {
       case Execute execute -> onExecute(senderNodeId, execute);
@@ -215,7 +218,7 @@ public final class ParticipantServer<A extends Attempt> {
     Invariants.check(!attempt.isWaiting(), "an execution ends with all of its locks granted");
     if (mode == ParticipantRequest.Mode.CONFIRM) {
       participant.confirm(
-          attempt, () -> replyExecuted(attempt, execution, ParticipantRequest.NO_TOKEN, false));
+          attempt, () -> replyExecuted(attempt, execution, ParticipantResponse.NO_VOTE, false));
     } else if (mode == ParticipantRequest.Mode.PREPARE
         && execution.rejection() == null
         && !attempt.hasDiscardedResults()) {
@@ -225,7 +228,7 @@ public final class ParticipantServer<A extends Attempt> {
           execution.results(),
           vote -> replyExecuted(attempt, execution, vote.token(), vote.needsConfirmation()));
     } else {
-      replyExecuted(attempt, execution, ParticipantRequest.NO_TOKEN, true);
+      replyExecuted(attempt, execution, ParticipantResponse.NO_VOTE, true);
     }
   }
 
@@ -261,7 +264,7 @@ public final class ParticipantServer<A extends Attempt> {
     A attempt = known != null ? known : addAttempt(id);
     if (beginEnding(attempt)) {
       participant.commit(
-          attempt, request.voteToken(), () -> sendResponse(senderNodeId, new Committed(id, shard)));
+          attempt, request.voteToken(), acknowledger.createTask(senderNodeId, request));
     }
   }
 
@@ -283,9 +286,8 @@ public final class ParticipantServer<A extends Attempt> {
   }
 
   /** Returns an error unless the attempt has the locks that its coordinator relies on (R5, R11). */
-  private @Nullable TransactionError checkLocks(AttemptId id, @Nullable A attempt, byte[] token) {
-    boolean isTokenValid =
-        attempt == null ? token.length == 0 : Arrays.equals(token, attempt.lockToken);
+  private @Nullable TransactionError checkLocks(AttemptId id, @Nullable A attempt, long token) {
+    boolean isTokenValid = token == (attempt == null ? LockToken.NONE : attempt.lockToken);
     return isTokenValid && !attempts.isFenced(id) ? null : attempts.createLockLostError();
   }
 
@@ -311,9 +313,7 @@ public final class ParticipantServer<A extends Attempt> {
     A attempt = participant.createAttempt();
     attempt.attach(this, id);
     attempt.arrivalTimeMs = loop.nowMs();
-    tokenBuffer.truncate(0);
-    attempt.lockToken =
-        tokenBuffer.writeVarint(hostTerm).writeVarint(nextGrantNumber++).toByteArray();
+    attempt.lockToken = nextLockToken++;
     attempts.add(attempt);
     return attempt;
   }

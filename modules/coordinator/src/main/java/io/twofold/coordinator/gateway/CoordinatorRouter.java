@@ -30,45 +30,6 @@ final class CoordinatorRouter {
   /** The node addresses that a gateway uses: one for requests, then one for each loop. */
   private static final int REQUEST_ADDRESS = Endpoint.FIRST_GATEWAY_NODE_ADDRESS;
 
-  /** A coordinator that leads on this node, and the loop that outlives its term. */
-  private final class LocalLeader {
-    final EventLoop loop;
-    final Coordinator coordinator;
-
-    /** The part of the admission queue that the backlog includes. Owned by the loop. */
-    private int countedQueueLength;
-
-    LocalLeader(EventLoop loop, Coordinator coordinator) {
-      this.loop = loop;
-      this.coordinator = coordinator;
-    }
-
-    /** Calls {@code responder} on the leader's loop, or at once to refuse the request. */
-    void submit(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
-      if (!backlog.tryAdd(request)) {
-        responder.accept(Backlog.REFUSAL);
-        return;
-      }
-      loop.execute(
-          () -> {
-            coordinator.submit(
-                request,
-                reply -> {
-                  backlog.add(recountQueue());
-                  responder.accept(reply);
-                });
-            backlog.add(recountQueue() - 1);
-          });
-    }
-
-    /** Returns by how much the admission queue has grown since the last call. */
-    private int recountQueue() {
-      int growth = coordinator.getQueueLength() - countedQueueLength;
-      countedQueueLength += growth;
-      return growth;
-    }
-  }
-
   private final ClusterContext context;
   private final Backlog backlog;
   private final List<Forwarder> forwarders = new ArrayList<>();
@@ -96,7 +57,7 @@ final class CoordinatorRouter {
 
   /** Routes a shard's requests to {@code coordinator} for as long as {@code store} is open. */
   void addLocalLeader(ReplicatedStore store, EventLoop loop, Coordinator coordinator) {
-    localLeaders.set(store.shard().index(), new LocalLeader(loop, coordinator));
+    localLeaders.set(store.shard().index(), new LocalLeader(loop, coordinator, backlog));
     store.onClose(() -> localLeaders.set(store.shard().index(), null));
   }
 

@@ -8,12 +8,10 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
-import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
-import io.twofold.transaction.Command;
 import io.twofold.transaction.OperationBinder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,8 +47,8 @@ public final class OperationCodec {
               + " operations, the limit is "
               + Limits.MAX_OPERATIONS);
     }
-    List<Work.Part> parts = new ArrayList<>(4);
-    ByteWriter meaning = new ByteWriter(256);
+    BoundOperation[] boundOperations = new BoundOperation[operations.size()];
+    ByteWriter meaning = new ByteWriter(384);
     long byteCount = 0;
     for (int index = 0; index < operations.size(); index++) {
       Operation operation = operations.get(index);
@@ -61,12 +59,10 @@ public final class OperationCodec {
             ErrorCode.TOO_LARGE, "request exceeds " + Limits.MAX_REQUEST_BYTES + " bytes");
       }
       meaning.writeBoolean(operation instanceof Operation.RowOperation).writeBytes(bound.meaning());
-      Command command = new Command(index, bound.command());
-      for (ShardId shard : bound.shards()) {
-        addCommand(parts, shard, bound.writes(), command);
-      }
+      boundOperations[index] = bound;
     }
-    return new Work(catalog.version(), computeFingerprint(meaning.array(), meaning.size()), parts);
+    return Work.create(
+        catalog.version(), computeFingerprint(meaning.array(), meaning.size()), boundOperations);
   }
 
   /** Returns one result for each operation, or null if they would not fit a reply. */
@@ -116,22 +112,5 @@ public final class OperationCodec {
       case Operation.DocumentOperation document ->
           documentBinder.decodeResult(document, catalog, encoded);
     };
-  }
-
-  private static void addCommand(
-      List<Work.Part> parts, ShardId shard, boolean writes, Command command) {
-    for (int i = 0; i < parts.size(); i++) {
-      Work.Part part = parts.get(i);
-      if (part.shard().equals(shard)) {
-        part.commands().add(command);
-        if (writes && !part.writes()) {
-          parts.set(i, new Work.Part(shard, true, part.commands()));
-        }
-        return;
-      }
-    }
-    List<Command> commands = new ArrayList<>(1);
-    commands.add(command);
-    parts.add(new Work.Part(shard, writes, commands));
   }
 }

@@ -113,7 +113,7 @@ final class RequestBinder {
         0,
         DEFAULT_TIMEOUT_MS,
         ANY_FINGERPRINT,
-        new Work(version, ANY_FINGERPRINT, List.of()));
+        Work.createEmpty(version, ANY_FINGERPRINT));
   }
 
   private static CoordinatorRequest createIdCheck(Handle handle, int step) {

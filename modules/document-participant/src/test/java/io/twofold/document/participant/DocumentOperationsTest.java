@@ -186,7 +186,10 @@ final class DocumentOperationsTest extends ParticipantFixture {
   void droppedCollectionIsRefusedAndDeleted() {
     catalog = catalog.apply(new SchemaChange.CreateCollection("kept"));
     runTransaction(new Operation.DocumentPut("kept", "a", "1"));
-    IntStream.range(0, 300).forEach(index -> runTransaction(put("key-" + index, "1")));
+    runTransaction(
+        IntStream.range(0, 300)
+            .mapToObj(index -> put("key-" + index, "1"))
+            .toArray(Operation.DocumentOperation[]::new));
     ParticipantResponse.Executed vote = prepare(append("prepared", "1"));
     ParticipantRequest lateRead = createRequest(ParticipantRequest.Mode.CONFIRM, get("key-1", ""));
     catalog = catalog.apply(new SchemaChange.DropCollection(TRIPS));

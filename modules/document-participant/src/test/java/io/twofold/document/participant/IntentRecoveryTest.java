@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.simulation.CrashMode;
-import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.CommitAcknowledger;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantRequest.Abort;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Confirm;
@@ -108,7 +109,7 @@ final class IntentRecoveryTest extends ParticipantFixture {
     startParticipant();
     Operation.DocumentOperation[] operations = {append("a", "1"), put("c", "1")};
     prepare(put("c", "2"));
-    send(createRequest(vote.attempt(), 1, ParticipantRequest.NO_TOKEN, Mode.PREPARE, operations));
+    send(createRequest(vote.attempt(), 1, LockToken.NONE, Mode.PREPARE, operations));
     world.runFor(6_000);
     takeResponse(vote.attempt(), Refused.class);
     commit(vote);
@@ -232,7 +233,7 @@ final class IntentRecoveryTest extends ParticipantFixture {
     Execute waiter = createRequest(Mode.PREPARE, get("a", ""), append("a", "2"));
     send(waiter);
     store.dropsNextReply = true;
-    send(new Commit(vote.attempt(), vote.voteToken()));
+    send(new Commit(vote.attempt(), vote.voteToken(), 0));
     assertThat(takeResponse(waiter.attempt(), Executed.class).results().getFirst())
         .isEqualTo("[1]".getBytes(UTF_8));
     assertThat(responses).isEmpty();
@@ -242,10 +243,10 @@ final class IntentRecoveryTest extends ParticipantFixture {
   void commitIsAcknowledgedOnlyAfterItsWrite() {
     Executed vote = prepare(append("a", "1"));
     Runnable releaseWrite = store.holdNextWrite();
-    send(new Commit(vote.attempt(), vote.voteToken()));
+    send(new Commit(vote.attempt(), vote.voteToken(), 0));
     assertThat(responses).isEmpty();
     releaseWrite.run();
-    world.runFor(5);
+    world.runFor(5 + CommitAcknowledger.DELAY_MS);
     takeResponse(vote.attempt(), ParticipantResponse.Committed.class);
   }
 }

@@ -19,6 +19,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.CommitAcknowledger;
+import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
@@ -94,13 +96,13 @@ abstract class ParticipantFixture {
   /** Returns the first request of a new attempt. */
   final ParticipantRequest.Execute createRequest(
       Mode mode, Operation.DocumentOperation... operations) {
-    return createRequest(createAttemptId(), 1, ParticipantRequest.NO_TOKEN, mode, operations);
+    return createRequest(createAttemptId(), 1, LockToken.NONE, mode, operations);
   }
 
   final ParticipantRequest.Execute createRequest(
       AttemptId attempt,
       int requestNumber,
-      byte[] lockToken,
+      long lockToken,
       Mode mode,
       Operation.DocumentOperation... operations) {
     List<Command> commands = new ArrayList<>();
@@ -113,7 +115,8 @@ abstract class ParticipantFixture {
 
   final void send(ParticipantRequest request) {
     coordinatorLoop.send(participantNodeId, Endpoint.PARTICIPANT.getAddress(SHARD), request);
-    world.runFor(5);
+    world.runFor(
+        request instanceof ParticipantRequest.Commit ? 5 + CommitAcknowledger.DELAY_MS : 5);
   }
 
   final <T extends ParticipantResponse> T call(ParticipantRequest request, Class<T> expectedType) {
@@ -136,7 +139,7 @@ abstract class ParticipantFixture {
 
   final void commit(Executed vote) {
     call(
-        new ParticipantRequest.Commit(vote.attempt(), vote.voteToken()),
+        new ParticipantRequest.Commit(vote.attempt(), vote.voteToken(), 0),
         ParticipantResponse.Committed.class);
   }
 

@@ -23,6 +23,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public void writeAtBatchEnd(Runnable writer) {
+    delegate.writeAtBatchEnd(writer);
+  }
+
+  @Override
   public long term() {
     return delegate.term();
   }

@@ -47,6 +47,23 @@ public final class RowCodec {
     return reader.hasRemaining() ? ValueCodec.decode(reader) : null;
   }
 
+  /** Returns a row with each delta that is not 0 added to the stored int64 of the same index. */
+  public static byte[] addToColumns(byte[] row, long[] deltas) {
+    ByteReader reader = openRow(row);
+    ByteWriter writer = new ByteWriter(row.length + 16);
+    int copiedLength = 0;
+    for (long delta : deltas) {
+      int start = reader.position();
+      Value value = ValueCodec.decode(reader);
+      if (delta != 0) {
+        writer.writeRaw(row, copiedLength, start - copiedLength);
+        ValueCodec.encodeInt64(Math.addExact(value.asLong(), delta), writer);
+        copiedLength = reader.position();
+      }
+    }
+    return writer.writeRaw(row, copiedLength, row.length - copiedLength).toByteArray();
+  }
+
   private static ByteReader openRow(byte[] row) {
     if (row[0] != FORMAT_VERSION) {
       throw new DecodingException("unknown row format version " + row[0]);

@@ -13,7 +13,7 @@ import io.twofold.runtime.ByteWriter;
 public final class RowKeys {
   public static final byte ROW_KEYSPACE = 1;
 
-  /** Holds one transient record for each prepared attempt. */
+  /** Holds the transient log with a record for each prepared attempt. */
   public static final byte PREPARE_KEYSPACE = 2;
 
   /**

@@ -95,6 +95,11 @@ public final class SimulatedStore implements ReplicatedStore {
   }
 
   @Override
+  public void writeAtBatchEnd(Runnable writer) {
+    writer.run();
+  }
+
+  @Override
   public void deleteTransient(byte[] key) {
     delete(key);
   }

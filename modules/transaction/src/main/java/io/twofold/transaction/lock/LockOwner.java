@@ -37,6 +37,11 @@ public abstract class LockOwner {
     return holds;
   }
 
+  /** Reads the newest hold, which is usually the only one, and returns a checksum. */
+  public final int preloadLastHold() {
+    return holds.isEmpty() ? 0 : holds.getLast().lock.key.bytes().length;
+  }
+
   /** Returns whether the owner has a request in a queue. */
   public final boolean isWaiting() {
     return waiter != null;

@@ -1,0 +1,196 @@
+package io.twofold.replication;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.SequenceRing;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The prepare or commit records of one keyspace, which usually live for milliseconds. Adding or
+ * removing one is a write to the {@link ReplicatedStore} like any other, but a Raft entry stores
+ * all of its changes as one {@link TransientSegment}, so replicas do no work for each record.
+ *
+ * <p>Segments are deleted oldest first, so a removal outlasts the record that it names. A record
+ * that is large, or has outlived many segments, is stored alone under its own key instead.
+ */
+public final class TransientLog {
+  /** A value that is no record's handle. */
+  public static final long NO_RECORD = 0;
+
+  private static final int MAX_SEGMENT_COUNT = 256;
+  private static final int MAX_SHARED_RECORD_BYTES = 1 << 10;
+  private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
+
+  /** A handle is a segment's number followed by this many bits of index, or else negative. */
+  private static final int INDEX_BITS = 20;
+
+  private final ReplicatedStore store;
+  private final byte keyspace;
+  private final Runnable segmentWriter = this::writeSegment;
+  private final Long2ObjectOpenHashMap<byte[]> keysOfSingleRecords = new Long2ObjectOpenHashMap<>();
+  private final ByteWriter openRecords = new ByteWriter();
+  private final ByteWriter openRemovals = new ByteWriter();
+  private ByteWriter buffer = new ByteWriter();
+  private SequenceRing<TransientSegment> segments = new SequenceRing<>(1);
+
+  /** The newest of {@link #segments}, while the store's batch is open. */
+  private @Nullable TransientSegment openSegment;
+
+  private long lastSingleHandle;
+
+  public TransientLog(ReplicatedStore store, byte keyspace) {
+    this.store = store;
+    this.keyspace = keyspace;
+  }
+
+  /**
+   * Returns the records in all stored entries of a keyspace. Their keys start with the keyspace.
+   */
+  public static List<Entry> decodeRecords(byte keyspace, List<Entry> entries) {
+    List<Entry> records = new ArrayList<>(entries);
+    records.removeIf(entry -> TransientSegment.isSegmentKey(entry.key()));
+    for (TransientSegment segment : TransientSegment.decodeAll(entries).values()) {
+      segment.forEachLiveRecord(keyspace, (record, _) -> records.add(record));
+    }
+    return records;
+  }
+
+  /**
+   * Visits the records of earlier leaders with their handles. Their keys start with the keyspace.
+   * Nothing may be added or removed before {@code onRecovered}.
+   */
+  public void recover(ObjLongConsumer<Entry> visitor, Runnable onRecovered) {
+    // Admission limits bound the records, and all of them must be in memory anyway.
+    store.scan(
+        new byte[] {keyspace},
+        new byte[] {(byte) (keyspace + 1)},
+        Integer.MAX_VALUE,
+        Integer.MAX_VALUE,
+        entries -> {
+          restore(entries, visitor);
+          onRecovered.run();
+        });
+  }
+
+  /**
+   * Adds a record and returns its handle.
+   *
+   * @param key starts with a varint, and differs from the key of every present record
+   */
+  public long add(Message key, Message value) {
+    buffer.truncate(0);
+    key.encode(buffer.writeByte(keyspace));
+    int keyEnd = buffer.size();
+    value.encode(buffer);
+    byte[] bytes = buffer.array();
+    int valueEnd = buffer.size();
+    if (valueEnd > MAX_SHARED_RECORD_BYTES) {
+      buffer = valueEnd > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter() : buffer;
+      storeAlone(
+          new Entry(Arrays.copyOf(bytes, keyEnd), Arrays.copyOfRange(bytes, keyEnd, valueEnd)),
+          --lastSingleHandle);
+      return lastSingleHandle;
+    }
+    boolean wasOpen = openSegment != null;
+    int index = getOrOpenSegment().addRecord();
+    Invariants.check(index >>> INDEX_BITS == 0, "admission bounds the records of one entry");
+    long handle = toHandle(segments.getNextNumber() - 1, index);
+    openRecords.writeVarint(keyEnd - 1).writeRaw(bytes, 1, keyEnd - 1);
+    openRecords.writeVarint(valueEnd - keyEnd).writeRaw(bytes, keyEnd, valueEnd - keyEnd);
+    if (!wasOpen) {
+      store.writeAtBatchEnd(segmentWriter);
+    }
+    return handle;
+  }
+
+  public void remove(long handle) {
+    long segmentNumber = handle >> INDEX_BITS;
+    TransientSegment segment = segments.find(segmentNumber);
+    if (segment == null) {
+      store.deleteTransient(requireNonNull(keysOfSingleRecords.remove(handle)));
+      return;
+    }
+    boolean wasOpen = openSegment != null;
+    getOrOpenSegment();
+    int index = (int) handle & ((1 << INDEX_BITS) - 1);
+    segment.removeRecord(index);
+    openRemovals.writeVarint(segments.getNextNumber() - 1 - segmentNumber).writeVarint(index);
+    if (!wasOpen) {
+      store.writeAtBatchEnd(segmentWriter);
+    }
+  }
+
+  private void restore(List<Entry> entries, ObjLongConsumer<Entry> visitor) {
+    for (Entry entry : entries) {
+      if (!TransientSegment.isSegmentKey(entry.key())) {
+        keysOfSingleRecords.put(--lastSingleHandle, entry.key());
+        visitor.accept(entry, lastSingleHandle);
+      }
+    }
+    SortedMap<Long, TransientSegment> stored = TransientSegment.decodeAll(entries);
+    segments = new SequenceRing<>(stored.isEmpty() ? 1 : stored.firstKey());
+    stored.forEach(
+        (number, segment) -> {
+          Invariants.check(segments.add(segment) == number, "stored segments are consecutive");
+          segment.forEachLiveRecord(
+              keyspace, (record, index) -> visitor.accept(record, toHandle(number, index)));
+        });
+  }
+
+  private TransientSegment getOrOpenSegment() {
+    if (openSegment == null) {
+      openSegment = new TransientSegment();
+      segments.add(openSegment);
+    }
+    return openSegment;
+  }
+
+  /** Deletes the segments that are no longer needed, and writes the open one if it is needed. */
+  private void writeSegment() {
+    long openNumber = segments.getNextNumber() - 1;
+    if (openNumber - segments.getFirstNumber() >= MAX_SEGMENT_COUNT) {
+      long number = segments.getFirstNumber();
+      segments
+          .getFirst()
+          .forEachLiveRecord(
+              keyspace, (record, index) -> storeAlone(record, toHandle(number, index)));
+      deleteFirstSegment();
+    }
+    while (!segments.isEmpty() && !segments.getFirst().hasLiveRecord()) {
+      deleteFirstSegment();
+    }
+    if (!segments.isEmpty()) {
+      store.putTransient(
+          TransientSegment.encodeKey(keyspace, openNumber),
+          requireNonNull(openSegment).encodeValue(openRecords, openRemovals));
+    }
+    openSegment = null;
+    openRecords.truncate(0);
+    openRemovals.truncate(0);
+  }
+
+  private void deleteFirstSegment() {
+    long number = segments.getFirstNumber();
+    segments.remove(number);
+    store.deleteTransient(TransientSegment.encodeKey(keyspace, number));
+  }
+
+  private void storeAlone(Entry record, long handle) {
+    keysOfSingleRecords.put(handle, record.key());
+    store.putTransient(record.key(), record.value());
+  }
+
+  private static long toHandle(long segmentNumber, int index) {
+    return segmentNumber << INDEX_BITS | index;
+  }
+}

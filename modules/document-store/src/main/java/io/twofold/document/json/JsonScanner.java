@@ -18,6 +18,15 @@ public final class JsonScanner {
     return text[0] == '{' ? valueCount / 2 : valueCount;
   }
 
+  /** Returns the offset after {@code count} values or names from {@code start}, and their separators. */
+  static int skipElements(byte[] text, int start, int count) {
+    int position = start;
+    for (int index = 0; index < count; index++) {
+      position = skipValue(text, position) + 1;
+    }
+    return position;
+  }
+
   /** Returns the offset after the value or member name at {@code start} of compact text. */
   static int skipValue(byte[] text, int start) {
     int depth = 0;

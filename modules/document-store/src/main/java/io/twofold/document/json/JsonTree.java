@@ -2,8 +2,6 @@ package io.twofold.document.json;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.json.JsonNode.ArrayNode;
-import io.twofold.document.json.JsonNode.ObjectNode;
 import io.twofold.document.json.JsonNode.Slice;
 import io.twofold.model.ErrorCode;
 import io.twofold.runtime.ByteWriter;
@@ -42,9 +40,21 @@ public final class JsonTree {
     if (node == null) {
       return null;
     }
+    if (node instanceof Slice(byte[] text, int start, int end) && end - start == text.length) {
+      return text;
+    }
     ByteWriter output = new ByteWriter(path.isEmpty() ? size : node.computeSize());
     node.writeTo(output);
     return output.array();
+  }
+
+  /** Returns the size of what {@link #read} would return, or 0. */
+  public int measure(String path) {
+    if (path.isEmpty()) {
+      return size;
+    }
+    JsonNode node = findNode(JsonPointers.splitTokens(path));
+    return node == null ? 0 : node.computeSize();
   }
 
   /** Parses the containers on {@code path}, so that a later read or edit there scans no text. */
@@ -108,9 +118,7 @@ public final class JsonTree {
     if (parent instanceof ObjectNode object) {
       size -= object.removeMember(last);
     } else if (parent instanceof ArrayNode array && getChild(array, last) != null) {
-      List<JsonNode> elements = array.getElements();
-      size -= elements.remove(JsonPointers.parseIndex(last)).computeSize();
-      size -= elements.isEmpty() ? 0 : 1;
+      size -= array.removeElement(JsonPointers.parseIndex(last));
     }
   }
 
@@ -155,7 +163,7 @@ public final class JsonTree {
       throw new EditException(
           ErrorCode.NOT_FOUND,
           "path '%s' applies index %s to an array of length %d"
-              .formatted(path, token, array.getElements().size()));
+              .formatted(path, token, array.countElements()));
     }
   }
 
@@ -171,11 +179,7 @@ public final class JsonTree {
   private static @Nullable JsonNode getChild(JsonNode parent, String token) {
     return switch (parent) {
       case ObjectNode object -> object.getMember(token);
-      case ArrayNode array -> {
-        int index = JsonPointers.parseIndex(token);
-        List<JsonNode> elements = array.getElements();
-        yield index >= 0 && index < elements.size() ? elements.get(index) : null;
-      }
+      case ArrayNode array -> array.getElement(JsonPointers.parseIndex(token));
       case Slice _ -> null;
     };
   }
@@ -184,7 +188,7 @@ public final class JsonTree {
     if (parent instanceof ObjectNode object) {
       object.replaceMember(token, child);
     } else {
-      ((ArrayNode) parent).getElements().set(JsonPointers.parseIndex(token), child);
+      ((ArrayNode) parent).replaceElement(JsonPointers.parseIndex(token), child);
     }
   }
 }

@@ -1,4 +1,6 @@
 package io.twofold.document.json;
+import io.twofold.runtime.ByteWriter;
+import java.util.HexFormat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,47 +24,21 @@ import java.util.Arrays;
  *     whitespace, escapes and number spelling
  */
 public record ParsedJson(byte[] text, byte[] canonicalForm) {
-  private static final JsonFactory FACTORY =
-      JsonFactory.builder()
-          .disable(JsonFactory.Feature.INTERN_FIELD_NAMES)
-          .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
-          .streamReadConstraints(
-              StreamReadConstraints.builder()
-                  .maxNumberLength(Integer.MAX_VALUE)
-                  .maxNameLength(Integer.MAX_VALUE)
-                  .maxStringLength(Integer.MAX_VALUE)
-                  .build())
-          .build();
-
   /**
    * Parses one JSON value, or throws an INVALID {@link TwofoldException}.
    *
    * @param parentDepth the number of containers around the value in its document
    */
   public static ParsedJson parse(String json, int parentDepth) {
-    CanonicalEncoder encoder = new CanonicalEncoder(json.length());
-    try (JsonParser parser = FACTORY.createParser(Limits.requireWellFormed(json, "value"))) {
-      JsonToken first = parser.nextToken();
-      if (first == null) {
-        throw TwofoldException.invalid(ErrorCode.MALFORMED, "value is empty, expected JSON");
-      }
-      encoder.encodeValue(parser, first, parentDepth);
-      if (parser.nextToken() != null) {
-        throw TwofoldException.invalid(ErrorCode.MALFORMED, "value has more than one JSON value");
-      }
-    } catch (JsonProcessingException e) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED, "value is not valid JSON: " + e.getOriginalMessage());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    byte[] text = JsonScanner.removeWhitespace(json.getBytes(UTF_8));
+    byte[] bytes = Limits.requireWellFormed(json, "value").getBytes(UTF_8);
+    ByteWriter canonicalForm = new ByteWriter(bytes.length + 16);
+    byte[] text = JsonValidator.validate(bytes, parentDepth, canonicalForm);
     if (text.length > Limits.MAX_DOCUMENT_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
           "value has %d bytes, the limit is %d".formatted(text.length, Limits.MAX_DOCUMENT_BYTES));
     }
-    return new ParsedJson(text, encoder.toByteArray());
+    return new ParsedJson(text, canonicalForm.toByteArray());
   }
 
   /** Returns whether two compact texts are the same value. */
@@ -81,11 +57,17 @@ public record ParsedJson(byte[] text, byte[] canonicalForm) {
     if (content.indexOf('\\') < 0) {
       return content;
     }
-    try (JsonParser parser = FACTORY.createParser('"' + content + '"')) {
-      parser.nextToken();
-      return parser.getText();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    StringBuilder decoded = new StringBuilder(content.length());
+    for (int index = 0; index < content.length(); index++) {
+      if (content.charAt(index) != '\\') {
+        decoded.append(content.charAt(index));
+      } else if (content.charAt(++index) == 'u') {
+        decoded.append((char) HexFormat.fromHexDigits(content, index + 1, index + 5));
+        index += 4;
+      } else {
+        decoded.append("\"\\/\b\f\n\r\t".charAt("\"\\/bfnrt".indexOf(content.charAt(index))));
+      }
     }
+    return decoded.toString();
   }
 }

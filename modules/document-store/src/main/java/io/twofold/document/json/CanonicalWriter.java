@@ -1,0 +1,150 @@
+package io.twofold.document.json;
+import java.util.Arrays;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
+
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
+
+/**
+ * Writes the canonical form of a JSON value, and rejects duplicate names. Request fingerprints are
+ * derived from the form and are stored, so it must not change.
+ *
+ * <pre>
+ * string   '"', then the count of UTF-16 code units and each unit, as varints
+ * number   '0', or else the sign, the significant digits, 'e' and the exponent as a signed varint
+ * literal  't', 'f' or 'n'
+ * array    '[', the elements, ']'
+ * object   '{', each name and its value in the order of {@link String#compareTo}, '}'
+ * </pre>
+ */
+final class CanonicalWriter {
+  private final ByteWriter output;
+
+  /** The offsets of the members of all open objects. */
+  private int[] memberStarts = new int[8];
+
+  private int memberCount;
+
+  CanonicalWriter(ByteWriter output) {
+    this.output = output;
+  }
+
+  /** Writes a bracket of an array, or the first letter of a literal. */
+  void writeSymbol(int symbol) {
+    output.writeByte(symbol);
+  }
+
+  void writeAsciiString(byte[] text, int start, int end) {
+    output.writeByte('"').writeVarint(end - start).writeRaw(text, start, end - start);
+  }
+
+  void writeString(String value) {
+    output.writeByte('"').writeVarint(value.length());
+    for (int index = 0; index < value.length(); index++) {
+      output.writeVarint(value.charAt(index));
+    }
+  }
+
+  /** Writes a number, given its valid mantissa from {@code start} to {@code end}. */
+  void writeNumber(byte[] text, int start, int end, long exponent) {
+    // The sign and the decimal point are below '1' too.
+    int first = start;
+    while (first < end && text[first] < '1') {
+      first++;
+    }
+    if (first == end) {
+      output.writeByte('0');
+      return;
+    }
+    int last = end - 1;
+    while (text[last] < '1') {
+      last--;
+    }
+    int point = start;
+    while (point < end && text[point] != '.') {
+      point++;
+    }
+    output.writeByte(text[start] == '-' ? '-' : '+');
+    for (int position = first; position <= last; position++) {
+      if (position != point) {
+        output.writeByte(text[position]);
+      }
+    }
+    output.writeByte('e').writeSignedVarint(exponent + point - last - (last < point ? 1 : 0));
+  }
+
+  /** Returns the argument for the matching {@link #endObject}. */
+  int beginObject() {
+    output.writeByte('{');
+    return memberCount;
+  }
+
+  void beginMember() {
+    if (memberCount + 1 == memberStarts.length) {
+      memberStarts = Arrays.copyOf(memberStarts, 2 * memberStarts.length);
+    }
+    memberStarts[memberCount++] = output.size();
+  }
+
+  void endObject(int firstMember) {
+    for (int member = firstMember + 1; member < memberCount; member++) {
+      if (compareNames(member - 1, member) >= 0) {
+        sortMembers(firstMember);
+        break;
+      }
+    }
+    memberCount = firstMember;
+    output.writeByte('}');
+  }
+
+  private void sortMembers(int firstMember) {
+    int[] order = new int[memberCount - firstMember];
+    for (int index = 0; index < order.length; index++) {
+      order[index] = firstMember + index;
+    }
+    IntArrays.mergeSort(order, this::compareNames);
+    int start = memberStarts[firstMember];
+    memberStarts[memberCount] = output.size();
+    byte[] unsorted = Arrays.copyOfRange(output.array(), start, output.size());
+    for (int index = 1; index < order.length; index++) {
+      if (compareNames(order[index - 1], order[index]) == 0) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED, "value has the duplicate key '%.100s'".formatted(readName(order[index])));
+      }
+    }
+    output.truncate(start);
+    for (int member : order) {
+      output.writeRaw(unsorted, memberStarts[member] - start, memberStarts[member + 1] - memberStarts[member]);
+    }
+  }
+
+  /** Compares in place for as long as every varint is one byte. */
+  private int compareNames(int leftMember, int rightMember) {
+    byte[] bytes = output.array();
+    int left = memberStarts[leftMember] + 1;
+    int right = memberStarts[rightMember] + 1;
+    int sharedLength = Math.min(bytes[left], bytes[right]);
+    for (int offset = 0; (bytes[left + offset] | bytes[right + offset]) >= 0; offset++) {
+      if (offset > 0 && bytes[left + offset] != bytes[right + offset]) {
+        return bytes[left + offset] - bytes[right + offset];
+      }
+      if (offset == sharedLength) {
+        return bytes[left] - bytes[right];
+      }
+    }
+    return readName(leftMember).compareTo(readName(rightMember));
+  }
+
+  private String readName(int member) {
+    int start = memberStarts[member] + 1;
+    ByteReader reader = new ByteReader(output.array(), start, output.size() - start);
+    char[] name = new char[reader.readVarintAsInt()];
+    for (int index = 0; index < name.length; index++) {
+      name[index] = (char) reader.readVarint();
+    }
+    return new String(name);
+  }
+}

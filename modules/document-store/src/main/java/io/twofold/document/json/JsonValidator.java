@@ -1,0 +1,210 @@
+package io.twofold.document.json;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.model.ErrorCode;
+import java.util.HexFormat;
+import io.twofold.model.Limits;
+import io.twofold.model.TwofoldException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * Checks UTF-8 text against the grammar of RFC 8259 and writes its canonical form, in one pass and
+ * with no object for a token (journal/documents.md compares it with a general parser).
+ */
+final class JsonValidator {
+  private static final int MAX_EXPONENT_CHARS = 18;
+  private static final int END_OF_TEXT = -1;
+
+  private final byte[] text;
+  private final CanonicalWriter canonical;
+  private int position;
+  private boolean hasWhitespace;
+
+  private JsonValidator(byte[] text, ByteWriter canonicalForm) {
+    this.text = text;
+    this.canonical = new CanonicalWriter(canonicalForm);
+  }
+
+  /** Returns the compact text, for which it may overwrite {@code text}, or throws. */
+  static byte[] validate(byte[] text, int parentDepth, ByteWriter canonicalForm) {
+    JsonValidator validator = new JsonValidator(text, canonicalForm);
+    validator.readValue(parentDepth);
+    if (validator.peekToken() != END_OF_TEXT) {
+      throw validator.createError("the end of the value");
+    }
+    return validator.hasWhitespace ? JsonScanner.removeWhitespace(text) : text;
+  }
+
+  private void readValue(int parentDepth) {
+    int first = peekToken();
+    if (parentDepth + (first == '{' || first == '[' ? 1 : 0) > Limits.MAX_NESTING_DEPTH) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "the document would have more than " + Limits.MAX_NESTING_DEPTH + " levels of nesting");
+    }
+    switch (first) {
+      case '{' -> readObject(parentDepth + 1);
+      case '[' -> readArray(parentDepth + 1);
+      case '"' -> readString(false);
+      case 't' -> readLiteral("true");
+      case 'f' -> readLiteral("false");
+      case 'n' -> readLiteral("null");
+      default -> readNumber();
+    }
+  }
+
+  private void readObject(int depth) {
+    position++;
+    int firstMember = canonical.beginObject();
+    if (!skipToken('}')) {
+      do {
+        if (peekToken() != '"') {
+          throw createError("a name in double quotes");
+        }
+        canonical.beginMember();
+        readString(true);
+        requireToken(':', "':'");
+        readValue(depth);
+      } while (skipToken(','));
+      requireToken('}', "',' or '}'");
+    }
+    canonical.endObject(firstMember);
+  }
+
+  private void readArray(int depth) {
+    position++;
+    canonical.writeSymbol('[');
+    if (!skipToken(']')) {
+      do {
+        readValue(depth);
+      } while (skipToken(','));
+      requireToken(']', "',' or ']'");
+    }
+    canonical.writeSymbol(']');
+  }
+
+  private void readString(boolean isName) {
+    int start = position;
+    int end = start + 1;
+    while (end < text.length && text[end] >= ' ' && text[end] != '"' && text[end] != '\\') {
+      end++;
+    }
+    position = end;
+    if (skipByte('"')) {
+      canonical.writeAsciiString(text, start + 1, end);
+      return;
+    }
+    while (!skipByte('"')) {
+      if (skipByte('\\')) {
+        readEscape();
+      } else if (peekByte() >= ' ') {
+        position++;
+      } else {
+        throw createError("a closing quote, or an escape in place of a control character");
+      }
+    }
+    String decoded = ParsedJson.decodeString(text, start, position);
+ canonical.writeString(isName ? Limits.requireWellFormed(decoded, "a name in the value") : decoded);
+  }
+
+  private void readEscape() {
+    if (skipByte('u')) {
+      for (int end = position + 4; position < end; position++) {
+        if (!HexFormat.isHexDigit(peekByte())) {
+          throw createError("a hexadecimal digit");
+        }
+      }
+    } else if ("\"\\/bfnrt".indexOf(peekByte()) >= 0) {
+      position++;
+    } else {
+      throw createError("an escape sequence");
+    }
+  }
+
+  private void readLiteral(String literal) {
+    for (int index = 0; index < literal.length(); index++) {
+      if (!skipByte(literal.charAt(index))) {
+        throw createError(literal + " or a string in double quotes");
+      }
+    }
+    canonical.writeSymbol(literal.charAt(0));
+  }
+
+  private void readNumber() {
+    int start = position;
+    boolean isNegative = skipByte('-');
+    if (!skipByte('0')) {
+      skipDigits(isNegative ? "a digit" : "a JSON value");
+    }
+    if (skipByte('.')) {
+      skipDigits("a digit");
+    }
+    int mantissaEnd = position;
+    canonical.writeNumber(text, start, mantissaEnd, skipByte('e') || skipByte('E') ? readExponent() : 0);
+  }
+
+  private long readExponent() {
+    int start = position;
+    if (!skipByte('+')) {
+      skipByte('-');
+    }
+    skipDigits("a digit");
+    if (position - start > MAX_EXPONENT_CHARS) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "value has a number with an exponent of more than " + MAX_EXPONENT_CHARS + " characters");
+    }
+    return Long.parseLong(new String(text, start, position - start, UTF_8));
+  }
+
+  private void skipDigits(String expected) {
+    int end = position;
+    while (end < text.length && text[end] >= '0' && text[end] <= '9') {
+      end++;
+    }
+    if (end == position) {
+      throw createError(expected);
+    }
+    position = end;
+  }
+
+  private void requireToken(char token, String expected) {
+    if (!skipToken(token)) {
+      throw createError(expected);
+    }
+  }
+
+  private boolean skipToken(char token) {
+    return peekToken() == token && skipByte(token);
+  }
+
+  private boolean skipByte(char expected) {
+    boolean isPresent = peekByte() == expected;
+    position += isPresent ? 1 : 0;
+    return isPresent;
+  }
+
+  /** Skips whitespace and returns the byte after it. */
+  private int peekToken() {
+    int next = peekByte();
+    while (next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r')) {
+      hasWhitespace = true;
+      position++;
+      next = peekByte();
+    }
+    return next;
+  }
+
+  private int peekByte() {
+    return position < text.length ? text[position] & 0xFF : END_OF_TEXT;
+  }
+
+  private TwofoldException createError(String expected) {
+    String found =
+        position == text.length
+            ? "the end of the text"
+            : "'" + new String(text, position, Math.min(20, text.length - position), UTF_8) + "'";
+    return TwofoldException.invalid(
+        ErrorCode.MALFORMED,
+        "value is not valid JSON: expected %s at byte %d, found %s".formatted(expected, position, found));
+  }
+}

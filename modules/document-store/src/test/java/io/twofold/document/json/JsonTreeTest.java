@@ -1,0 +1,72 @@
+package io.twofold.document.json;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Containers that are large enough for several runs and for an index of names. */
+final class JsonTreeTest {
+  private static final int CHILD_COUNT = 10_000;
+
+  private final Random random = new Random(1);
+
+  @Test
+  void editsOfALongArrayMatchAList() {
+    List<Integer> expected = new ArrayList<>(IntStream.range(0, CHILD_COUNT).boxed().toList());
+    JsonTree tree = new JsonTree(toText(expected));
+
+    for (int value = 0; value < 2_000; value++) {
+      int index = random.nextInt(expected.size());
+      assertThat(tree.read("/" + index)).isEqualTo(toText(expected.get(index)));
+      assertThat(tree.read("/" + expected.size())).isNull();
+      switch (random.nextInt(3)) {
+        case 0 -> {
+          tree.apply(new Edit.Assign("/" + index, toText(value)));
+          expected.set(index, value);
+        }
+        case 1 -> {
+          tree.apply(new Edit.Append("", toText(value)));
+          expected.add(value);
+        }
+        default -> {
+          tree.apply(new Edit.Unset("/" + index));
+          expected.remove(index);
+        }
+      }
+    }
+
+    assertThat(tree.read("")).isEqualTo(toText(expected));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, CHILD_COUNT})
+  void editsOfAnObjectMatchAMap(int memberCount) {
+    Map<String, Integer> expected = new LinkedHashMap<>();
+    IntStream.range(0, memberCount).forEach(name -> expected.put("\"" + name + "\"", name));
+    JsonTree tree = new JsonTree(toText(List.of(expected)));
+
+    for (int value = 0; value < 300; value++) {
+      int name = random.nextInt(2 * memberCount);
+      if (random.nextBoolean()) {
+        tree.apply(new Edit.Assign("/0/" + name, toText(value)));
+        expected.put("\"" + name + "\"", value);
+      } else {
+        tree.apply(new Edit.Unset("/0/" + name));
+        expected.remove("\"" + name + "\"");
+      }
+      assertThat(tree.read("/0")).isEqualTo(toText(expected));
+      assertThat(tree.getSize()).isEqualTo(tree.measure("/0") + 2);
+    }
+  }
+
+  private static byte[] toText(Object value) {
+    return value.toString().replace(" ", "").replace('=', ':').getBytes(UTF_8);
+  }
+}

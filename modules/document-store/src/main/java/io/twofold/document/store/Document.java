@@ -16,11 +16,11 @@ import org.jspecify.annotations.Nullable;
  */
 public record Document(long version, byte[] attachment, Outline outline, byte @Nullable [] value)
     implements Message {
-  public static Document decode(ByteReader reader) {
+  public static Document decode(ByteReader reader, PathCache paths) {
     return new Document(
         Versions.decode(reader),
         reader.readBytes(),
-        Outline.decode(reader, new PathCache()),
+        Outline.decode(reader, paths),
         reader.readOptional(ByteReader::readBytes));
   }
 

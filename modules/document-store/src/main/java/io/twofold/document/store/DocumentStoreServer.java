@@ -1,50 +1,63 @@
 package io.twofold.document.store;
+import java.util.ArrayList;
+import java.util.List;
+import io.twofold.document.json.PathCache;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
-import io.twofold.runtime.RpcServer;
-import java.util.function.Consumer;
 
 /** Serves a {@link DocumentStore} to {@link RemoteDocumentStore}s. */
-public final class DocumentStoreServer implements RpcServer {
+public final class DocumentStoreServer {
   private final DocumentStore store;
+  private final MessageBatch results;
+  private final PathCache paths = new PathCache();
 
-  private DocumentStoreServer(DocumentStore store) {
+  /** The caller to which the open batch of results goes. */
+  private long resultSessionId;
+
+  private record Call(int nodeId, long sessionId, long number, StoreRequest request) {}
+
+  private DocumentStoreServer(EventLoop loop, ShardId shard, DocumentStore store) {
     this.store = store;
+    this.results =
+        new MessageBatch(loop, Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard),
+            writer -> writer.writeLong(resultSessionId).writeBoolean(store.isCongested()));
   }
 
   public static void register(EventLoop loop, ShardId shard, DocumentStore store) {
-    RpcServer.register(
-        loop, Endpoint.DOCUMENT_STORE.getAddress(shard), new DocumentStoreServer(store));
+    loop.register(Endpoint.DOCUMENT_STORE.getAddress(shard), new DocumentStoreServer(loop, shard, store)::onCalls);
   }
 
-  @Override
-  public void onRequest(ByteReader request, Consumer<Message> responder) {
-    Consumer<Message> respond =
-        result ->
-            responder.accept(writer -> result.encode(writer.writeBoolean(store.isCongested())));
-    switch (StoreRequest.decode(request)) {
-      case StoreRequest.Get get ->
-          store.get(get.key(), get.projection(), get.consistency(), respond::accept);
-      case StoreRequest.CompareAndSet update ->
-          store.compareAndSet(
-              update.key(),
-              update.expectedVersion(),
-              update.patch(),
-              update.attachment(),
-              result -> respond.accept(writer -> writer.writeSignedVarint(result)));
-      case StoreRequest.ScanKeys scan ->
-          store.scanKeys(
-              scan.fromKey(),
-              scan.filter(),
-              scan.limit(),
-              keys ->
-                  respond.accept(
-                      writer ->
-                          writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
+  private void onCalls(int senderNodeId, ByteReader batch) {
+    long sessionId = batch.readLong();
+    List<Call> calls = new ArrayList<>();
+    while (batch.hasRemaining()) {
+      calls.add(new Call(senderNodeId, sessionId, batch.readVarint(), StoreRequest.decode(MessageBatch.readItem(batch), paths)));
     }
+    calls.forEach(this::execute);
+  }
+
+  private void execute(Call call) {
+    switch (call.request) {
+      case StoreRequest.Get get ->
+          store.get(get.key(), get.projection(), get.consistency(), document -> respond(call, document));
+      case StoreRequest.CompareAndSet update ->
+          store.compareAndSet(update.key(), update.expectedVersion(), update.patch(), update.attachment(),
+              version -> respond(call, writer -> writer.writeSignedVarint(version)));
+      case StoreRequest.ScanKeys scan ->
+          store.scanKeys(scan.key(), scan.filter(), scan.limit(),
+              keys -> respond(call, writer -> writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
+    }
+  }
+
+  private void respond(Call call, Message result) {
+    if (call.sessionId != resultSessionId) {
+      results.flush();
+      resultSessionId = call.sessionId;
+    }
+    results.add(call.nodeId, call.number, result);
   }
 }

@@ -1,140 +1,155 @@
 package io.twofold.document.store;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.RpcClient;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A document shard on another node. Each call is resent to the shard's leader until answered. */
+/**
+ * A document shard on another node. Calls travel in batches, and each is resent until it is
+ * answered: at once to a new leader, and with backoff to the same one.
+ */
 public final class RemoteDocumentStore implements DocumentStore {
-  private static final long POLL_INTERVAL_MS = 25;
-  private static final long FIRST_RESEND_DELAY_MS = 200;
-  private static final long MAX_RESEND_DELAY_MS = 3_200;
-
-  /** A response is still accepted after a resend, or a large value might never arrive in time. */
-  private static final long RESPONSE_TIMEOUT_MS = 10_000;
-
-  private static final int MAX_PENDING_CALLS = 1 << 16;
+  private static final int POLL_INTERVAL_MS = 25;
+  private static final int FIRST_RESEND_DELAY_MS = 200;
+  private static final int MAX_RESEND_DELAY_MS = 3_200;
+  private static final int MAX_PENDING_CALLS = 1 << 13;
   private static final long CONGESTION_REPORT_LIFETIME_MS = 100;
+  private static final long NOT_SENT = -1;
 
   private final EventLoop loop;
   private final ShardRouter router;
   private final ShardId shard;
-  private final RpcClient client;
-  private int pendingCallCount;
+  private final long sessionId;
+  private final MessageBatch requests;
+  private final PathCache paths = new PathCache();
+  private final Long2ObjectLinkedOpenHashMap<Call> pendingCalls = new Long2ObjectLinkedOpenHashMap<>(256);
+  private long nextCallNumber;
   private long congestedUntilMs = Long.MIN_VALUE;
+  private boolean isPollScheduled;
 
-  public RemoteDocumentStore(EventLoop loop, ShardRouter router, ShardId shard) {
-    this.loop = loop;
-    this.router = router;
-    this.shard = shard;
-    this.client = new RpcClient(loop, Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard));
-  }
+  /** Of the last call that was sent only once. A slow leader must not get copies on top. */
+  private long latencyMs;
 
-  @Override
-  public void get(
-      ByteKey key,
-      @Nullable String projection,
-      Consistency consistency,
-      Consumer<Document> callback) {
-    call(
-        new StoreRequest.Get(key, projection, consistency),
-        response -> callback.accept(Document.decode(response)));
-  }
-
-  @Override
-  public void compareAndSet(
-      ByteKey key,
-      long expectedVersion,
-      List<Edit> patch,
-      byte[] attachment,
-      LongConsumer callback) {
-    call(
-        new StoreRequest.CompareAndSet(key, expectedVersion, patch, attachment),
-        response -> callback.accept(response.readSignedVarint()));
-  }
-
-  @Override
-  public void scanKeys(
-      ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
-    call(
-        new StoreRequest.ScanKeys(fromKey, filter, limit),
-        response -> callback.accept(response.readList(input -> new ByteKey(input.readBytes()))));
-  }
-
-  @Override
-  public boolean isCongested() {
-    return pendingCallCount >= MAX_PENDING_CALLS || loop.nowMs() < congestedUntilMs;
-  }
-
-  private void call(StoreRequest request, Consumer<ByteReader> callback) {
-    pendingCallCount++;
-    new Call(request, callback).sendIfDue();
-  }
-
-  /** A request that is sent at once to each new leader, and with backoff to the same one. */
-  private final class Call {
-    private static final long NOT_SENT = -1;
-
-    private final StoreRequest request;
-    private final Consumer<ByteReader> callback;
-    private long sentInTerm = NOT_SENT;
-    private long sentAtMs;
-    private long resendDelayMs;
-    private boolean isAnswered;
-    private Cancellable timer = () -> {};
+  private static final class Call {
+    final StoreRequest request;
+    final Consumer<ByteReader> callback;
+    long sentInTerm = NOT_SENT;
+    long sentAtMs;
+    int resendDelayMs = FIRST_RESEND_DELAY_MS;
+    boolean isResent;
 
     Call(StoreRequest request, Consumer<ByteReader> callback) {
       this.request = request;
       this.callback = callback;
     }
+  }
 
-    void sendIfDue() {
-      timer = loop.schedule(POLL_INTERVAL_MS, this::sendIfDue);
+  public RemoteDocumentStore(EventLoop loop, ShardRouter router, ShardId shard) {
+    this.loop = loop;
+    this.router = router;
+    this.shard = shard;
+    this.sessionId = loop.random().nextLong();
+    this.requests = new MessageBatch(loop, Endpoint.DOCUMENT_STORE.getAddress(shard), writer -> writer.writeLong(this.sessionId));
+    loop.register(Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard), (_, batch) -> onResults(batch));
+  }
+
+  @Override
+  public void get(ByteKey key, @Nullable String projection, Consistency consistency, Consumer<Document> callback) {
+    call(new StoreRequest.Get(key, projection, consistency), result -> callback.accept(Document.decode(result, paths)));
+  }
+
+  @Override
+  public void compareAndSet(ByteKey key, long expectedVersion, List<Edit> patch, byte[] attachment, LongConsumer callback) {
+    call(
+        new StoreRequest.CompareAndSet(key, expectedVersion, patch, attachment),
+        result -> callback.accept(result.readSignedVarint()));
+  }
+
+  @Override
+  public void scanKeys(ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
+    call(
+        new StoreRequest.ScanKeys(fromKey, filter, limit),
+        result -> callback.accept(result.readList(input -> new ByteKey(input.readBytes()))));
+  }
+
+  @Override
+  public boolean isCongested() {
+    return pendingCalls.size() >= MAX_PENDING_CALLS || loop.nowMs() < congestedUntilMs;
+  }
+
+  private void call(StoreRequest request, Consumer<ByteReader> callback) {
+    Call call = new Call(request, callback);
+    long number = nextCallNumber++;
+    pendingCalls.put(number, call);
+    if (hasLeader()) {
+      send(number, call);
+    }
+    schedulePoll();
+  }
+
+  private boolean hasLeader() {
+    return router.getAvailability(shard) == ShardRouter.Availability.AVAILABLE;
+  }
+
+  private void send(long number, Call call) {
+    call.isResent = call.sentInTerm != NOT_SENT;
+    call.sentInTerm = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
+    call.sentAtMs = loop.nowMs();
+    requests.add(router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard), number, call.request);
+  }
+
+  private void schedulePoll() {
+    if (!isPollScheduled && !pendingCalls.isEmpty()) {
+      isPollScheduled = true;
+      loop.schedule(POLL_INTERVAL_MS, this::poll);
+    }
+  }
+
+  private void poll() {
+    isPollScheduled = false;
+    if (hasLeader()) {
       long term = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
-      if (router.getAvailability(shard) != ShardRouter.Availability.AVAILABLE) {
-        return;
-      }
-      if (term != sentInTerm) {
-        // A new leader is announced just before it has opened its store.
-        send(term, sentInTerm == NOT_SENT ? FIRST_RESEND_DELAY_MS : POLL_INTERVAL_MS);
-      } else if (loop.nowMs() - sentAtMs >= resendDelayMs) {
-        send(term, Math.min(2 * resendDelayMs, MAX_RESEND_DELAY_MS));
-      }
+      Long2ObjectMaps.fastForEach(pendingCalls, entry -> resendIfDue(entry.getLongKey(), entry.getValue(), term));
     }
+    schedulePoll();
+  }
 
-    private void send(long term, long nextDelayMs) {
-      sentInTerm = term;
-      sentAtMs = loop.nowMs();
-      resendDelayMs = nextDelayMs;
-      client.call(
-          router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard),
-          Endpoint.DOCUMENT_STORE.getAddress(shard),
-          request,
-          RESPONSE_TIMEOUT_MS,
-          this::onResponse);
+  private void resendIfDue(long number, Call call, long term) {
+    if (term != call.sentInTerm) {
+      // A new leader is announced just before it has opened its store.
+      call.resendDelayMs = POLL_INTERVAL_MS;
+      send(number, call);
+    } else if (loop.nowMs() - call.sentAtMs >= Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS)) {
+      call.resendDelayMs = Math.min(2 * call.resendDelayMs, MAX_RESEND_DELAY_MS);
+      send(number, call);
     }
+  }
 
-    private void onResponse(@Nullable ByteReader response) {
-      if (response == null || isAnswered) {
-        return;
+  private void onResults(ByteReader batch) {
+    if (batch.readLong() != sessionId) {
+      return;
+    }
+    if (batch.readBoolean()) {
+      congestedUntilMs = loop.nowMs() + CONGESTION_REPORT_LIFETIME_MS;
+    }
+    while (batch.hasRemaining()) {
+      Call call = pendingCalls.remove(batch.readVarint());
+      ByteReader result = MessageBatch.readItem(batch);
+      if (call != null) {
+        latencyMs = call.isResent ? latencyMs : loop.nowMs() - call.sentAtMs;
+        call.callback.accept(result);
       }
-      isAnswered = true;
-      timer.cancel();
-      pendingCallCount--;
-      if (response.readBoolean()) {
-        congestedUntilMs = loop.nowMs() + CONGESTION_REPORT_LIFETIME_MS;
-      }
-      callback.accept(response);
     }
   }
 }

@@ -1,4 +1,5 @@
 package io.twofold.document.store;
+import io.twofold.document.json.PathCache;
 
 import io.twofold.document.json.Edit;
 import io.twofold.runtime.ByteKey;
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link DocumentStore} call on the network. It may be executed more than once. */
 sealed interface StoreRequest extends Message {
+  ByteKey key();
+
   record Get(ByteKey key, @Nullable String projection, DocumentStore.Consistency consistency)
       implements StoreRequest {
     @Override
@@ -33,15 +36,15 @@ sealed interface StoreRequest extends Message {
     }
   }
 
-  record ScanKeys(ByteKey fromKey, DocumentStore.KeyFilter filter, int limit)
+  record ScanKeys(ByteKey key, DocumentStore.KeyFilter filter, int limit)
       implements StoreRequest {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(2).writeBytes(fromKey.bytes()).writeEnum(filter).writeVarint(limit);
+      writer.writeByte(2).writeBytes(key.bytes()).writeEnum(filter).writeVarint(limit);
     }
   }
 
-  static StoreRequest decode(ByteReader reader) {
+  static StoreRequest decode(ByteReader reader, PathCache paths) {
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
     return switch (type) {
@@ -52,7 +55,7 @@ sealed interface StoreRequest extends Message {
               reader.readEnum(DocumentStore.Consistency.values()));
       case 1 ->
           new CompareAndSet(
-              key, Versions.decode(reader), reader.readList(Edit::decode), reader.readBytes());
+              key, Versions.decode(reader), reader.readList(input -> Edit.decode(input, paths)), reader.readBytes());
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());

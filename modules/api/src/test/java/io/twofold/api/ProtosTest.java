@@ -173,6 +173,7 @@ class ProtosTest {
           operations { row_check { key { name: "k" } values { name: "v" } min { name: "a" } max { name: "b" } exists: false } }
           operations { document_set { collection: "c" key: "k" path: "/p" json: "1" create: true } }
           operations { document_get { for_update: true } }
+          operations { document_get { collection: "c" key: "k" slice { start: -1 count: 0 } } }
           operations { document_check { exists: true length: 0 } } }
         """;
     Map<String, Value> lower = Map.of("a", Value.NULL);
@@ -184,6 +185,7 @@ class ProtosTest {
                 "", Map.of("k", Value.NULL), false, Map.of("v", Value.NULL), lower, upper),
             new Operation.DocumentSet("c", "k", "/p", "1", true),
             new Operation.DocumentGet("", "", "", true),
+            new Operation.DocumentGet("c", "k", "", false, new Operation.ArraySlice(-1, 0)),
             new Operation.DocumentCheck("", "", "", true, null, 0));
     assertThat(decode(TextFormat.parse(text, Proto.Request.class)))
         .isEqualTo(new Request.Commit("h", 2, expected, 3));

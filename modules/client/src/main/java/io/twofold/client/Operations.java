@@ -134,6 +134,15 @@ public final class Operations {
     return new Operation.DocumentGet(collection, key, path, false);
   }
 
+  /**
+   * Reads up to {@code count} elements of an array. A negative {@code start} counts from its end.
+   */
+  public static Operation getArraySlice(
+      String collection, String key, String path, int start, int count) {
+    return new Operation.DocumentGet(
+        collection, key, path, false, new Operation.ArraySlice(start, count));
+  }
+
   public static Operation insertDocument(String collection, String key, String json) {
     return new Operation.DocumentInsert(collection, key, json);
   }

@@ -81,8 +81,19 @@ public sealed interface Operation {
       Map<String, Value> max)
       implements RowOperation {}
 
-  record DocumentGet(String collection, String key, String path, boolean forUpdate)
-      implements DocumentOperation {}
+  /** Reads the value at {@code path}, or with a {@code slice} a part of the array there. */
+  record DocumentGet(
+      String collection, String key, String path, boolean forUpdate, @Nullable ArraySlice slice)
+      implements DocumentOperation {
+    public DocumentGet(String collection, String key, String path, boolean forUpdate) {
+      this(collection, key, path, forUpdate, null);
+    }
+  }
+
+  /**
+   * Up to {@code count} elements from index {@code start}, which if negative counts from the end.
+   */
+  record ArraySlice(int start, int count) {}
 
   /** Writes a whole document, which must be absent. */
   record DocumentInsert(String collection, String key, String json) implements DocumentOperation {}

@@ -23,6 +23,9 @@ final class DocumentOperationWire {
   private static final int FOR_UPDATE = 6;
   private static final int EXISTS = 7;
   private static final int LENGTH = 8;
+  private static final int SLICE = 9;
+  private static final int SLICE_START = 1;
+  private static final int SLICE_COUNT = 2;
 
   private DocumentOperationWire() {}
 
@@ -38,6 +41,13 @@ final class DocumentOperationWire {
     } else if (operation instanceof Operation.DocumentGet get) {
       start = begin(writer, DOCUMENT_GET_FIELD_NUMBER, get, get.path(), null);
       writer.writeFlag(FOR_UPDATE, get.forUpdate());
+      Operation.ArraySlice slice = get.slice();
+      if (slice != null) {
+        int sliceStart = writer.beginMessage(SLICE);
+        writer.writeUnlessZero(SLICE_START, slice.start());
+        writer.writeVarint(SLICE_COUNT, slice.count());
+        writer.endMessage(sliceStart);
+      }
     } else if (operation instanceof Operation.DocumentInsert insert) {
       start = begin(writer, DOCUMENT_INSERT_FIELD_NUMBER, insert, null, insert.json());
     } else if (operation instanceof Operation.DocumentPut put) {
@@ -81,6 +91,7 @@ final class DocumentOperationWire {
     boolean forUpdate = false;
     Boolean exists = null;
     Integer length = null;
+    Operation.ArraySlice slice = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case COLLECTION -> collection = reader.readString();
@@ -91,12 +102,14 @@ final class DocumentOperationWire {
         case FOR_UPDATE -> forUpdate = reader.readBoolean();
         case EXISTS -> exists = reader.readBoolean();
         case LENGTH -> length = reader.readInt();
+        case SLICE -> slice = readSlice(reader);
         default -> throw reader.createUnknownFieldException("the document operation");
       }
     }
     String json = optionalJson == null ? "" : optionalJson;
     return switch (kind) {
-      case DOCUMENT_GET_FIELD_NUMBER -> new Operation.DocumentGet(collection, key, path, forUpdate);
+      case DOCUMENT_GET_FIELD_NUMBER ->
+          new Operation.DocumentGet(collection, key, path, forUpdate, slice);
       case DOCUMENT_INSERT_FIELD_NUMBER -> new Operation.DocumentInsert(collection, key, json);
       case DOCUMENT_PUT_FIELD_NUMBER -> new Operation.DocumentPut(collection, key, json);
       case DOCUMENT_SET_FIELD_NUMBER ->
@@ -109,5 +122,20 @@ final class DocumentOperationWire {
           new Operation.DocumentCheck(collection, key, path, exists, optionalJson, length);
       default -> throw reader.createUnknownFieldException("Operation");
     };
+  }
+
+  private static Operation.ArraySlice readSlice(WireReader reader) throws IOException {
+    int outerLimit = reader.beginMessage();
+    int start = 0;
+    int count = Integer.MAX_VALUE;
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case SLICE_START -> start = reader.readInt();
+        case SLICE_COUNT -> count = reader.readInt();
+        default -> throw reader.createUnknownFieldException("ArraySlice");
+      }
+    }
+    reader.endMessage(outerLimit);
+    return new Operation.ArraySlice(start, count);
   }
 }

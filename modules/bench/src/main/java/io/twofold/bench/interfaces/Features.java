@@ -14,6 +14,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.fleet.Ledger;
 import io.twofold.bench.load.BulkRunner;
+import io.twofold.client.Operations;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -73,6 +74,7 @@ final class Features {
             (caller, random) -> run.getTransactions().callCheckIn(caller::call, random)),
         new Feature("get_row", MANY_CALLERS, (caller, random) -> getRows(caller, random, 1)),
         new Feature("get_1kb_document", MANY_CALLERS, this::getSmallDocument),
+        new Feature("get_array_slice", MANY_CALLERS, this::getLastElement),
         new Feature(
             "scan_100_rows",
             MANY_CALLERS,
@@ -144,6 +146,10 @@ final class Features {
         100,
         index -> putDocument(storeName, "small-" + index, SMALL_DOCUMENT));
     loadRanges(
+        SMALL_DOCUMENT_COUNT,
+        100,
+        index -> putDocument(storeName, "array-" + index, "[" + "0,".repeat(499) + "1]"));
+    loadRanges(
         LARGE_DOCUMENT_COUNT, 1, index -> putDocument(storeName, "short-" + index, SMALL_DOCUMENT));
     loadRanges(
         LARGE_DOCUMENT_COUNT, 1, index -> putDocument(storeName, "large-" + index, LARGE_DOCUMENT));
@@ -189,6 +195,15 @@ final class Features {
   private Reply getSmallDocument(Caller caller, RandomGenerator random) {
     return getJson(
         caller, "small-" + random.nextInt(SMALL_DOCUMENT_COUNT), "", SMALL_DOCUMENT::equals);
+  }
+
+  private Reply getLastElement(Caller caller, RandomGenerator random) {
+    return read(
+        caller,
+        List.of(
+            Operations.getArraySlice(
+                storeName, "array-" + random.nextInt(SMALL_DOCUMENT_COUNT), "", -1, 1)),
+        new Result.Document("[1]")::equals);
   }
 
   private Reply getJson(Caller caller, String key, String path, Predicate<String> isExpected) {

@@ -77,7 +77,8 @@ final class HttpJson {
       case Operation.RowGet get -> json.put("op", "row.get").put("for_update", get.forUpdate());
       case Operation.RowScan scan -> json.put("op", "row.scan").put("limit", scan.limit());
       case Operation.RowAdd add -> addColumns(json.put("op", "row.add"), "deltas", add.deltas());
-      case Operation.DocumentGet get -> json.put("op", "document.get").put("path", get.path());
+      case Operation.DocumentGet get ->
+          json.put("op", "document.get").put("path", get.path()).putPOJO("slice", get.slice());
       case Operation.DocumentPut put ->
           json.put("op", "document.put").putRawValue("value", new RawValue(put.json()));
       case Operation.DocumentSet set ->

@@ -2,6 +2,7 @@ package io.twofold.document.participant;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.participant.DocumentAttempt.Access;
 import io.twofold.document.participant.DocumentCommand.Precondition;
@@ -11,6 +12,7 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.Operation;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
@@ -144,8 +146,9 @@ final class CommandExecution {
   /** Returns whether the outline shows all that is still needed of a read: its result's size. */
   private boolean isOnlyMeasured(DocumentCommand command) {
     return attempt.hasDiscardedResults()
-        && command instanceof DocumentCommand.Get
-        && command.path().isEmpty();
+        && command instanceof DocumentCommand.Get get
+        && get.path().isEmpty()
+        && get.slice() == null;
   }
 
   private void onFirstRead(DocumentCommand command, Hold hold, Document document) {
@@ -328,8 +331,22 @@ final class CommandExecution {
           violation -> completeCheck(check, violation));
       return;
     }
-    byte[] result = value == null ? NO_RESULT : value;
-    completeGet(read.key(), result, result.length);
+    Operation.ArraySlice slice = ((DocumentCommand.Get) read).slice();
+    if (value == null) {
+      completeCommand(NO_RESULT);
+    } else if (slice == null) {
+      completeGet(read.key(), value, value.length);
+    } else if (value[0] != '[') {
+      reject(
+          ErrorCode.TYPE_MISMATCH,
+          read.key(),
+          "has no array to slice at path '" + read.path() + "'");
+    } else {
+      compute(
+          value.length,
+          () -> JsonScanner.sliceArray(value, slice),
+          part -> completeGet(read.key(), part, part.length));
+    }
   }
 
   private void completeGet(ByteKey key, byte[] result, long byteCount) {

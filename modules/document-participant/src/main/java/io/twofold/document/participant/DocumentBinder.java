@@ -93,6 +93,11 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
       case Operation.DocumentCheck check -> validateCheck(check);
       case Operation.DocumentGet get -> {
         JsonPointers.validate(get.path());
+        if (get.slice() != null && get.slice().count() < 0) {
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "the slice's count is " + get.slice().count() + ", expected at least 0");
+        }
         yield NO_VALUE;
       }
       case Operation.DocumentUnset unset -> {
@@ -122,7 +127,8 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
   private static DocumentCommand toCommand(
       Operation.DocumentOperation operation, ByteKey key, byte[] value) {
     return switch (operation) {
-      case Operation.DocumentGet get -> new DocumentCommand.Get(key, get.path(), get.forUpdate());
+      case Operation.DocumentGet get ->
+          new DocumentCommand.Get(key, get.path(), get.forUpdate(), get.slice());
       case Operation.DocumentCheck check ->
           new DocumentCommand.Check(
               key, check.path(), check.exists(), value.length == 0 ? null : value, check.length());

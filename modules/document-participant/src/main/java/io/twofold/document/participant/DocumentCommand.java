@@ -4,6 +4,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.PathCache;
+import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -22,10 +23,18 @@ sealed interface DocumentCommand extends Message {
   /** A command that inspects the value at a path. */
   sealed interface Read extends DocumentCommand {}
 
-  record Get(ByteKey key, String path, boolean isExclusive) implements Read {
+  record Get(ByteKey key, String path, boolean isExclusive, Operation.@Nullable ArraySlice slice)
+      implements Read {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(0).writeBytes(key.bytes()).writeString(path).writeBoolean(isExclusive);
+      writer
+          .writeByte(slice == null ? 0 : 3)
+          .writeBytes(key.bytes())
+          .writeString(path)
+          .writeBoolean(isExclusive);
+      if (slice != null) {
+        writer.writeSignedVarint(slice.start()).writeVarint(slice.count());
+      }
     }
   }
 
@@ -107,7 +116,15 @@ sealed interface DocumentCommand extends Message {
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
     return switch (type) {
-      case 0 -> new Get(key, reader.readString(), reader.readBoolean());
+      case 0, 3 ->
+          new Get(
+              key,
+              reader.readString(),
+              reader.readBoolean(),
+              type == 0
+                  ? null
+                  : new Operation.ArraySlice(
+                      (int) reader.readSignedVarint(), reader.readVarintAsInt()));
       case 1 ->
           new Check(
               key,

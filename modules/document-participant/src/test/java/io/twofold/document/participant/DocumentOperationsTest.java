@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 final class DocumentOperationsTest extends ParticipantFixture {
@@ -200,5 +201,28 @@ final class DocumentOperationsTest extends ParticipantFixture {
     List<ByteKey> keys = new ArrayList<>();
     store.scanKeys(DocumentKeys.MIN_KEY, DocumentStore.KeyFilter.WITH_BODY, 999, keys::addAll);
     assertThat(keys).containsExactly(DocumentKeys.encode(2, "a"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [1,[2,3],"],",4] | -2          | 10         | ["],",4]
+          [1,[2,3],"],",4] | 1           | 1          | [[2,3]]
+          [1,2,3]          | -2147483648 | 2          | [1,2]
+          [1,2,3]          | 1           | 2147483647 | [2,3]
+          [1,2,3]          | 3           | 1          | []
+          [1,2,3]          | 1           | 0          | []
+          []               | -1          | 1          | []
+          """)
+  void readsASliceOfAnArray(String array, int start, int count, String expected) {
+    Operation.DocumentGet read =
+        new Operation.DocumentGet(TRIPS, "a", "/r", false, new Operation.ArraySlice(start, count));
+
+    assertThat(runTransaction(read, put("a", "{\"r\":" + array + "}"), read))
+        .containsExactly("", "", expected);
+    assertThat(runTransaction(read, put("a", "{\"r\":{}}"))).containsExactly(expected, "");
+    assertThat(prepare(read).rejection().code()).isEqualTo(ErrorCode.TYPE_MISMATCH);
   }
 }

@@ -1,10 +1,10 @@
 package io.twofold.document.json;
-import java.util.ArrayList;
+
 import io.twofold.runtime.ByteWriter;
+import io.twofold.storage.memory.Slice;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.twofold.storage.memory.Slice;
-
 
 /** An array. Elements that no path has addressed stay together in runs of text. */
 final class ArrayNode implements JsonNode {

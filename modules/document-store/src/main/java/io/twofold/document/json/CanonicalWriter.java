@@ -1,12 +1,11 @@
 package io.twofold.document.json;
-import java.util.Arrays;
-import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteWriter;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
-
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
-import it.unimi.dsi.fastutil.ints.IntComparator;
+import java.util.Arrays;
 
 /**
  * Writes the canonical form of a JSON value, and rejects duplicate names. Request fingerprints are
@@ -112,12 +111,14 @@ final class CanonicalWriter {
     for (int index = 1; index < order.length; index++) {
       if (compareNames(order[index - 1], order[index]) == 0) {
         throw TwofoldException.invalid(
-            ErrorCode.MALFORMED, "value has the duplicate key '%.100s'".formatted(readName(order[index])));
+            ErrorCode.MALFORMED,
+            "value has the duplicate key '%.100s'".formatted(readName(order[index])));
       }
     }
     output.truncate(start);
     for (int member : order) {
-      output.writeRaw(unsorted, memberStarts[member] - start, memberStarts[member + 1] - memberStarts[member]);
+      output.writeRaw(
+          unsorted, memberStarts[member] - start, memberStarts[member + 1] - memberStarts[member]);
     }
   }
 

@@ -1,15 +1,6 @@
 package io.twofold.document.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
-
-import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.twofold.runtime.ByteWriter;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A value of a {@link JsonTree}: a slice of text, or a container that a path has entered. */
 sealed interface JsonNode permits JsonNode.Slice, ObjectNode, ArrayNode {
@@ -48,5 +39,4 @@ sealed interface JsonNode permits JsonNode.Slice, ObjectNode, ArrayNode {
       };
     }
   }
-
 }

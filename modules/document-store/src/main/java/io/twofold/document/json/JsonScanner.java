@@ -1,5 +1,7 @@
 package io.twofold.document.json;
 
+import io.twofold.model.Operation;
+import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
 
 /** Finds the boundaries of values in text that is known to be valid JSON. */
@@ -18,10 +20,26 @@ public final class JsonScanner {
     return text[0] == '{' ? valueCount / 2 : valueCount;
   }
 
-  /** Returns the offset after {@code count} values or names from {@code start}, and their separators. */
+  /** Returns a part of an array's compact text, as an array. */
+  public static byte[] sliceArray(byte[] array, Operation.ArraySlice slice) {
+    int firstIndex =
+        slice.start() < 0 ? Math.max(0, countChildren(array) + slice.start()) : slice.start();
+    int start = skipElements(array, 1, firstIndex);
+    int length = Math.max(0, skipElements(array, start, slice.count()) - 1 - start);
+    return new ByteWriter(length + 2)
+        .writeByte('[')
+        .writeRaw(array, start, length)
+        .writeByte(']')
+        .array();
+  }
+
+  /**
+   * Returns the offset after up to {@code count} values or names from {@code start}, and their
+   * separators.
+   */
   static int skipElements(byte[] text, int start, int count) {
     int position = start;
-    for (int index = 0; index < count; index++) {
+    for (int index = 0; index < count && position < text.length; index++) {
       position = skipValue(text, position) + 1;
     }
     return position;

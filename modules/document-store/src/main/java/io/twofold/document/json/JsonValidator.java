@@ -1,10 +1,12 @@
 package io.twofold.document.json;
-import io.twofold.runtime.ByteWriter;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.model.ErrorCode;
-import java.util.HexFormat;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import io.twofold.runtime.ByteWriter;
+import java.util.HexFormat;
 
 /**
  * Checks UTF-8 text against the grammar of RFC 8259 and writes its canonical form, in one pass and
@@ -103,7 +105,8 @@ final class JsonValidator {
       }
     }
     String decoded = ParsedJson.decodeString(text, start, position);
- canonical.writeString(isName ? Limits.requireWellFormed(decoded, "a name in the value") : decoded);
+    canonical.writeString(
+        isName ? Limits.requireWellFormed(decoded, "a name in the value") : decoded);
   }
 
   private void readEscape() {
@@ -139,7 +142,8 @@ final class JsonValidator {
       skipDigits("a digit");
     }
     int mantissaEnd = position;
-    canonical.writeNumber(text, start, mantissaEnd, skipByte('e') || skipByte('E') ? readExponent() : 0);
+    canonical.writeNumber(
+        text, start, mantissaEnd, skipByte('e') || skipByte('E') ? readExponent() : 0);
   }
 
   private long readExponent() {
@@ -205,6 +209,7 @@ final class JsonValidator {
             : "'" + new String(text, position, Math.min(20, text.length - position), UTF_8) + "'";
     return TwofoldException.invalid(
         ErrorCode.MALFORMED,
-        "value is not valid JSON: expected %s at byte %d, found %s".formatted(expected, position, found));
+        "value is not valid JSON: expected %s at byte %d, found %s"
+            .formatted(expected, position, found));
   }
 }

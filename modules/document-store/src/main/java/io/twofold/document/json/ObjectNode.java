@@ -1,16 +1,17 @@
 package io.twofold.document.json;
-import java.util.Arrays;
-import io.twofold.runtime.ByteWriter;
-import java.util.HashMap;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.twofold.storage.memory.Slice;
-import java.util.TreeMap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.storage.memory.Slice;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An object, whose members keep their order and the spelling of their names. Members that no path
@@ -69,7 +70,8 @@ final class ObjectNode implements JsonNode {
   /** Adds a new member, and returns by how many bytes the text grows. */
   int addMember(String name, JsonNode value) {
     String escaped = new String(JsonStringEncoder.getInstance().quoteAsString(name));
-    Member member = new Member(new Slice(('"' + escaped + '"').getBytes(UTF_8)), original.end(), value);
+    Member member =
+        new Member(new Slice(('"' + escaped + '"').getBytes(UTF_8)), original.end(), value);
     int separatorSize = isEmpty() ? 0 : 1;
     membersByName.put(name, member);
     membersByOffset.put(original.end() + membersByOffset.size(), member);
@@ -117,7 +119,8 @@ final class ObjectNode implements JsonNode {
 
   private void writeOriginalMembers(ByteWriter output, int outputStart, int start, int end) {
     if (start < end) {
-      (output.size() > outputStart ? output.writeByte(',') : output).writeRaw(original.text(), start, end - start);
+      (output.size() > outputStart ? output.writeByte(',') : output)
+          .writeRaw(original.text(), start, end - start);
     }
   }
 
@@ -129,7 +132,8 @@ final class ObjectNode implements JsonNode {
     if (membersByName.containsKey(name)) {
       return membersByName.get(name);
     }
-    int start = membersByName.size() < MAX_UNINDEXED_SEARCHES ? searchText(name) : searchIndex(name);
+    int start =
+        membersByName.size() < MAX_UNINDEXED_SEARCHES ? searchText(name) : searchIndex(name);
     Member member = null;
     if (start >= 0) {
       byte[] text = original.text();
@@ -157,7 +161,9 @@ final class ObjectNode implements JsonNode {
   private int searchIndex(String name) {
     if (nameIndex == null) {
       LongArrayList entries = new LongArrayList();
-      for (int start = original.start() + 1; start < original.end() - 1; start = skipMember(start)) {
+      for (int start = original.start() + 1;
+          start < original.end() - 1;
+          start = skipMember(start)) {
         entries.add((long) readName(start).hashCode() << 32 | start);
       }
       nameIndex = entries.toLongArray();
@@ -178,6 +184,7 @@ final class ObjectNode implements JsonNode {
   }
 
   private String readName(int start) {
-    return ParsedJson.decodeString(original.text(), start, JsonScanner.skipValue(original.text(), start));
+    return ParsedJson.decodeString(
+        original.text(), start, JsonScanner.skipValue(original.text(), start));
   }
 }

@@ -1,20 +1,13 @@
 package io.twofold.document.json;
-import io.twofold.runtime.ByteWriter;
-import java.util.HexFormat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
-import java.io.IOException;
-import java.io.UncheckedIOException;
+import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
+import java.util.HexFormat;
 
 /**
  * A validated JSON value.

@@ -1,13 +1,13 @@
 package io.twofold.document.store;
-import java.util.ArrayList;
-import java.util.List;
-import io.twofold.document.json.PathCache;
 
+import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Serves a {@link DocumentStore} to {@link RemoteDocumentStore}s. */
 public final class DocumentStoreServer {
@@ -23,19 +23,28 @@ public final class DocumentStoreServer {
   private DocumentStoreServer(EventLoop loop, ShardId shard, DocumentStore store) {
     this.store = store;
     this.results =
-        new MessageBatch(loop, Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard),
+        new MessageBatch(
+            loop,
+            Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard),
             writer -> writer.writeLong(resultSessionId).writeBoolean(store.isCongested()));
   }
 
   public static void register(EventLoop loop, ShardId shard, DocumentStore store) {
-    loop.register(Endpoint.DOCUMENT_STORE.getAddress(shard), new DocumentStoreServer(loop, shard, store)::onCalls);
+    loop.register(
+        Endpoint.DOCUMENT_STORE.getAddress(shard),
+        new DocumentStoreServer(loop, shard, store)::onCalls);
   }
 
   private void onCalls(int senderNodeId, ByteReader batch) {
     long sessionId = batch.readLong();
     List<Call> calls = new ArrayList<>();
     while (batch.hasRemaining()) {
-      calls.add(new Call(senderNodeId, sessionId, batch.readVarint(), StoreRequest.decode(MessageBatch.readItem(batch), paths)));
+      calls.add(
+          new Call(
+              senderNodeId,
+              sessionId,
+              batch.readVarint(),
+              StoreRequest.decode(MessageBatch.readItem(batch), paths)));
     }
     calls.forEach(this::execute);
   }
@@ -43,13 +52,25 @@ public final class DocumentStoreServer {
   private void execute(Call call) {
     switch (call.request) {
       case StoreRequest.Get get ->
-          store.get(get.key(), get.projection(), get.consistency(), document -> respond(call, document));
+          store.get(
+              get.key(), get.projection(), get.consistency(), document -> respond(call, document));
       case StoreRequest.CompareAndSet update ->
-          store.compareAndSet(update.key(), update.expectedVersion(), update.patch(), update.attachment(),
+          store.compareAndSet(
+              update.key(),
+              update.expectedVersion(),
+              update.patch(),
+              update.attachment(),
               version -> respond(call, writer -> writer.writeSignedVarint(version)));
       case StoreRequest.ScanKeys scan ->
-          store.scanKeys(scan.key(), scan.filter(), scan.limit(),
-              keys -> respond(call, writer -> writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
+          store.scanKeys(
+              scan.key(),
+              scan.filter(),
+              scan.limit(),
+              keys ->
+                  respond(
+                      call,
+                      writer ->
+                          writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
     }
   }
 

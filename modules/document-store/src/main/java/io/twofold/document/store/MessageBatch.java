@@ -1,4 +1,5 @@
 package io.twofold.document.store;
+
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -46,10 +47,13 @@ final class MessageBatch {
 
   void flush() {
     if (items.size() > 0) {
-      loop.send(nodeId, address, writer -> {
-        header.encode(writer);
-        writer.writeRaw(items.array(), 0, items.size());
-      });
+      loop.send(
+          nodeId,
+          address,
+          writer -> {
+            header.encode(writer);
+            writer.writeRaw(items.array(), 0, items.size());
+          });
       items.truncate(0);
     }
   }

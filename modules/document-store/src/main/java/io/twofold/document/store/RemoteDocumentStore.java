@@ -1,6 +1,4 @@
 package io.twofold.document.store;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.PathCache;
@@ -10,6 +8,8 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -33,7 +33,8 @@ public final class RemoteDocumentStore implements DocumentStore {
   private final long sessionId;
   private final MessageBatch requests;
   private final PathCache paths = new PathCache();
-  private final Long2ObjectLinkedOpenHashMap<Call> pendingCalls = new Long2ObjectLinkedOpenHashMap<>(256);
+  private final Long2ObjectLinkedOpenHashMap<Call> pendingCalls =
+      new Long2ObjectLinkedOpenHashMap<>(256);
   private long nextCallNumber;
   private long congestedUntilMs = Long.MIN_VALUE;
   private boolean isPollScheduled;
@@ -60,24 +61,41 @@ public final class RemoteDocumentStore implements DocumentStore {
     this.router = router;
     this.shard = shard;
     this.sessionId = loop.random().nextLong();
-    this.requests = new MessageBatch(loop, Endpoint.DOCUMENT_STORE.getAddress(shard), writer -> writer.writeLong(this.sessionId));
-    loop.register(Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard), (_, batch) -> onResults(batch));
+    this.requests =
+        new MessageBatch(
+            loop,
+            Endpoint.DOCUMENT_STORE.getAddress(shard),
+            writer -> writer.writeLong(this.sessionId));
+    loop.register(
+        Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard), (_, batch) -> onResults(batch));
   }
 
   @Override
-  public void get(ByteKey key, @Nullable String projection, Consistency consistency, Consumer<Document> callback) {
-    call(new StoreRequest.Get(key, projection, consistency), result -> callback.accept(Document.decode(result, paths)));
+  public void get(
+      ByteKey key,
+      @Nullable String projection,
+      Consistency consistency,
+      Consumer<Document> callback) {
+    call(
+        new StoreRequest.Get(key, projection, consistency),
+        result -> callback.accept(Document.decode(result, paths)));
   }
 
   @Override
-  public void compareAndSet(ByteKey key, long expectedVersion, List<Edit> patch, byte[] attachment, LongConsumer callback) {
+  public void compareAndSet(
+      ByteKey key,
+      long expectedVersion,
+      List<Edit> patch,
+      byte[] attachment,
+      LongConsumer callback) {
     call(
         new StoreRequest.CompareAndSet(key, expectedVersion, patch, attachment),
         result -> callback.accept(result.readSignedVarint()));
   }
 
   @Override
-  public void scanKeys(ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
+  public void scanKeys(
+      ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
     call(
         new StoreRequest.ScanKeys(fromKey, filter, limit),
         result -> callback.accept(result.readList(input -> new ByteKey(input.readBytes()))));
@@ -120,7 +138,8 @@ public final class RemoteDocumentStore implements DocumentStore {
     isPollScheduled = false;
     if (hasLeader()) {
       long term = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
-      Long2ObjectMaps.fastForEach(pendingCalls, entry -> resendIfDue(entry.getLongKey(), entry.getValue(), term));
+      Long2ObjectMaps.fastForEach(
+          pendingCalls, entry -> resendIfDue(entry.getLongKey(), entry.getValue(), term));
     }
     schedulePoll();
   }
@@ -130,7 +149,8 @@ public final class RemoteDocumentStore implements DocumentStore {
       // A new leader is announced just before it has opened its store.
       call.resendDelayMs = POLL_INTERVAL_MS;
       send(number, call);
-    } else if (loop.nowMs() - call.sentAtMs >= Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS)) {
+    } else if (loop.nowMs() - call.sentAtMs
+        >= Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS)) {
       call.resendDelayMs = Math.min(2 * call.resendDelayMs, MAX_RESEND_DELAY_MS);
       send(number, call);
     }

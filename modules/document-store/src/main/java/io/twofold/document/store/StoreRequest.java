@@ -1,7 +1,7 @@
 package io.twofold.document.store;
-import io.twofold.document.json.PathCache;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.PathCache;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -36,8 +36,7 @@ sealed interface StoreRequest extends Message {
     }
   }
 
-  record ScanKeys(ByteKey key, DocumentStore.KeyFilter filter, int limit)
-      implements StoreRequest {
+  record ScanKeys(ByteKey key, DocumentStore.KeyFilter filter, int limit) implements StoreRequest {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(2).writeBytes(key.bytes()).writeEnum(filter).writeVarint(limit);
@@ -55,7 +54,10 @@ sealed interface StoreRequest extends Message {
               reader.readEnum(DocumentStore.Consistency.values()));
       case 1 ->
           new CompareAndSet(
-              key, Versions.decode(reader), reader.readList(input -> Edit.decode(input, paths)), reader.readBytes());
+              key,
+              Versions.decode(reader),
+              reader.readList(input -> Edit.decode(input, paths)),
+              reader.readBytes());
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());

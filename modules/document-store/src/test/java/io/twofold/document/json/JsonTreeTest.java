@@ -1,15 +1,17 @@
 package io.twofold.document.json;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayList;
-import java.util.stream.IntStream;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Containers that are large enough for several runs and for an index of names. */
 final class JsonTreeTest {
@@ -37,7 +39,7 @@ final class JsonTreeTest {
         }
         default -> {
           tree.apply(new Edit.Unset("/" + index));
-          expected.remove(index);
+          expected.remove(/* index */ index);
         }
       }
     }

@@ -1,5 +1,4 @@
 package io.twofold.document.json;
-import java.util.HexFormat;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +8,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -117,8 +117,11 @@ final class ParsedJsonTest {
   /** The expected bytes are from release 0.1.0, whose stored fingerprints depend on them. */
   @Test
   void canonicalFormIsStable() {
-    String json = "{\"é\":[true,null,-0.0],\"b\":120.50e-3,\"\\uffff\":{\"ab\":\"😀\\n\",\"a\":-100}}";
+    String json =
+        "{\"é\":[true,null,-0.0],\"b\":120.50e-3,\"\\uffff\":{\"ab\":\"😀\\n\",\"a\":-100}}";
 
-    assertThat(HexFormat.of().formatHex(ParsedJson.parse(json, 0).canonicalForm())).isEqualTo("7b2201622b3132303565072201e9015b746e305d2201ffff037b2201612d316504220261622203bdb00380bc030a7d7d");
+    assertThat(HexFormat.of().formatHex(ParsedJson.parse(json, 0).canonicalForm()))
+        .isEqualTo(
+            "7b2201622b3132303565072201e9015b746e305d2201ffff037b2201612d316504220261622203bdb00380bc030a7d7d");
   }
 }

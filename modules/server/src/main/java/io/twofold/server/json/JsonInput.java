@@ -120,12 +120,21 @@ public final class JsonInput {
   }
 
   public int asNonNegativeInt() {
+    return asIntFrom(0);
+  }
+
+  public int asInt() {
+    return asIntFrom(Integer.MIN_VALUE);
+  }
+
+  private int asIntFrom(int min) {
     long value =
         token == JsonToken.VALUE_NUMBER_INT && toInteger() instanceof Value.Int64(long parsed)
             ? parsed
-            : -1;
+            : Long.MIN_VALUE;
     requireType(
-        value >= 0 && value <= Integer.MAX_VALUE, "an integer from 0 to " + Integer.MAX_VALUE);
+        value >= min && value <= Integer.MAX_VALUE,
+        "an integer from " + min + " to " + Integer.MAX_VALUE);
     return (int) value;
   }
 

@@ -102,7 +102,8 @@ public final class RequestJson {
       case "row.add" -> new String[] {"op", "table", "key", "deltas"};
       case "row.delete" -> new String[] {"op", "table", "key"};
       case "row.check" -> new String[] {"op", "table", "key", "exists", "values", "min", "max"};
-      case "document.get" -> new String[] {"op", "collection", "key", "path", "for_update"};
+      case "document.get" ->
+          new String[] {"op", "collection", "key", "path", "for_update", "slice"};
       case "document.insert", "document.put" -> new String[] {"op", "collection", "key", "value"};
       case "document.set", "document.append" ->
           new String[] {"op", "collection", "key", "path", "value", "create"};
@@ -144,7 +145,11 @@ public final class RequestJson {
     return switch (op) {
       case "document.get" ->
           new Operation.DocumentGet(
-              collection, key, optionalPath, fields.getBooleanOrFalse("for_update"));
+              collection,
+              key,
+              optionalPath,
+              fields.getBooleanOrFalse("for_update"),
+              fields.find("slice").map(RequestJson::readSlice).orElse(null));
       case "document.insert" -> new Operation.DocumentInsert(collection, key, readDocument(fields));
       case "document.put" -> new Operation.DocumentPut(collection, key, readDocument(fields));
       case "document.set" ->
@@ -178,5 +183,12 @@ public final class RequestJson {
             + JsonInput.abbreviate(op)
             + "; expected row.{get,scan,insert,put,update,add,delete,check}"
             + " or document.{get,insert,put,set,append,unset,delete,check}");
+  }
+
+  private static Operation.ArraySlice readSlice(JsonInput input) {
+    JsonFields fields = input.asObject().allowOnly("start", "count");
+    return new Operation.ArraySlice(
+        fields.find("start").map(JsonInput::asInt).orElse(0),
+        fields.find("count").map(JsonInput::asNonNegativeInt).orElse(Integer.MAX_VALUE));
   }
 }

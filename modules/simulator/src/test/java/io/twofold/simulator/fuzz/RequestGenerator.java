@@ -226,7 +226,14 @@ final class RequestGenerator {
     String path = createPath();
     String json = choose(JSON_VALUES);
     return switch (random.nextInt(11)) {
-      case 0, 1 -> new Operation.DocumentGet(collection, key, path, random.nextBoolean());
+      case 0 -> new Operation.DocumentGet(collection, key, path, random.nextBoolean());
+      case 1 ->
+          new Operation.DocumentGet(
+              collection,
+              key,
+              path,
+              false,
+              new Operation.ArraySlice(random.nextInt(-3, 3), random.nextInt(-1, 3)));
       case 2 -> new Operation.DocumentInsert(collection, key, json);
       case 3 -> new Operation.DocumentPut(collection, key, json);
       case 4 -> new Operation.DocumentSet(collection, key, path, json, random.nextInt(4) > 0);

@@ -14,6 +14,9 @@ public interface CheckpointWriter extends AutoCloseable {
 
   void delete(byte[] key) throws IOException;
 
+  /** Hints that the earlier and the later records should not share a file. */
+  default void finishFile() throws IOException {}
+
   /**
    * Makes all records durable and visible, atomically.
    *

@@ -72,11 +72,7 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
 
   @Override
   public void commit() throws IOException {
-    try {
-      finishFile();
-    } catch (RocksDBException e) {
-      throw instance.translateException(e);
-    }
+    finishFile();
     install(files);
   }
 
@@ -115,9 +111,14 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     return fileWriter;
   }
 
-  private void finishFile() throws RocksDBException {
+  @Override
+  public void finishFile() throws IOException {
     if (fileWriter != null) {
-      fileWriter.finish();
+      try {
+        fileWriter.finish();
+      } catch (RocksDBException e) {
+        throw instance.translateException(e);
+      }
       fileWriter.close();
       fileWriter = null;
     }

@@ -11,7 +11,9 @@ import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -43,6 +45,7 @@ public final class CheckpointBenchmark {
   private final long[] evictionBuffer = new long[256 << 10];
 
   private Memtable memtable = new Memtable(pool, 0);
+  private final List<byte[]> highestKeys = new ArrayList<>(Collections.nCopies(256, new byte[0]));
   private Checkpoint checkpoint;
   private long operationCount;
   private long checkpointNanos;
@@ -126,7 +129,7 @@ public final class CheckpointBenchmark {
     }
     checkpointNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
-      memtable.writeTo(writer);
+      memtable.writeTo(writer, highestKeys);
       writer.put(new byte[] {(byte) KeyRange.RESERVED_KEYSPACE}, new byte[300]);
       writer.commit();
     }
@@ -134,8 +137,14 @@ public final class CheckpointBenchmark {
     checkpoint = database.openCheckpoint();
     previous.close();
     checkpointNanos += ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+    for (int keyspace = 1; keyspace <= 3; keyspace++) {
+      for (KeyValue last :
+          checkpoint.scan(KeyRange.ofKeyspace(keyspace), ScanOrder.DESCENDING, 1, 1).getEntries()) {
+        highestKeys.set(keyspace, last.key());
+      }
+    }
     memtable.release();
-    memtable = new Memtable(pool, memtable.getKeyCount());
+    memtable = new Memtable(pool, random.nextLong());
     for (int i = 0; i < LIVE_TRANSIENT_COUNT; i++) {
       memtable.delete(createTransientKey(operationCount, i));
     }

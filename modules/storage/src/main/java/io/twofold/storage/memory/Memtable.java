@@ -143,9 +143,13 @@ public final class Memtable {
     }
   }
 
-  /** Writes one record for each key, in order. May run on a worker once writes have ended. */
-  public void writeTo(CheckpointWriter writer) throws IOException {
-    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses());
+  /**
+   * Writes one record for each key, in order. May run on a worker once writes have ended.
+   *
+   * @param highestKeys for each keyspace, a key that no stored key exceeds
+   */
+  public void writeTo(CheckpointWriter writer, List<byte[]> highestKeys) throws IOException {
+    new MemtableWriter(arena, writer).writeRecords(getVisibleAddresses(), highestKeys);
   }
 
   private int[] getVisibleAddresses() {

@@ -3,12 +3,17 @@ package io.twofold.storage.memory;
 import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.storage.CheckpointWriter;
+import io.twofold.storage.KeyRange;
 import java.io.IOException;
+import java.util.List;
 
 /** Passes a frozen memtable's records to a {@link CheckpointWriter} in key order. */
 final class MemtableWriter {
   private static final int PRELOAD_COUNT = 64;
   private static final int MAX_REUSED_LENGTH = 1024;
+
+  /** Fewer new keys are not worth a file of their own. */
+  private static final int MIN_TAIL_KEY_COUNT = 1 << 14;
 
   private final RecordArena arena;
   private final CheckpointWriter writer;
@@ -25,10 +30,33 @@ final class MemtableWriter {
     this.writer = writer;
   }
 
-  void writeRecords(int[] addresses) throws IOException {
-    RecordSorter.sortByKey(arena, addresses);
-    for (int start = 0; start < addresses.length; start += PRELOAD_COUNT) {
-      int end = Math.min(addresses.length, start + PRELOAD_COUNT);
+  /**
+   * Gives a keyspace's <em>tail</em>, its keys above all stored ones, a file of its own. That file
+   * overlaps no other, so no compaction needs to rewrite it. Nearly all outcomes of timed ids are
+   * in a tail.
+   */
+  void writeRecords(int[] addresses, List<byte[]> highestKeys) throws IOException {
+    SortedRun run = SortedRun.sortRecords(arena, addresses);
+    int writtenCount = 0;
+    for (int keyspaceEnd = 0; keyspaceEnd < addresses.length; ) {
+      int keyspace = arena.getKeyByte(addresses[keyspaceEnd], 0);
+      KeyRange tail = KeyRange.ofKeyspace(keyspace).startAfter(highestKeys.get(keyspace));
+      int tailStart = Math.max(keyspaceEnd, run.countKeysBelow(tail.from()));
+      keyspaceEnd = run.countKeysBelow(tail.to());
+      if (keyspaceEnd - tailStart >= MIN_TAIL_KEY_COUNT) {
+        writeChains(addresses, writtenCount, tailStart);
+        writer.finishFile();
+        writeChains(addresses, tailStart, keyspaceEnd);
+        writer.finishFile();
+        writtenCount = keyspaceEnd;
+      }
+    }
+    writeChains(addresses, writtenCount, addresses.length);
+  }
+
+  private void writeChains(int[] addresses, int fromIndex, int toIndex) throws IOException {
+    for (int start = fromIndex; start < toIndex; start += PRELOAD_COUNT) {
+      int end = Math.min(toIndex, start + PRELOAD_COUNT);
       preloadChecksum += arena.preload(addresses, start, end);
       for (int i = start; i < end; i++) {
         writeChain(addresses[i]);

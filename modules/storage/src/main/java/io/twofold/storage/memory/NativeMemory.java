@@ -5,6 +5,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
+import java.nio.ByteOrder;
 
 /**
  * The C allocator, and unchecked access to its memory by address. A segment object for each slab
@@ -16,6 +17,8 @@ final class NativeMemory {
 
   private static final int MADV_HUGEPAGE = 14;
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  private static final ValueLayout.OfInt BIG_ENDIAN_INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final MethodHandle ALIGNED_ALLOC =
       link(
           "aligned_alloc",
@@ -84,6 +87,10 @@ final class NativeMemory {
 
   static int getInt(long address) {
     return ALL.get(ValueLayout.JAVA_INT_UNALIGNED, address);
+  }
+
+  static int getBigEndianInt(long address) {
+    return ALL.get(BIG_ENDIAN_INT, address);
   }
 
   static void setInt(long address, int value) {

@@ -251,6 +251,18 @@ final class RecordArena {
         : 0;
   }
 
+  /** Returns four bytes of a record's key as a big-endian number, with 0 beyond the key's end. */
+  int getKeyInt(int address, int index) {
+    long record = locate(address);
+    int byteCount = Math.min(readKeyLength(record) - index, Integer.BYTES);
+    if (byteCount <= 0) {
+      return 0;
+    }
+    int missingCount = Integer.BYTES - byteCount;
+    return NativeMemory.getBigEndianInt(record + HEADER_BYTES + index - missingCount)
+        << (Byte.SIZE * missingCount);
+  }
+
   byte[] getKey(int address) {
     long record = locate(address);
     return NativeMemory.read(record + HEADER_BYTES, readKeyLength(record));

@@ -33,7 +33,7 @@ final class RecordSorter {
     for (int i = start; i < end; i++) {
       int address = (int) items[i];
       maxKeyLength = Math.max(maxKeyLength, arena.getKeyLength(address));
-      items[i] = replaceDigit(items[i], readDigit(arena, address, depth));
+      items[i] = replaceDigit(items[i], arena.getKeyInt(address, depth));
     }
     if (maxKeyLength <= depth) {
       // The keys differ only in their number of trailing zero bytes.
@@ -41,14 +41,6 @@ final class RecordSorter {
         items[i] = replaceDigit(items[i], arena.getKeyLength((int) items[i]));
       }
     }
-  }
-
-  private static int readDigit(RecordArena arena, int address, int depth) {
-    int digit = 0;
-    for (int i = depth; i < depth + Integer.BYTES; i++) {
-      digit = digit << 8 | arena.getKeyByte(address, i);
-    }
-    return digit;
   }
 
   /** Flips the sign bit, so that signed order of items is unsigned order of digits. */

@@ -15,25 +15,7 @@ import java.util.stream.IntStream;
 final class SortedRuns {
   private static final int LENGTH_RATIO = 4;
 
-  private record Run(RecordArena arena, int[] addresses) {
-    /** Returns the number of keys below {@code key}. */
-    int countKeysBelow(byte[] key) {
-      Slice bound = Slice.of(key);
-      int low = 0;
-      int high = addresses.length;
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        if (arena.compareKey(addresses[middle], bound) < 0) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return low;
-    }
-  }
-
-  private final List<Run> runs = new ArrayList<>();
+  private final List<SortedRun> runs = new ArrayList<>();
   private int sortedCount;
 
   /** Makes the runs cover the first {@code count} addresses of {@code list}. */
@@ -42,24 +24,23 @@ final class SortedRuns {
       return;
     }
     int start = sortedCount;
-    while (!runs.isEmpty() && runs.getLast().addresses.length / LENGTH_RATIO <= count - start) {
-      start -= runs.removeLast().addresses.length;
+    while (!runs.isEmpty() && runs.getLast().addresses().length / LENGTH_RATIO <= count - start) {
+      start -= runs.removeLast().addresses().length;
     }
     int[] addresses = IntStream.range(start, count).map(list).toArray();
-    RecordSorter.sortByKey(arena, addresses);
-    runs.add(new Run(arena, addresses));
+    runs.add(SortedRun.sortRecords(arena, addresses));
     sortedCount = count;
   }
 
   /** Adds the first {@code maxCount} keys that each run has in {@code range} to {@code keys}. */
   synchronized void collectKeys(KeyRange range, ScanOrder order, int maxCount, List<byte[]> keys) {
-    for (Run run : runs) {
+    for (SortedRun run : runs) {
       int start = run.countKeysBelow(range.from());
       int end = run.countKeysBelow(range.to());
       for (int i = 0; i < Math.min(maxCount, end - start); i++) {
         keys.add(
-            run.arena.getKey(
-                run.addresses[order == ScanOrder.ASCENDING ? start + i : end - 1 - i]));
+            run.arena()
+                .getKey(run.addresses()[order == ScanOrder.ASCENDING ? start + i : end - 1 - i]));
       }
     }
   }

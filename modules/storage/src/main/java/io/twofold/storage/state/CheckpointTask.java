@@ -48,7 +48,7 @@ record CheckpointTask(
   private SharedCheckpoint writeMemtable(Memtable memtable) throws IOException {
     CheckpointWriter update = database.beginUpdate(memtable.getDeletedRanges(), mayDropFiles);
     try (HeaderWriter writer = new HeaderWriter(update, previous, filters::addStoredKey)) {
-      memtable.writeTo(writer);
+      memtable.writeTo(writer, previous.highestKeys());
       CheckpointHeader header = writer.writeHeader(metadata, transientKeyspaces);
       writer.commit();
       return new SharedCheckpoint(database.openCheckpoint(), header);

@@ -64,6 +64,11 @@ public final class HeaderWriter implements CheckpointWriter {
     target.delete(key);
   }
 
+  @Override
+  public void finishFile() throws IOException {
+    target.finishFile();
+  }
+
   /** Writes the header, which must be the last record, and returns it. */
   CheckpointHeader writeHeader(byte[] metadata, BitSet transientKeyspaces) throws IOException {
     raiseHighestKey();

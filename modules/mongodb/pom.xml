@@ -34,6 +34,13 @@
     </dependency>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-document-store</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-local-databases</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

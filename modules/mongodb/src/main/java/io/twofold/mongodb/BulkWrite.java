@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import io.twofold.mongodb.Registration.ManagedCollection;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 
 import io.twofold.document.external.DocumentDatabase.Write;
@@ -29,6 +30,17 @@ final class BulkWrite {
 
   BulkWrite(String databaseName) {
     this.databaseName = databaseName;
+  }
+
+  /** Makes each later operation on {@code collection} fail if it has been dropped or replaced. */
+  void requireUuid(ManagedCollection collection) {
+    int index = namespaceIndexes.computeIfAbsent(collection.name(), this::addNamespace).getValue();
+    namespaces.get(index).asDocument().put("collectionUUID", collection.uuid());
+  }
+
+  /** Adds an operation that touches a collection and matches nothing, since no key is empty. */
+  void addProbe(String collection) {
+    addOperation("delete", collection).put("filter", RecordFormat.encodeFilter("", NO_RECORD));
   }
 
   void addCompareAndSet(String collection, Write write, int shardIndex) {

@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import org.jspecify.annotations.Nullable;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.model.Catalog;
@@ -30,7 +31,7 @@ final class ManagedDatabase {
   private final List<Integer> shardIndexes;
   private final MongoCollections collections;
   private final Fences fences;
-  private volatile long appliedCatalogVersion = NO_CATALOG;
+  private volatile @Nullable Registration verified;
 
   ManagedDatabase(
       MongoConnection connection,
@@ -78,8 +79,9 @@ final class ManagedDatabase {
   }
 
   /** Brings the database to {@code catalog}, unless it has a newer one. */
-  void applyCatalog(Catalog catalog) {
-    while (appliedCatalogVersion < catalog.version()) {
+  Registration applyCatalog(Catalog catalog) {
+    Registration known = verified;
+    while (known == null || known.catalogVersion() < catalog.version()) {
       requireSupported(connection);
       Registration current = Registration.read(connection);
       if (current == null) {
@@ -87,14 +89,17 @@ final class ManagedDatabase {
       } else if (requireOwned(current).catalogVersion() < catalog.version()) {
         updateCollections(current, catalog);
       } else {
-        appliedCatalogVersion = current.catalogVersion();
+        collections.requireIntact(current.collections());
+        verified = current;
+        known = current;
       }
     }
+    return known;
   }
 
   /** Makes the next call read the registration again, since the database may have been replaced. */
   void forgetCatalog() {
-    appliedCatalogVersion = NO_CATALOG;
+    verified = null;
   }
 
   private void register(Catalog catalog) {

@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import org.bson.BsonBinary;
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -70,7 +71,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
     return new ManagedCollection(
-        collection.id(), collection.name(), description.getDocument("info").getBinary("uuid"));
+        collection.id(), collection.name(), getUuid(description));
   }
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */
@@ -84,6 +85,17 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     } catch (MongoCommandException e) {
       if (e.getErrorCode() != COLLECTION_UUID_MISMATCH) {
         throw e;
+      }
+    }
+  }
+
+  /** Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. */
+  void requireIntact(List<ManagedCollection> collections) {
+    for (ManagedCollection collection : collections) {
+      BsonDocument description = findDescription(collection.name());
+      if (description == null || !getUuid(description).equals(collection.uuid())) {
+        throw TwofoldException.unavailable(
+            "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
     }
   }
@@ -188,6 +200,10 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         .createIndex(
             Indexes.ascending(RecordFormat.SHARD_PATH),
             new IndexOptions().name(INTENT_INDEX).sparse(true));
+  }
+
+  private static BsonBinary getUuid(BsonDocument description) {
+    return description.getDocument("info").getBinary("uuid");
   }
 
   private @Nullable BsonValue findId(String name, Bson filter) {

@@ -1,5 +1,8 @@
 package io.twofold.mongodb;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.HashSet;
+import io.twofold.mongodb.Registration.ManagedCollection;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
@@ -28,10 +31,23 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's documents, which share their collections with the database's other shards. */
-record MongoShard(
-    ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor)
-    implements DocumentDatabase {
+final class MongoShard implements DocumentDatabase {
   private static final int DUPLICATE_KEY = 11000;
+
+  private final ManagedDatabase database;
+  private final ShardId shard;
+  private final ShardCounts shardCounts;
+  private final Executor executor;
+
+  /** The collections read since the last fence. A read cannot require a collection's UUID. */
+  private final Set<Integer> uncheckedCollectionIds = ConcurrentHashMap.newKeySet();
+
+  MongoShard(ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor) {
+    this.database = database;
+    this.shard = shard;
+    this.shardCounts = shardCounts;
+    this.executor = executor;
+  }
 
   @Override
   public String getName() {
@@ -52,14 +68,15 @@ record MongoShard(
   @Override
   public CompletableFuture<ReadResult> read(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
-    return call(catalog, names -> createReader(names, snapshotTime).read(getFenceFilter(), keys));
+    keys.forEach(key -> uncheckedCollectionIds.add(DocumentKeys.getCollectionId(key)));
+    return call(catalog, collections -> createReader(collections, snapshotTime).read(getFenceFilter(), keys));
   }
 
   @Override
   public CompletableFuture<List<ByteKey>> scanKeys(
       Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
     return call(
-        catalog, names -> createReader(names, snapshotTime).scanKeys(fromKey, filter, limit));
+        catalog, collections -> createReader(collections, snapshotTime).scanKeys(fromKey, filter, limit));
   }
 
   @Override
@@ -67,24 +84,20 @@ record MongoShard(
       Catalog catalog, List<Write> writes, long minFence, long newFence) {
     return call(
         catalog,
-        names -> {
+        collections -> {
           List<Integer> indexes =
               IntStream.range(0, writes.size())
-                  .filter(index -> names.containsKey(getCollectionId(writes.get(index))))
+                  .filter(index -> collections.containsKey(getCollectionId(writes.get(index))))
                   .boxed()
                   .toList();
           while (true) {
-            BulkWrite bulk = new BulkWrite(database.getConnection().database().getName());
-            for (int index : indexes) {
-              Write write = writes.get(index);
-              String collection = requireNonNull(names.get(getCollectionId(write)));
-              bulk.addCompareAndSet(collection, write, shard.index());
-            }
+            BulkWrite bulk = createBulk(collections, indexes.stream().map(writes::get).toList());
             Fences.addRaise(bulk, getFenceFilter(), minFence, newFence, catalog.version());
             BsonDocument reply = database.getConnection().runAdminCommand(bulk.toCommand());
             BsonArray results = ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
             BsonDocument last = results.getLast().asDocument();
             if (last.getNumber("ok").intValue() == 1) {
+              uncheckedCollectionIds.clear();
               return toResult(reply, results, indexes, newFence);
             }
             // The command has stopped short of the fence, so its earlier writes remain unknown.
@@ -92,6 +105,27 @@ record MongoShard(
             indexes = indexes.subList(last.getNumber("idx").intValue() + 1, indexes.size());
           }
         });
+  }
+
+  /** Also makes the command check the identity of each collection that it writes or that was read. */
+  private BulkWrite createBulk(Map<Integer, ManagedCollection> collections, List<Write> writes) {
+    BulkWrite bulk = new BulkWrite(database.getConnection().database().getName());
+    Set<Integer> writtenIds = new HashSet<>();
+    for (Write write : writes) {
+      ManagedCollection collection = requireNonNull(collections.get(getCollectionId(write)));
+      if (writtenIds.add(collection.id())) {
+        bulk.requireUuid(collection);
+      }
+      bulk.addCompareAndSet(collection.name(), write, shard.index());
+    }
+    for (int id : uncheckedCollectionIds) {
+      ManagedCollection collection = collections.get(id);
+      if (collection != null && !writtenIds.contains(id)) {
+        bulk.requireUuid(collection);
+        bulk.addProbe(collection.name());
+      }
+    }
+    return bulk;
   }
 
   private WriteResult toResult(
@@ -117,9 +151,10 @@ record MongoShard(
   }
 
   /** Throws unless an operation has failed because it would create a record that exists. */
-  private static void requireExistingRecord(BsonDocument failure) {
+  private void requireExistingRecord(BsonDocument failure) {
     if (failure.getNumber("code").intValue() != DUPLICATE_KEY
         || !failure.getDocument("keyPattern").keySet().equals(Set.of(RecordFormat.ID))) {
+      database.forgetCatalog();
       throw TwofoldException.unavailable(
           "it rejects a write: " + failure.getString("errmsg").getValue());
     }
@@ -133,19 +168,23 @@ record MongoShard(
     return Fences.createFilter(database.getFoundingId(), shard.index());
   }
 
-  private ShardReader createReader(Map<Integer, String> names, long snapshotTime) {
-    return new ShardReader(database.getConnection(), names, shard, shardCounts, snapshotTime);
+  private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {
+    return new ShardReader(database.getConnection(), collections, shard, shardCounts, snapshotTime);
   }
 
-  /** Runs a task that gets the names of the collections by id. */
-  private <T> CompletableFuture<T> call(Catalog catalog, Function<Map<Integer, String>, T> task) {
+  /** Runs a task that gets the collections by id. */
+  private <T> CompletableFuture<T> call(Catalog catalog, Function<Map<Integer, ManagedCollection>, T> task) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            database.applyCatalog(catalog);
-            Map<Integer, String> names = new HashMap<>();
-            catalog.collections().forEach((name, collection) -> names.put(collection.id(), name));
-            return task.apply(names);
+            Map<Integer, ManagedCollection> collections = new HashMap<>();
+            database.applyCatalog(catalog).collections().forEach(each -> collections.put(each.id(), each));
+            for (Catalog.DocumentCollection expected : catalog.collections().values()) {
+              if (!collections.containsKey(expected.id())) {
+                throw TwofoldException.unavailable("collection " + expected.name() + " has been dropped");
+              }
+            }
+            return task.apply(collections);
           } catch (MongoException e) {
             database.forgetCatalog();
             throw TwofoldException.unavailable(MongoConnection.describeFailure(e));

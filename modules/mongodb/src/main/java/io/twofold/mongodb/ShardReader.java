@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import io.twofold.mongodb.Registration.ManagedCollection;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.ReadConcern;
@@ -30,11 +31,11 @@ import org.bson.BsonValue;
  * Reads a shard's documents and keys. Each command takes only its first batch, so that a result
  * comes from one server and is at most 16 MiB.
  *
- * @param names the collections' names, by id
+ * @param collections by id
  */
 record ShardReader(
     MongoConnection connection,
-    Map<Integer, String> names,
+    Map<Integer, ManagedCollection> collections,
     ShardId shard,
     ShardCounts shardCounts,
     long snapshotTime) {
@@ -52,7 +53,7 @@ record ShardReader(
           .computeIfAbsent(DocumentKeys.getCollectionId(key), _ -> new BsonArray())
           .add(new BsonString(DocumentKeys.getName(key)));
     }
-    idsByCollection.keySet().retainAll(names.keySet());
+    idsByCollection.keySet().retainAll(collections.keySet());
     BsonArray pipeline = new BsonArray();
     pipeline.add(new BsonDocument("$match", fenceFilter));
     idsByCollection.forEach((id, ids) -> pipeline.add(createUnionStage(id, ids)));
@@ -81,7 +82,7 @@ record ShardReader(
 
   List<ByteKey> scanKeys(ByteKey fromKey, KeyFilter filter, int limit) {
     List<ByteKey> firstKeys =
-        names.keySet().stream().map(id -> DocumentKeys.encode(id, "")).sorted().toList();
+        collections.keySet().stream().map(id -> DocumentKeys.encode(id, "")).sorted().toList();
     List<ByteKey> keys = new ArrayList<>();
     for (ByteKey firstKey : firstKeys) {
       if (fromKey.compareTo(DocumentKeys.getCollectionEnd(firstKey)) < 0) {
@@ -187,7 +188,7 @@ record ShardReader(
   }
 
   private BsonString getCollectionName(int collectionId) {
-    return new BsonString(requireNonNull(names.get(collectionId)));
+    return new BsonString(requireNonNull(collections.get(collectionId)).name());
   }
 
   private static BsonDocument createIdQuery(String operator, BsonValue operand) {

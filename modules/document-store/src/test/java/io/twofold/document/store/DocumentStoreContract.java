@@ -1,5 +1,7 @@
 package io.twofold.document.store;
 
+import io.twofold.document.json.Outline;
+import java.util.SplittableRandom;
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
@@ -26,31 +28,33 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** What every {@link DocumentStore} guarantees. */
-abstract class DocumentStoreContract {
-  static final ShardId SHARD = ShardId.of(Role.DOCUMENT, 0);
-  static final ByteKey KEY = DocumentKeys.encode(1, "1234567/12");
+public abstract class DocumentStoreContract {
+  protected static final ShardId SHARD = ShardId.of(Role.DOCUMENT, 0);
+  protected static final ByteKey KEY = DocumentKeys.encode(1, "1234567/12");
   static final int MAX_INLINE_BYTES = 1000;
-  private static final byte[] ATTACHMENT = {7};
+  protected static final byte[] ATTACHMENT = {7};
 
-  final SimulatedWorld world = new SimulatedWorld(1);
+  protected final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop storeLoop = world.addNode(1, _ -> {}).loop();
   final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
-  SimulatedStore records;
+  protected SimulatedStore records;
   private long term;
   Executor executor = Runnable::run;
-  DocumentStore store;
+  protected DocumentStore store;
 
-  /** Returns the implementation under test, which is backed by {@code leader}. */
-  abstract DocumentStore connect(DocumentStore leader);
+  /** Returns the implementation under test, for the leader that has {@link #records}. */
+  protected DocumentStore openStore(BodyWorker worker) {
+    return await(callback -> ReplicatedDocumentStore.open(records, worker, callback));
+  }
 
   @BeforeEach
-  void startLeader() {
+  protected void startLeader() {
     if (records != null) {
       records.loseQuorum();
     }
     records = new SimulatedStore(SHARD, ++term, storeLoop, durableRecords);
     BodyWorker worker = new BodyWorker(storeLoop, task -> executor.execute(task), MAX_INLINE_BYTES);
-    store = connect(await(callback -> ReplicatedDocumentStore.open(records, worker, callback)));
+    store = openStore(worker);
   }
 
   @Test
@@ -131,7 +135,8 @@ abstract class DocumentStoreContract {
     world.runFor(20);
     store.get(KEY, null, LINEARIZABLE, answers::add);
     world.runFor(20);
-    store.compareAndSet(KEY, absentVersion + 1, List.of(), ATTACHMENT, answers::add);
+    Document latest = await(callback -> store.get(KEY, null, POSSIBLY_STALE, callback));
+    store.compareAndSet(KEY, latest.version(), List.of(), ATTACHMENT, answers::add);
     world.runFor(20);
     assertThat(answers).isEmpty();
   }
@@ -162,27 +167,55 @@ abstract class DocumentStoreContract {
     assertThat(scan(DocumentKeys.MIN_KEY, KeyFilter.WITH_ATTACHMENT)).containsExactly(KEY);
   }
 
-  <T> T await(Consumer<Consumer<T>> call) {
+  @Test
+  void patchesMatchATreeModel() {
+    checkPatchesAgainstModel(1, 200);
+  }
+
+  void checkPatchesAgainstModel(long seed, int stepCount) {
+    TreeModel model = new TreeModel(new SplittableRandom(seed));
+    int failureCount = 0;
+    for (int step = 0; step < stepCount; step++) {
+      Edit[] patch = model.generatePatch();
+      boolean isApplied = model.tryApply(patch);
+      failureCount += isApplied ? 0 : 1;
+      assertThat(write(KEY, patch) > 0).as("step %d applies", step).isEqualTo(isApplied);
+      String expected = model.read("");
+      assertThat(read("")).as("step %d", step).isEqualTo(expected);
+      assertThat(get(KEY, null).outline().size())
+          .isEqualTo(expected == null ? 0 : toBytes(expected).length);
+      for (Outline.KnownArray array : get(KEY, null).outline().arrays()) {
+        assertThat(model.read(array.path()))
+            .as("step %d", step)
+            .matches(array.isEmpty() ? "\\[]" : "\\[.+]");
+      }
+      String path = model.generatePath();
+      assertThat(read(path)).as("step %d, path %s", step, path).isEqualTo(model.read(path));
+    }
+    assertThat(failureCount).isBetween(stepCount / 10, stepCount * 4 / 5);
+  }
+
+  protected <T> T await(Consumer<Consumer<T>> call) {
     List<T> results = new ArrayList<>();
     call.accept(results::add);
     world.runUntil("the call is answered", 10_000, () -> !results.isEmpty());
     return results.getFirst();
   }
 
-  Document get(ByteKey key, String projection) {
+  protected Document get(ByteKey key, String projection) {
     return await(callback -> store.get(key, projection, LINEARIZABLE, callback));
   }
 
-  String read(String path) {
+  protected String read(String path) {
     byte[] value = get(KEY, path).value();
     return value == null ? null : new String(value, UTF_8);
   }
 
-  long write(ByteKey key, Edit... patch) {
+  protected long write(ByteKey key, Edit... patch) {
     return compareAndSet(key, get(key, null).version(), NO_ATTACHMENT, patch);
   }
 
-  long compareAndSet(ByteKey key, long version, byte[] attachment, Edit... patch) {
+  protected long compareAndSet(ByteKey key, long version, byte[] attachment, Edit... patch) {
     return this.<Long>await(
         callback ->
             store.compareAndSet(key, version, List.of(patch), attachment, callback::accept));
@@ -192,15 +225,15 @@ abstract class DocumentStoreContract {
     return await(callback -> store.scanKeys(fromKey, filter, 2, callback));
   }
 
-  static Edit replace(String json) {
+  protected static Edit replace(String json) {
     return new Edit.Replace(toBytes(json));
   }
 
-  static Edit append(String path, String json) {
+  protected static Edit append(String path, String json) {
     return new Edit.Append(path, toBytes(json));
   }
 
-  static byte[] toBytes(String json) {
+  protected static byte[] toBytes(String json) {
     return json.getBytes(UTF_8);
   }
 }

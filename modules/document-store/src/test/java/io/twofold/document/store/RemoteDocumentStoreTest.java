@@ -31,8 +31,8 @@ final class RemoteDocumentStoreTest extends DocumentStoreContract {
       new RemoteDocumentStore(world.addNode(2, _ -> {}).loop(), ROUTER, SHARD);
 
   @Override
-  DocumentStore connect(DocumentStore leader) {
-    DocumentStoreServer.register(storeLoop, SHARD, leader);
+  protected DocumentStore openStore(BodyWorker worker) {
+    DocumentStoreServer.register(storeLoop, SHARD, super.openStore(worker));
     return remote;
   }
 

@@ -19,11 +19,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   private static final String READING = '"' + "r".repeat(98) + '"';
 
-  @Override
-  DocumentStore connect(DocumentStore leader) {
-    return leader;
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {0, 10 << 20})
   void appendReadsNoBodyAndWritesAConstantSize(int paddingBytes) {
@@ -165,27 +160,8 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   /** Random patches give the same text, size and failures as a Jackson tree. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5})
-  void patchesMatchATreeModel(long seed) {
-    TreeModel model = new TreeModel(new SplittableRandom(seed));
-    int failureCount = 0;
-    for (int step = 0; step < 1_500; step++) {
-      Edit[] patch = model.generatePatch();
-      boolean isApplied = model.tryApply(patch);
-      failureCount += isApplied ? 0 : 1;
-      assertThat(write(KEY, patch) > 0).as("step %d applies", step).isEqualTo(isApplied);
-      String expected = model.read("");
-      assertThat(read("")).as("step %d", step).isEqualTo(expected);
-      assertThat(get(KEY, null).outline().size())
-          .isEqualTo(expected == null ? 0 : toBytes(expected).length);
-      for (Outline.KnownArray array : get(KEY, null).outline().arrays()) {
-        assertThat(model.read(array.path()))
-            .as("step %d", step)
-            .matches(array.isEmpty() ? "\\[]" : "\\[.+]");
-      }
-      String path = model.generatePath();
-      assertThat(read(path)).as("step %d, path %s", step, path).isEqualTo(model.read(path));
-    }
-    assertThat(failureCount).isBetween(150, 1_200);
+  void morePatchesMatchATreeModel(long seed) {
+    checkPatchesAgainstModel(seed, 1_500);
   }
 
   private long takeBodyReadCount() {

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 /** A reference implementation of {@link Edit} on Jackson trees, and a generator of edits. */
 final class TreeModel {
   private static final ObjectMapper MAPPER = new ObjectMapper();
-  private static final List<String> NAMES = List.of("a", "b", "0", "1", "", "~/\"é");
+  private static final List<String> NAMES = List.of("a", "b", "0", "1", "", "_id", "$a.b", "~/\"é");
 
   /** The body is the member "body" of this object, so that the root needs no special case. */
   private ObjectNode holder = MAPPER.createObjectNode();

@@ -1,0 +1,388 @@
+package io.twofold.mongodb;
+
+import org.junit.platform.commons.support.ReflectionSupport;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import io.twofold.document.store.BodyWorker;
+import org.bson.BsonDocument;
+import io.twofold.runtime.ByteKey;
+import io.twofold.model.Catalog;
+import java.util.concurrent.CompletableFuture;
+import io.twofold.document.store.Document;
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import org.junit.jupiter.api.condition.EnabledIf;
+import io.twofold.model.ErrorCode;
+import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.replication.external.ForwardingStore;
+import java.util.HashMap;
+import io.twofold.model.Limits;
+import java.util.List;
+import java.util.Map;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import io.twofold.databases.MongoReplicaSet;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.replication.ShardView;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import io.twofold.replication.ValueCache;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Assertions;
+import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
+import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+import io.twofold.document.store.DocumentStoreContract;
+import java.lang.reflect.Proxy;
+
+/** Runs the store on a simulated loop, against a real server. */
+@EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
+final class MongoDocumentStoreTest extends DocumentStoreContract {
+  @AutoClose private static MongoReplicaSet server;
+  @AutoClose private static MongoClient client;
+  private static int databaseCount;
+
+  private final MongoDatabase database = client.getDatabase("test" + databaseCount++);
+  private final MongoCollection<BsonDocument> trips =
+      database.getCollection("trips", BsonDocument.class);
+
+  @AutoClose
+  private final MongoStore mongo =
+      new MongoStore(
+          List.of(server.getUrl(database.getName())),
+          new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)));
+
+  private Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
+  private ExternalDocumentStore external;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) {
+    server = MongoReplicaSet.start(directory, 1, "--setParameter=enableTestCommands=1");
+    client = MongoClients.create(server.getUrl());
+  }
+
+  @Override
+  protected DocumentStore openStore(BodyWorker worker) {
+    external = new ExternalDocumentStore(addCache(records), awaitEachCall(), () -> catalog, worker);
+    return await(callback -> external.start((_, _) -> {}, () -> callback.accept(external)));
+  }
+
+  @Test
+  void plainQueryShowsOnlyCommittedValuesInOrdinaryFields() {
+    compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    write(KEY, append("/route/readings", "{\"cents\":7,\"lat\":52.5}"));
+    compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    ByteKey aborted = DocumentKeys.encode(1, "aborted");
+    compareAndSet(aborted, get(aborted, null).version(), ATTACHMENT);
+    write(aborted);
+
+    assertThat(findBodies())
+        .containsExactly(
+            BsonDocument.parse("{_id: '1234567/12', route: {readings: [{cents: 7, lat: 52.5}]}}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "null",
+        "\"$a\"",
+        "{}",
+        "[1,9223372036854775807,9223372036854775808,1.0,1.50,1.50E+400,-0,-0.0,0.0001]",
+        "{\"_id\":[1],\"_twofold\":2,\"_twofold_value\":3,\"_twofold:_id\":4,\"$sortKey\":5}",
+        "{\"a\":{\"$ref\":1,\"$each\":[],\"$set\":\"$$ROOT\",\"_id\":{\"$x\":1}},\"a.b\":2,\"\":3}",
+        "{\"a\":{\"$id\":1},\"b\":{\"$oid\":\"x\"},\"c\":{\"$date\":1},\"d\":{\"$binary\":[]}}",
+        "{\"$date\":\"2027-01-02T03:04:05Z\"}",
+        "[\"\\u0000😀é\"]"
+      })
+  void valueComesBackAsWritten(String json) {
+    write(KEY, replace(json));
+    assertThat(read("")).isEqualTo(json);
+    write(KEY, replace("{\"a\":[]}"));
+    write(KEY, append("/a", json));
+    assertThat(read("/a/0")).isEqualTo(json);
+  }
+
+  @Test
+  void deepestDocumentAndLongestKeyAreStored() {
+    ByteKey key = DocumentKeys.encode(1, "$\0".repeat(Limits.MAX_KEY_BYTES / 2));
+    String path = "/a".repeat(Limits.MAX_NESTING_DEPTH - 1);
+    write(key, append(path, "1"));
+    write(key, new Edit.Assign(path + "/0", toBytes("2")));
+    write(key, append(path, "3"));
+    assertThat(get(key, path).value()).isEqualTo(toBytes("[2,3]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1e7000",
+        "1e-999999999",
+        "0.12345678901234567890123456789012345",
+        "\"\\ud800\"",
+        "{\"\\u0000\":1}"
+      })
+  void valueThatBsonLacksIsRejectedBeforeTheVote(String json) {
+    assertThat(validate(append("/a", json))).contains(ErrorCode.TYPE_MISMATCH);
+  }
+
+  @Test
+  void sizeLimitCountsBsonAndTheIntent() {
+    assertThat(validate(replace("[" + "1,".repeat(2 << 20) + "1]"))).contains(ErrorCode.TOO_LARGE);
+    Edit largest = replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 28) + "\"}");
+    assertThat(validate(largest)).isEmpty();
+    write(KEY, largest);
+
+    assertThat(validate(largest)).contains(ErrorCode.TOO_LARGE);
+    assertThat(write(KEY, append("/a", "1"))).isPositive();
+    assertThat(validate(append("/a", "2"))).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(new Edit.Delete())).isEmpty();
+    byte[] intent = new byte[RecordFormat.MAX_RECORD_SIZE - RecordFormat.MAX_BODY_SIZE];
+    assertThat(compareAndSet(KEY, get(KEY, null).version(), intent)).isPositive();
+    startLeader();
+    assertThat(read("/a")).isEqualTo("[1]");
+  }
+
+  @Test
+  void editKeepsTheBsonTypesOfAnAttachedDocument() {
+    String typed =
+        "_id: '1234567/12', at: ISODate('2027-01-02T03:04:05Z'), count: NumberLong(1),"
+            + " price: NumberDecimal('1.5'), owner: ObjectId('0123456789abcdef01234567')";
+    write(DocumentKeys.encode(1, "registers the database"));
+    trips.insertOne(BsonDocument.parse("{" + typed + "}"));
+
+    assertThat(read("/at")).isEqualTo("{\"$date\":\"2027-01-02T03:04:05Z\"}");
+    assertThat(validate(new Edit.Unset("/at/$date"))).contains(ErrorCode.TYPE_MISMATCH);
+    write(KEY, new Edit.Assign("/copy", toBytes(read("/at"))));
+
+    assertThat(findBodies())
+        .containsExactly(BsonDocument.parse("{" + typed + ", copy: ISODate('2027-01-02T03:04:05Z')}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "writeConcernError: {code: 64, errmsg: 'timeout'}",
+        "closeConnection: true",
+        "errorCode: 8"
+      })
+  void failedWriteIsAConflictAndIsNotRepeated(String failure) {
+    long version = write(KEY, replace("{\"a\":[]}"));
+    client
+        .getDatabase("admin")
+        .runCommand(
+            BsonDocument.parse(
+                "{configureFailPoint: 'failCommand', mode: {times: 1},"
+                    + " data: {failCommands: ['bulkWrite'], " + failure + "}}"));
+
+    assertThat(compareAndSet(KEY, version, NO_ATTACHMENT, append("/a", "1")))
+        .isEqualTo(DocumentStore.CONFLICT);
+    assertThat(store.findOutage()).isNotNull();
+    assertThat(read("/a")).isEqualTo(failure.startsWith("writeConcern") ? "[1]" : "[]");
+    assertThat(store.findOutage()).isNull();
+  }
+
+  @Test
+  void creationThatAReplacedLeaderSendsLateFailsNoLaterWriteOfTheBatch() {
+    DocumentStore replaced = store;
+    long staleVersion = get(KEY, null).version();
+    startLeader();
+    ByteKey other = DocumentKeys.encode(1, "other");
+    long version = get(KEY, null).version();
+    long otherVersion = get(other, null).version();
+    long late =
+        this.<Long>await(
+            callback ->
+                replaced.compareAndSet(KEY, staleVersion, List.of(), ATTACHMENT, callback::accept));
+    List<Long> results = new ArrayList<>(List.of(late));
+
+    store.compareAndSet(KEY, version, List.of(), new byte[] {8}, results::add);
+    assertThat(compareAndSet(other, otherVersion, ATTACHMENT)).isPositive();
+
+    assertThat(results).containsExactly(DocumentStore.CONFLICT, DocumentStore.CONFLICT);
+    assertThat(get(KEY, null).attachment()).isEqualTo(ATTACHMENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void databaseInAnOlderStateIsNotServedUntilItsLatestStateIsBack(boolean changesLeader) {
+    write(KEY, replace("1"));
+    Runnable restoreOlder = copyDatabase();
+    write(KEY, replace("2"));
+    Runnable restoreLatest = copyDatabase();
+    restoreOlder.run();
+    if (changesLeader) {
+      startLeader();
+    }
+
+    List<Document> answers = new ArrayList<>();
+    store.get(KEY, "", LINEARIZABLE, answers::add);
+    world.runFor(500);
+    assertThat(answers).isEmpty();
+    assertThat(store.findOutage()).contains("has lost acknowledged writes");
+
+    restoreLatest.run();
+    assertThat(read("")).isEqualTo("2");
+  }
+
+  @Test
+  void droppedDatabaseIsNotServedAsEmpty() {
+    write(KEY, replace("1"));
+    database.drop();
+    startLeader();
+    world.runFor(500);
+    assertThat(store.findOutage()).contains("has lost acknowledged writes");
+  }
+
+  @Test
+  void collectionThatWasReplacedAloneIsNotServed() {
+    write(KEY, replace("1"));
+    BsonDocument older = trips.find().first();
+    write(KEY, replace("2"));
+    trips.drop();
+    trips.insertOne(older);
+
+    List<Document> answers = new ArrayList<>();
+    store.get(KEY, "", LINEARIZABLE, answers::add);
+    world.runFor(500);
+    assertThat(answers).isEmpty();
+    assertThat(store.findOutage()).contains("has lost collection trips");
+  }
+
+  @Test
+  void leaderWithAnOlderCatalogConfirmsNothingAfterADrop() {
+    write(KEY, replace("1"));
+    Catalog recreated =
+        new Catalog(3, 3, Map.of(), Map.of("trips", new Catalog.DocumentCollection(2, "trips")));
+    mongo.applyCatalog(recreated).join();
+
+    List<Document> answers = new ArrayList<>();
+    store.get(KEY, "", LINEARIZABLE, answers::add);
+    world.runFor(300);
+    assertThat(answers).isEmpty();
+
+    catalog = recreated;
+    assertThat(write(KEY, replace("2"))).isEqualTo(DocumentStore.CONFLICT);
+    assertThat(findBodies()).isEmpty();
+  }
+
+  @Test
+  void viewShowsDocumentsAsTheyWereEvenIfNoReplyHoldsThemAll() {
+    String large = '"' + "x".repeat(6 << 20) + '"';
+    List<ByteKey> keys = Stream.of("a", "b", "c").map(name -> DocumentKeys.encode(1, name)).toList();
+    keys.forEach(key -> write(key, replace(large)));
+    compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    ShardView view = external.openView();
+    write(keys.getFirst(), new Edit.Delete());
+    write(KEY, replace("1"));
+
+    assertThat(listKeys(view, DocumentFormat.BODY_KEYSPACE)).isEqualTo(keys);
+    assertThat(listKeys(view, DocumentFormat.ATTACHMENT_KEYSPACE)).containsExactly(KEY);
+  }
+
+  @Test
+  void restoredDocumentsMoveToTheDatabase() {
+    DocumentFormat.encodeDocument(KEY, toBytes("{\"a\":1}"))
+        .forEach(entry -> records.put(entry.key(), entry.value()));
+    world.runFor(10);
+    startLeader();
+    assertThat(findBodies()).containsExactly(BsonDocument.parse("{_id: '1234567/12', a: 1}"));
+
+    write(KEY, new Edit.Delete());
+    startLeader();
+    assertThat(read("")).isNull();
+  }
+
+  private List<ByteKey> listKeys(ShardView view, byte keyspace) {
+    List<ByteKey> keys = new ArrayList<>();
+    for (boolean hasMore = true; hasMore; ) {
+      ByteKey from = keys.isEmpty() ? DocumentKeys.MIN_KEY : DocumentKeys.getSuccessor(keys.getLast());
+      byte[] end = {(byte) (keyspace + 1)};
+      ShardView.Page page =
+          await(
+              callback ->
+                  view.scan(
+                      DocumentFormat.toRecordKey(keyspace, from), end, 1000, callback, Assertions::fail));
+      page.entries().forEach(entry -> keys.add(DocumentFormat.toDocumentKey(entry.key())));
+      hasMore = page.hasMore();
+    }
+    return keys;
+  }
+
+  private Optional<ErrorCode> validate(Edit edit) {
+    long version = get(KEY, null).version();
+    return await(
+        callback ->
+            external.validatePatch(
+                KEY,
+                version,
+                List.of(edit),
+                obstacle -> callback.accept(Optional.ofNullable(obstacle).map(EditException::getCode))));
+  }
+
+  private List<BsonDocument> findBodies() {
+    return trips.find().projection(BsonDocument.parse("{_twofold: 0}")).into(new ArrayList<>());
+  }
+
+  /** Returns what puts the documents of every collection back to their present state. */
+  private Runnable copyDatabase() {
+    Map<String, List<BsonDocument>> copies = new HashMap<>();
+    for (String name : database.listCollectionNames()) {
+      copies.put(name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
+    }
+    return () ->
+        copies.forEach(
+            (name, documents) -> {
+              database.getCollection(name).deleteMany(new BsonDocument());
+              database.getCollection(name, BsonDocument.class).insertMany(documents);
+            });
+  }
+
+  /** Completes each future before it is returned, since the simulated loop has only one thread. */
+  private DocumentDatabase awaitEachCall() {
+    DocumentDatabase shard = mongo.getDatabase(SHARD);
+    return (DocumentDatabase)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {DocumentDatabase.class},
+            (_, method, arguments) -> {
+              Object result = ReflectionSupport.invokeMethod(method, shard, arguments);
+              if (result instanceof CompletableFuture<?> future) {
+                future.handle((_, _) -> true).join();
+              }
+              return result;
+            });
+  }
+
+  private static ReplicatedStore addCache(ReplicatedStore records) {
+    Map<ByteKey, byte[]> values = new HashMap<>();
+    return new ForwardingStore(records) {
+      @Override
+      public ValueCache getCache() {
+        return new ValueCache() {
+          @Override
+          public byte[] find(byte[] key) {
+            return values.get(new ByteKey(key));
+          }
+
+          @Override
+          public void put(byte[] key, byte[] value) {
+            values.put(new ByteKey(key), value);
+          }
+        };
+      }
+    };
+  }
+}

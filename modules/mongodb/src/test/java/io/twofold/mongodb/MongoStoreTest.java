@@ -1,0 +1,136 @@
+package io.twofold.mongodb;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.bson.BsonDocument;
+import io.twofold.model.Catalog;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.api.condition.EnabledIf;
+import java.util.List;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import io.twofold.databases.MongoReplicaSet;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import com.mongodb.WriteConcern;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+/** Schema changes and attaching, against a real server. */
+@EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
+final class MongoStoreTest {
+  private static final SchemaChange CREATE = new SchemaChange.CreateCollection("c");
+  private static final Catalog CATALOG = Catalog.EMPTY.apply(CREATE);
+
+  @AutoClose private static MongoReplicaSet server;
+  @AutoClose private static MongoClient client;
+  private static int databaseCount;
+
+  private final MongoDatabase database = client.getDatabase("test" + databaseCount++);
+  private final String url = server.getUrl(database.getName());
+  @AutoClose private final MongoStore store = createStore("founding", url);
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) {
+    server = MongoReplicaSet.start(directory, 1);
+    client = MongoClients.create(server.getUrl());
+  }
+
+  @Test
+  void collectionWithDocumentsIsAttachedButNotCreated() {
+    runCommand("{insert: 'c', documents: [{_id: 'k', a: 1}]}");
+    runCommand("{createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}}]}");
+
+    assertThatThrownBy(store.checkCatalog(Catalog.EMPTY, CATALOG)::join)
+        .hasMessageContaining("collection attach c");
+    assertThat(store.attach("c").join()).isEqualTo(CREATE);
+    store.applyCatalog(CATALOG).join();
+
+    assertThat(database.getCollection("c").countDocuments()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          {create: 'other'} | no collection c
+          {create: 'c', viewOn: 'other'} | it is a view
+          {create: 'c', capped: true, size: 4096} | the option capped
+          {create: 'c', validator: {a: 1}} | the option validator
+          {create: 'c', collation: {locale: 'fr'}} | the option collation
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, unique: true}]} | index i is unique
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, expireAfterSeconds: 9}]} | index i is a TTL
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1, b: 1}}]} | index i is compound
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: '2dsphere'}}]} | 2dsphere
+          {insert: 'c', documents: [{_id: 7}]} | document 7 (INT32) has an _id that is not a string
+          {insert: 'c', documents: [{_id: ''}]} | has an _id that is empty
+          {insert: 'c', documents: [{_id: 'k', _twofold: 1}]} | starts with _twofold
+          """)
+  void attachNamesTheObstacle(String command, String expectedMessage) {
+    runCommand(command);
+    assertThatThrownBy(store.attach("c")::join).hasMessageContaining(expectedMessage);
+  }
+
+  @Test
+  void delayedDropSparesALaterCollectionOfTheSameName() {
+    try (MongoConnection connection = MongoConnection.open(url)) {
+      MongoCollections collections = new MongoCollections(connection, connection.database());
+      Registration.ManagedCollection first = collections.create(CATALOG.getCollection("c"));
+      collections.drop(first);
+      collections.drop(first);
+      runCommand("{insert: 'c', documents: [{_id: 'k'}]}");
+      collections.drop(first);
+    }
+    assertThat(database.getCollection("c").countDocuments()).isOne();
+  }
+
+  @Test
+  void databaseServesOneClusterAtOnePosition() {
+    store.applyCatalog(CATALOG).join();
+    try (MongoStore refounded = createStore("another", url);
+        MongoStore reordered = createStore("founding", url + "b", url)) {
+      assertThatThrownBy(refounded.applyCatalog(CATALOG)::join)
+          .hasMessageContaining("belongs to another cluster");
+      assertThatThrownBy(reordered.applyCatalog(CATALOG)::join)
+          .hasMessageContaining("lists it as number 2");
+    }
+  }
+
+  @Test
+  void newClusterDropsOnlyWhatADisposableClusterManaged() {
+    store.applyCatalog(CATALOG).join();
+    runCommand("{create: 'other'}");
+
+    assertThatThrownBy(() -> MongoStore.prepareDatabase(url, _ -> false))
+        .hasMessageContaining("belongs to another cluster");
+    MongoStore.prepareDatabase(url, "cluster"::equals);
+
+    assertThat(database.listCollectionNames()).containsExactly("other");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"user:secret@", "user:secret%zz@", "user:secret:x@", "user:secret,"})
+  void failureQuotesNoPassword(String credentials) {
+    assertThatThrownBy(
+            () -> MongoStore.prepareDatabase(url.replace("//", "//" + credentials), _ -> false))
+        .hasMessageMatching(".*(authentication failed|URL is invalid).*")
+        .hasMessageNotContaining("secret")
+        .hasNoCause();
+  }
+
+  private void runCommand(String json) {
+    database.runCommand(BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()));
+  }
+
+  private static MongoStore createStore(String foundingId, String... urls) {
+    return new MongoStore(
+        List.of(urls), new MongoStore.Owner("cluster", () -> foundingId, new ShardCounts(1, 1, 2)));
+  }
+}

@@ -39,6 +39,11 @@
     </dependency>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-mongodb</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-local-databases</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -158,7 +158,7 @@ final class BenchCommand implements Callable<Integer> {
   static Map<String, Object> runOnTemporaryCluster(BenchmarkOptions options, LayoutOptions layout) {
     try (TemporaryCluster temporary =
             TemporaryCluster.start(
-                layout.createLayout(Ports::findRandomFreeRange).createConfig(),
+                layout.createLayout(Ports::findRandomFreeRange).createTemporaryConfig(),
                 layout.getDatabases().getUrls());
         TwofoldClient client = temporary.getCluster().connect()) {
       temporary.setKeepsLogs(true);

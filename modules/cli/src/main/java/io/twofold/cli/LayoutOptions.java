@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.cli.local.LocalLayout;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.DatabaseOptions;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
@@ -71,6 +72,10 @@ public final class LayoutOptions {
 
   /** Returns the layout of a new cluster, asking {@code findBasePort} unless one was given. */
   public LocalLayout createLayout(IntSupplier findBasePort) {
+    return createLayout(findBasePort, databases.getUrls());
+  }
+
+  LocalLayout createLayout(IntSupplier findBasePort, DatabaseUrls urls) {
     int coordinators = Objects.requireNonNullElse(coordinatorNodes, 3);
     int rows = Objects.requireNonNullElse(rowNodes, 3);
     int documents = Objects.requireNonNullElse(documentNodes, 3);
@@ -88,7 +93,7 @@ public final class LayoutOptions {
         documents,
         shardCounts,
         Objects.requireNonNullElse(replicas, canReplicate ? 3 : 1),
-        databases.getUrls().addServerCounts(new Settings(settings)));
+        urls.addServerCounts(new Settings(settings)));
   }
 
   /** Returns an existing cluster's configuration with the given settings; its shape is fixed. */

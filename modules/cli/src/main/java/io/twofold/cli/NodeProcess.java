@@ -5,6 +5,7 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.transfer.RestoreCommand;
+import io.twofold.mongodb.MongoStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
@@ -89,7 +90,13 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
     return new ExternalDatabases(
         urls.rowStores().stream()
             .<RowDatabase>map(url -> new PostgresDatabase(url, config.clusterId()))
-            .toList());
+            .toList(),
+        urls.documentStores().isEmpty()
+            ? null
+            : foundingId ->
+                new MongoStore(
+                    urls.documentStores(),
+                    new MongoStore.Owner(config.clusterId(), foundingId, config.shardCounts())));
   }
 
   /**

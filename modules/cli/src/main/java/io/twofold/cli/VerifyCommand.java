@@ -5,16 +5,22 @@ import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.local.LocalLayout;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.local.TemporaryCluster;
+import io.twofold.cli.local.TemporaryDatabases;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.verify.Fault;
 import io.twofold.cli.verify.FaultInjector;
 import io.twofold.cli.verify.Verification;
+import io.twofold.databases.LocalDatabases;
 import io.twofold.runtime.process.Ports;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -47,8 +53,15 @@ final class VerifyCommand implements Callable<Integer> {
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
-      description = "Any of ${COMPLETION-CANDIDATES}. Default: all.")
-  private List<Fault> faults = List.of(Fault.values());
+      description = "Any of ${COMPLETION-CANDIDATES}. Default: all that apply.")
+  private @Nullable List<Fault> faults;
+
+  @Option(
+      names = "--databases",
+      description =
+          "Run on a temporary PostgreSQL server and MongoDB replica set, which suffer faults too."
+              + " Those of --row-store and --document-store never do.")
+  private boolean startsDatabases;
 
   @Option(names = "--keep-logs", description = "Keep the nodes' logs even if nothing is found.")
   private boolean keepsLogs;
@@ -57,21 +70,52 @@ final class VerifyCommand implements Callable<Integer> {
   @Mixin private LayoutOptions layoutOptions;
 
   @Override
-  public Integer call() {
+  public Integer call() throws IOException {
     LocalLayout layout = layoutOptions.createLayout(Ports::findRandomFreeRange);
     if (durationSeconds < 1 || rate < 1 || layout.replicas() != 3) {
       throw new CommandException("verify needs a positive --duration and --rate, and 3 replicas");
     }
     System.err.println("seed " + seed);
+    DatabaseUrls urls = layoutOptions.getDatabases().getUrls();
+    if (!startsDatabases) {
+      if (listFaults().stream().anyMatch(Fault::hitsDatabase)) {
+        throw new CommandException("the faults of a database need --databases");
+      }
+      return runChecks(layout, urls, null);
+    }
+    if (!urls.isEmpty()) {
+      throw new CommandException("give either --databases, or --row-store and --document-store");
+    }
+    try (TemporaryDatabases databases = TemporaryDatabases.start(layout.basePort())) {
+      return runChecks(
+          layoutOptions.createLayout(layout::basePort, databases.getUrls()),
+          databases.getUrls(),
+          databases.getDatabases());
+    }
+  }
+
+  private List<Fault> listFaults() {
+    return faults != null
+        ? faults
+        : Stream.of(Fault.values())
+            .filter(kind -> startsDatabases || !kind.hitsDatabase())
+            .toList();
+  }
+
+  private int runChecks(LocalLayout layout, DatabaseUrls urls, @Nullable LocalDatabases databases) {
     try (TemporaryCluster temporary =
-        TemporaryCluster.start(layout.createConfig(), layoutOptions.getDatabases().getUrls())) {
+        TemporaryCluster.start(layout.createTemporaryConfig(), urls)) {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =
-          new FaultInjector(cluster, temporary.getDirectory().resolve("image"), seed, System.err);
+          new FaultInjector(
+              cluster, databases, temporary.getDirectory().resolve("image"), seed, System.err);
       Verification.Report report =
           new Verification(cluster, seed, rate, WORKLOAD, System.err)
-              .run(() -> injector.injectRandomFaults(faults, Duration.ofSeconds(durationSeconds)));
+              .run(
+                  () ->
+                      injector.injectRandomFaults(
+                          listFaults(), Duration.ofSeconds(durationSeconds)));
       report.violations().stream().limit(50).forEach(System.err::println);
       output.print(summarize(report, injector.getFaultCounts()));
       temporary.setKeepsLogs(keepsLogs || !report.violations().isEmpty());

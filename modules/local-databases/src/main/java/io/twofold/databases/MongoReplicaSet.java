@@ -58,6 +58,12 @@ public record MongoReplicaSet(List<MongoServer> members) implements AutoCloseabl
         .collect(Collectors.joining(",", "mongodb://", "/" + databaseName));
   }
 
+  /** Returns the other members. */
+  public MongoReplicaSet exclude(ServerProcess excluded) {
+    return new MongoReplicaSet(
+        members.stream().filter(member -> !member.equals(excluded)).toList());
+  }
+
   /** Returns the primary, once there is one. No member may be paused. */
   public MongoServer awaitPrimary() {
     List<MongoServer> primaries = new ArrayList<>();

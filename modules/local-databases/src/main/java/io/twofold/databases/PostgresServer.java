@@ -98,9 +98,7 @@ public final class PostgresServer extends ServerProcess {
   }
 
   private void runCommand(String... arguments) throws IOException {
-    if (launchCommand(createCommand(arguments)).onExit().join().exitValue() != 0) {
-      throw createFailure("creating the database failed");
-    }
+    runCommand(createCommand(arguments));
   }
 
   private static List<String> createCommand(String... arguments) {

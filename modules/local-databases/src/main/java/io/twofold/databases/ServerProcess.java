@@ -93,6 +93,16 @@ public abstract class ServerProcess implements AutoCloseable {
     Signal.CONT.sendTo(listProcesses());
   }
 
+  /** Copies the data directory of the stopped server, with its owners and permissions. */
+  public void copyData() {
+    runScript("rm -rf copy && cp -a data copy");
+  }
+
+  /** Exchanges the data directory of the stopped server with that of {@link #copyData}. */
+  public void swapDataWithCopy() {
+    runScript("mv data swapped && mv copy data && mv swapped copy");
+  }
+
   @Override
   public void close() {
     stop();
@@ -116,8 +126,14 @@ public abstract class ServerProcess implements AutoCloseable {
     return String.valueOf(directory.getFileName());
   }
 
+  void runCommand(List<String> command) throws IOException {
+    if (launchCommand(command).onExit().join().exitValue() != 0) {
+      throw createFailure(String.join(" ", command) + " failed");
+    }
+  }
+
   /** Starts a command whose output goes to the server's log. */
-  Process launchCommand(List<String> command) throws IOException {
+  private Process launchCommand(List<String> command) throws IOException {
     return new ProcessBuilder(command)
         .directory(directory.toFile())
         .redirectInput(new File("/dev/null"))
@@ -126,7 +142,7 @@ public abstract class ServerProcess implements AutoCloseable {
         .start();
   }
 
-  IOException createFailure(String problem) throws IOException {
+  private IOException createFailure(String problem) throws IOException {
     String log = Files.readString(directory.resolve("log"));
     return new IOException(
         "%s. The end of %s:%n%s"
@@ -139,6 +155,14 @@ public abstract class ServerProcess implements AutoCloseable {
   static boolean isOnPath(String program) {
     return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator))
         .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+  }
+
+  private void runScript(String script) {
+    try {
+      runCommand(List.of("sh", "-c", script));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot change the data of " + this, e);
+    }
   }
 
   private List<ProcessHandle> listProcesses() {

@@ -1,10 +1,10 @@
 package io.twofold.mongodb;
 
-import io.twofold.mongodb.Registration.ManagedCollection;
 import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import org.jspecify.annotations.Nullable;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.model.Catalog;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One database of a cluster, whose collections follow the catalog. Any number of nodes may update

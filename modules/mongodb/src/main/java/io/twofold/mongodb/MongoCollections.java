@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import org.bson.BsonBinary;
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
@@ -17,6 +16,7 @@ import io.twofold.mongodb.bson.BsonToJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -70,8 +70,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     if (description == null) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
-    return new ManagedCollection(
-        collection.id(), collection.name(), getUuid(description));
+    return new ManagedCollection(collection.id(), collection.name(), getUuid(description));
   }
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */

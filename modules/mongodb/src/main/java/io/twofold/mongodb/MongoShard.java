@@ -1,8 +1,5 @@
 package io.twofold.mongodb;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.HashSet;
-import io.twofold.mongodb.Registration.ManagedCollection;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
@@ -15,13 +12,16 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -69,14 +69,17 @@ final class MongoShard implements DocumentDatabase {
   public CompletableFuture<ReadResult> read(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     keys.forEach(key -> uncheckedCollectionIds.add(DocumentKeys.getCollectionId(key)));
-    return call(catalog, collections -> createReader(collections, snapshotTime).read(getFenceFilter(), keys));
+    return call(
+        catalog,
+        collections -> createReader(collections, snapshotTime).read(getFenceFilter(), keys));
   }
 
   @Override
   public CompletableFuture<List<ByteKey>> scanKeys(
       Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
     return call(
-        catalog, collections -> createReader(collections, snapshotTime).scanKeys(fromKey, filter, limit));
+        catalog,
+        collections -> createReader(collections, snapshotTime).scanKeys(fromKey, filter, limit));
   }
 
   @Override
@@ -107,7 +110,9 @@ final class MongoShard implements DocumentDatabase {
         });
   }
 
-  /** Also makes the command check the identity of each collection that it writes or that was read. */
+  /**
+   * Also makes the command check the identity of each collection that it writes or that was read.
+   */
   private BulkWrite createBulk(Map<Integer, ManagedCollection> collections, List<Write> writes) {
     BulkWrite bulk = new BulkWrite(database.getConnection().database().getName());
     Set<Integer> writtenIds = new HashSet<>();
@@ -173,15 +178,20 @@ final class MongoShard implements DocumentDatabase {
   }
 
   /** Runs a task that gets the collections by id. */
-  private <T> CompletableFuture<T> call(Catalog catalog, Function<Map<Integer, ManagedCollection>, T> task) {
+  private <T> CompletableFuture<T> call(
+      Catalog catalog, Function<Map<Integer, ManagedCollection>, T> task) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
             Map<Integer, ManagedCollection> collections = new HashMap<>();
-            database.applyCatalog(catalog).collections().forEach(each -> collections.put(each.id(), each));
+            database
+                .applyCatalog(catalog)
+                .collections()
+                .forEach(each -> collections.put(each.id(), each));
             for (Catalog.DocumentCollection expected : catalog.collections().values()) {
               if (!collections.containsKey(expected.id())) {
-                throw TwofoldException.unavailable("collection " + expected.name() + " has been dropped");
+                throw TwofoldException.unavailable(
+                    "collection " + expected.name() + " has been dropped");
               }
             }
             return task.apply(collections);

@@ -40,10 +40,6 @@ public final class MongoStore implements DocumentDatabases {
   public MongoStore(List<String> urls, Owner owner) {
     this.owner = owner;
     int shardCount = owner.shardCounts().document();
-    if (urls.size() > shardCount) {
-      throw new IllegalArgumentException(
-          "%d document shards cannot use %d MongoDB databases".formatted(shardCount, urls.size()));
-    }
     for (int serverIndex = 0; serverIndex < urls.size(); serverIndex++) {
       List<Integer> shardIndexes =
           IntStream.iterate(serverIndex, index -> index < shardCount, index -> index + urls.size())

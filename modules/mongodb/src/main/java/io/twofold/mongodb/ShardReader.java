@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import io.twofold.mongodb.Registration.ManagedCollection;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.ReadConcern;
@@ -12,6 +11,7 @@ import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.HashMap;

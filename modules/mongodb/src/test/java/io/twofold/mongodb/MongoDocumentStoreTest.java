@@ -1,52 +1,53 @@
 package io.twofold.mongodb;
 
-import org.junit.platform.commons.support.ReflectionSupport;
-import java.util.ArrayList;
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import io.twofold.document.store.BodyWorker;
-import org.bson.BsonDocument;
-import io.twofold.runtime.ByteKey;
-import io.twofold.model.Catalog;
-import java.util.concurrent.CompletableFuture;
-import io.twofold.document.store.Document;
-import io.twofold.document.external.DocumentDatabase;
-import io.twofold.document.store.DocumentFormat;
-import io.twofold.document.store.DocumentKeys;
-import io.twofold.document.store.DocumentStore;
-import io.twofold.document.json.Edit;
-import io.twofold.document.json.EditException;
-import org.junit.jupiter.api.condition.EnabledIf;
-import io.twofold.model.ErrorCode;
-import io.twofold.document.external.ExternalDocumentStore;
-import io.twofold.replication.external.ForwardingStore;
-import java.util.HashMap;
-import io.twofold.model.Limits;
-import java.util.List;
-import java.util.Map;
+import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
+import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import io.twofold.databases.MongoReplicaSet;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import io.twofold.replication.ReplicatedStore;
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.store.BodyWorker;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.DocumentStoreContract;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import io.twofold.replication.ValueCache;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Assertions;
-import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
-import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
-import io.twofold.document.store.DocumentStoreContract;
+import io.twofold.replication.external.ForwardingStore;
+import io.twofold.runtime.ByteKey;
 import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs the store on a simulated loop, against a real server. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -141,7 +142,8 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   @Test
   void sizeLimitCountsBsonAndTheIntent() {
     assertThat(validate(replace("[" + "1,".repeat(2 << 20) + "1]"))).contains(ErrorCode.TOO_LARGE);
-    Edit largest = replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 28) + "\"}");
+    Edit largest =
+        replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 28) + "\"}");
     assertThat(validate(largest)).isEmpty();
     write(KEY, largest);
 
@@ -168,7 +170,8 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
     write(KEY, new Edit.Assign("/copy", toBytes(read("/at"))));
 
     assertThat(findBodies())
-        .containsExactly(BsonDocument.parse("{" + typed + ", copy: ISODate('2027-01-02T03:04:05Z')}"));
+        .containsExactly(
+            BsonDocument.parse("{" + typed + ", copy: ISODate('2027-01-02T03:04:05Z')}"));
   }
 
   @ParameterizedTest
@@ -185,7 +188,9 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
         .runCommand(
             BsonDocument.parse(
                 "{configureFailPoint: 'failCommand', mode: {times: 1},"
-                    + " data: {failCommands: ['bulkWrite'], " + failure + "}}"));
+                    + " data: {failCommands: ['bulkWrite'], "
+                    + failure
+                    + "}}"));
 
     assertThat(compareAndSet(KEY, version, NO_ATTACHMENT, append("/a", "1")))
         .isEqualTo(DocumentStore.CONFLICT);
@@ -281,7 +286,8 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   @Test
   void viewShowsDocumentsAsTheyWereEvenIfNoReplyHoldsThemAll() {
     String large = '"' + "x".repeat(6 << 20) + '"';
-    List<ByteKey> keys = Stream.of("a", "b", "c").map(name -> DocumentKeys.encode(1, name)).toList();
+    List<ByteKey> keys =
+        Stream.of("a", "b", "c").map(name -> DocumentKeys.encode(1, name)).toList();
     keys.forEach(key -> write(key, replace(large)));
     compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
     ShardView view = external.openView();
@@ -308,13 +314,18 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   private List<ByteKey> listKeys(ShardView view, byte keyspace) {
     List<ByteKey> keys = new ArrayList<>();
     for (boolean hasMore = true; hasMore; ) {
-      ByteKey from = keys.isEmpty() ? DocumentKeys.MIN_KEY : DocumentKeys.getSuccessor(keys.getLast());
+      ByteKey from =
+          keys.isEmpty() ? DocumentKeys.MIN_KEY : DocumentKeys.getSuccessor(keys.getLast());
       byte[] end = {(byte) (keyspace + 1)};
       ShardView.Page page =
           await(
               callback ->
                   view.scan(
-                      DocumentFormat.toRecordKey(keyspace, from), end, 1000, callback, Assertions::fail));
+                      DocumentFormat.toRecordKey(keyspace, from),
+                      end,
+                      1000,
+                      callback,
+                      Assertions::fail));
       page.entries().forEach(entry -> keys.add(DocumentFormat.toDocumentKey(entry.key())));
       hasMore = page.hasMore();
     }
@@ -329,7 +340,8 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
                 KEY,
                 version,
                 List.of(edit),
-                obstacle -> callback.accept(Optional.ofNullable(obstacle).map(EditException::getCode))));
+                obstacle ->
+                    callback.accept(Optional.ofNullable(obstacle).map(EditException::getCode))));
   }
 
   private List<BsonDocument> findBodies() {
@@ -340,7 +352,8 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   private Runnable copyDatabase() {
     Map<String, List<BsonDocument>> copies = new HashMap<>();
     for (String name : database.listCollectionNames()) {
-      copies.put(name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
+      copies.put(
+          name, database.getCollection(name, BsonDocument.class).find().into(new ArrayList<>()));
     }
     return () ->
         copies.forEach(

@@ -1,26 +1,28 @@
 package io.twofold.mongodb;
 
-import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeAll;
-import org.bson.BsonDocument;
-import io.twofold.model.Catalog;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.api.condition.EnabledIf;
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
 import io.twofold.databases.MongoReplicaSet;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
+import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+import java.util.List;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import com.mongodb.WriteConcern;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 /** Schema changes and attaching, against a real server. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class MongoStoreTest {
@@ -126,7 +128,8 @@ final class MongoStoreTest {
   }
 
   private void runCommand(String json) {
-    database.runCommand(BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()));
+    database.runCommand(
+        BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()));
   }
 
   private static MongoStore createStore(String foundingId, String... urls) {

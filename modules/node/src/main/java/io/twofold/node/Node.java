@@ -6,6 +6,7 @@ import io.twofold.backup.cut.ShardViews;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
+import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.document.participant.DocumentServices;
 import io.twofold.document.participant.DocumentSettings;
@@ -88,6 +89,7 @@ public final class Node implements AutoCloseable {
   private final Topology topology;
   private final ClusterContext context;
   private final @Nullable ExternalRows externalRows;
+  private final @Nullable DocumentDatabases externalDocuments;
   private final ExternalStores externalStores;
   private final ShardCreations shardCreations;
   private final Gateway gateway;
@@ -123,6 +125,11 @@ public final class Node implements AutoCloseable {
     Map<Role, ExternalStore> storesByRole = new EnumMap<>(Role.class);
     if (externalRows != null) {
       storesByRole.put(Role.ROW, externalRows);
+    }
+    externalDocuments =
+        databases.documents() == null ? null : databases.documents().apply(topology::getFoundingId);
+    if (externalDocuments != null) {
+      storesByRole.put(Role.DOCUMENT, externalDocuments);
     }
     externalStores = new ExternalStores(storesByRole);
     RowBinder rowBinder = new RowBinder(shardCounts);
@@ -235,7 +242,12 @@ public final class Node implements AutoCloseable {
               externalRows == null
                   ? new RowStore(context)
                   : externalRows.createService(loop, views));
-      case DOCUMENT -> services.add(documentServices.forDocumentShard());
+      case DOCUMENT ->
+          services.add(
+              externalDocuments == null
+                  ? documentServices.forDocumentShard()
+                  : documentServices.forExternalShard(
+                      externalDocuments, topology.getDatabaseMonitor(), views));
       case METADATA -> services.add(topology.createMetadataService());
       case COORDINATOR -> {
         services.add(gateway.createCoordinatorService(loop, new ClusterRetentionPolicy(topology)));

@@ -142,6 +142,9 @@ final class FaultInjector {
       case COPIED_DIRECTORY -> mistakes.useCopiedDirectory(host, choices.pick(cluster.hosts()));
       case UNMOUNTED_DIRECTORIES -> mistakes.unmountDirectories(shard.role());
       case WRONG_CONFIGURATION -> mistakes.useWrongConfiguration(host);
+      case FAILING_DOCUMENT_DATABASE ->
+          cluster.getDocumentDatabase().failCalls(choices.pick(5, 30, 100));
+      case OLD_DOCUMENT_DATABASE -> cluster.getDocumentDatabase().rollBack();
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);

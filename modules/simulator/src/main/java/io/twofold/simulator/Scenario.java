@@ -119,6 +119,9 @@ record Scenario(
         TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT, List.of("6", "100", "100", "100", "100"));
     choose.accept(TopologySettings.DEAD_NODE_TIMEOUT, List.of("600ms", "5m"));
     choose.accept(TopologySettings.ROW_STORE_SERVERS, List.of("0", "0", "0", "0", "1", "2"));
+    if ("store".equals(overrides.get(DocumentSettings.PLACEMENT.key()))) {
+      choose.accept(TopologySettings.DOCUMENT_STORE_SERVERS, List.of("0", "1"));
+    }
     return new Settings(overrides);
   }
 }

@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import io.twofold.document.external.DocumentDatabases;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
@@ -62,10 +63,12 @@ public final class SimulatedCluster {
   }
 
   private static ExternalDatabases createDatabases(SimulatedWorld world, Settings settings) {
+    DocumentDatabases documents = new SimulatedDocumentDatabase(world);
     return new ExternalDatabases(
         Stream.<RowDatabase>generate(() -> new SimulatedRowDatabase(world))
             .limit(settings.get(TopologySettings.ROW_STORE_SERVERS))
-            .toList());
+            .toList(),
+        settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) == 0 ? null : _ -> documents);
   }
 
   private static NodeConfig createNodeConfig(int id, List<Role> roles) {
@@ -91,6 +94,13 @@ public final class SimulatedCluster {
   /** Returns the simulated row databases, of which the built-in row store has none. */
   public List<SimulatedRowDatabase> listRowDatabases() {
     return databases.rows().stream().map(SimulatedRowDatabase.class::cast).toList();
+  }
+
+  /** Returns the simulated document database; with the built-in store, one that no node uses. */
+  public SimulatedDocumentDatabase getDocumentDatabase() {
+    return databases.documents() == null
+        ? new SimulatedDocumentDatabase(world)
+        : (SimulatedDocumentDatabase) databases.documents().apply(config::clusterId);
   }
 
   /** Returns the hosts, indexed by node id. */

@@ -1,10 +1,12 @@
 package io.twofold.cli.config;
 
+import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.node.Node;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
+import io.twofold.topology.TopologySettings;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +44,13 @@ final class ConfigValidator {
               .formatted(replicas, nodeCount, role.getLabel()));
     }
     config.settings().validate(Node.SETTINGS);
+    int mongodbCount = config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS);
+    requireRange("document_store_servers", mongodbCount, 0, config.shardCounts().document());
+    require(
+        mongodbCount == 0
+            || config.settings().get(DocumentSettings.PLACEMENT)
+                == DocumentSettings.Placement.STORE,
+        "document_participant_placement must be store while the documents are in MongoDB");
   }
 
   private void validateNode(String prefix, NodeConfig node) {

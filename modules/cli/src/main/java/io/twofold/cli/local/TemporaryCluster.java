@@ -25,6 +25,7 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Returns once every shard serves. */
   public static TemporaryCluster start(ClusterConfig config, DatabaseUrls urls) {
     ConfigFile.validate(config);
+    DatabaseSetup.prepareDatabases(urls);
     TemporaryCluster temporary;
     try {
       temporary = new TemporaryCluster(Files.createTempDirectory("twofold-"), config);

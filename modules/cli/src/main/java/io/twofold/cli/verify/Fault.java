@@ -1,6 +1,6 @@
 package io.twofold.cli.verify;
 
-/** What can happen to the nodes of a local cluster. */
+/** What can happen to the nodes and databases of a local cluster. */
 public enum Fault {
   /** SIGKILL of one node, which restarts later. */
   KILL,
@@ -19,5 +19,19 @@ public enum Fault {
   /** One node restarts with an empty data directory. */
   EMPTY_DISK,
   /** One node restarts with an earlier copy of its data directory. */
-  OLD_DISK
+  OLD_DISK,
+  /** SIGKILL of PostgreSQL, or of every member of MongoDB's replica set. */
+  KILL_DATABASE,
+  /** A clean shutdown of PostgreSQL or of MongoDB's primary. */
+  RESTART_DATABASE,
+  /** SIGSTOP of PostgreSQL or of MongoDB's primary. */
+  PAUSE_DATABASE,
+  /** MongoDB's primary is killed or paused until another member has taken over. */
+  FAIL_OVER_MONGODB,
+  /** A database runs on an earlier copy of its data, until every shard reports that. */
+  OLD_DATABASE;
+
+  public boolean hitsDatabase() {
+    return compareTo(KILL_DATABASE) >= 0;
+  }
 }

@@ -1,7 +1,10 @@
 package io.twofold.cli.verify;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.bench.load.LoadGenerator;
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.databases.LocalDatabases;
 import io.twofold.storage.Directories;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
@@ -19,6 +22,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Injects faults one after another. A fault may begin while a node still recovers from the last.
@@ -31,6 +35,7 @@ public final class FaultInjector {
   private static final long MAX_FAULT_MS = 3_000;
 
   private final LocalCluster cluster;
+  private final @Nullable DatabaseFaults databaseFaults;
   private final Path imageDirectory;
   private final Random random;
   private final PrintStream progress;
@@ -39,11 +44,18 @@ public final class FaultInjector {
   private final Map<Fault, Integer> faultCounts = new EnumMap<>(Fault.class);
 
   /** Creates an injector that keeps copies of data directories in {@code imageDirectory}. */
-  public FaultInjector(LocalCluster cluster, Path imageDirectory, long seed, PrintStream progress) {
+  public FaultInjector(
+      LocalCluster cluster,
+      @Nullable LocalDatabases databases,
+      Path imageDirectory,
+      long seed,
+      PrintStream progress) {
     this.cluster = cluster;
     this.imageDirectory = imageDirectory;
     this.random = new Random(seed);
     this.progress = progress;
+    databaseFaults =
+        databases == null ? null : new DatabaseFaults(databases, cluster, random, progress);
     nodeNames = cluster.listNodeNames();
     cluster.getConfig().nodes().stream()
         .collect(
@@ -75,9 +87,14 @@ public final class FaultInjector {
 
   /** Injects a fault and ends it. Faults of the whole cluster ignore {@code nodeName}. */
   public void inject(Fault fault, String nodeName) {
+    faultCounts.merge(fault, 1, Integer::sum);
+    if (fault.hitsDatabase()) {
+      Runnable end = requireNonNull(databaseFaults).begin(fault);
+      runFault(() -> {}, end);
+      return;
+    }
     boolean isGlobal = fault == Fault.KILL_ALL || fault == Fault.PARTITION;
     progress.println(">>> " + fault + (isGlobal ? "" : " " + nodeName));
-    faultCounts.merge(fault, 1, Integer::sum);
     switch (fault) {
       case KILL -> runFault(() -> cluster.kill(nodeName), () -> cluster.start(nodeName));
       case KILL_ALL -> runFault(cluster::killAll, cluster::startAll);
@@ -88,6 +105,7 @@ public final class FaultInjector {
       case PARTITION -> runFault(() -> cluster.partition(chooseSide()), cluster::healNetwork);
       case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
       case OLD_DISK -> restoreOldDisk(nodeName);
+      default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }
   }
 

@@ -51,7 +51,8 @@ class CrashRecoveryTest {
       temporary.setKeepsLogs(true);
       LocalCluster cluster = temporary.getCluster();
       FaultInjector injector =
-          new FaultInjector(cluster, temporary.getDirectory().resolve("image"), SEED, System.err);
+          new FaultInjector(
+              cluster, null, temporary.getDirectory().resolve("image"), SEED, System.err);
 
       Verification.Report report =
           new Verification(cluster, SEED, 100, LIGHT_WORKLOAD, System.err)

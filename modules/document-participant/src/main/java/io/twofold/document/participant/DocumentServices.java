@@ -1,6 +1,6 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.participant.DocumentSettings.Placement;
 import io.twofold.document.store.BodyWorker;
@@ -17,7 +17,6 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
-import io.twofold.runtime.Invariants;
 import java.util.concurrent.Executor;
 
 /** Assembles document stores and participants according to {@link DocumentSettings#PLACEMENT}. */
@@ -45,22 +44,24 @@ public final class DocumentServices {
   }
 
   /**
-   * Starts the service of a document shard whose documents are in {@code database}.
+   * Returns the service of a document shard whose documents are in an external database.
    *
-   * @return {@code host}, with views that show those documents
+   * @param views is started on a store whose views show those documents
    */
-  public ReplicatedStore startExternalShard(
-      ReplicatedStore host, DocumentDatabase database, DatabaseMonitor monitor) {
-    Invariants.check(
-        placement == Placement.STORE, "an external store has its participant beside it");
-    ExternalDocumentStore store =
-        new ExternalDocumentStore(host, database, context.catalog(), createWorker(host));
-    store.start(monitor, () -> serveStore(host, store));
-    return new ForwardingStore(host) {
-      @Override
-      public ShardView openView() {
-        return store.openView();
-      }
+  public LeaderService forExternalShard(
+      DocumentDatabases databases, DatabaseMonitor monitor, LeaderService views) {
+    return host -> {
+      ExternalDocumentStore store =
+          new ExternalDocumentStore(
+              host, databases.getDatabase(host.shard()), context.catalog(), createWorker(host));
+      store.start(monitor, () -> startParticipant(host, host.shard(), store));
+      views.start(
+          new ForwardingStore(host) {
+            @Override
+            public ShardView openView() {
+              return store.openView();
+            }
+          });
     };
   }
 

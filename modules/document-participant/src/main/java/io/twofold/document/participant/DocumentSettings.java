@@ -14,9 +14,9 @@ public final class DocumentSettings {
   }
 
   /**
-   * {@code coordinator} moves locking and validation off the document nodes, and is the placement
-   * that an external store would need. It is not the default because each access costs a round
-   * trip. Choose it if document nodes are short of CPU. See journal/documents.md.
+   * {@code coordinator} moves locking and validation off the document nodes. It is not the default
+   * because each access costs a round trip. Choose it if document nodes are short of CPU. See
+   * journal/documents.md.
    */
   public static final Setting<Placement> PLACEMENT =
       Setting.ofEnum(

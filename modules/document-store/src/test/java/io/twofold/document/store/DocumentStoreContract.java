@@ -1,7 +1,5 @@
 package io.twofold.document.store;
 
-import io.twofold.document.json.Outline;
-import java.util.SplittableRandom;
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
@@ -10,6 +8,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.Outline;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -20,6 +19,7 @@ import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -5,13 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonScanner;
-import io.twofold.document.json.Outline;
 import io.twofold.model.Limits;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

@@ -1,0 +1,246 @@
+package io.twofold.simulator;
+
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.DocumentDatabases;
+import io.twofold.document.external.StoredDocument;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore.KeyFilter;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteKey;
+import io.twofold.simulation.SimulatedWorld;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each shard's {@link DocumentDatabase} in memory, failing in every way that its contract allows.
+ */
+public final class SimulatedDocumentDatabase implements DocumentDatabases {
+  private static final int HISTORY_LENGTH = 16;
+  private static final int MAX_LATENCY_MS = 3;
+  private static final int MAX_LATE_CALL_DELAY_MS = 2_000;
+
+  private final SimulatedWorld world;
+  private final Map<ShardId, Shard> shards = new TreeMap<>();
+  private int failurePercent;
+  private long lastSnapshotTime;
+
+  private record State(long time, long fence, NavigableMap<ByteKey, StoredDocument> records) {}
+
+  private record NewBody(byte @Nullable [] text) implements DocumentDatabase.EncodedPatch {
+    @Override
+    public int storedSize() {
+      return text == null ? 0 : text.length;
+    }
+
+    @Override
+    public int requestSize() {
+      return storedSize();
+    }
+  }
+
+  public SimulatedDocumentDatabase(SimulatedWorld world) {
+    this.world = world;
+  }
+
+  /** Makes a share of all calls fail or read outdated data, and returns what ends that. */
+  public Runnable failCalls(int percent) {
+    failurePercent = percent;
+    return () -> failurePercent = 0;
+  }
+
+  /**
+   * Puts each shard back to an earlier state. The result undoes that, except for a shard that had
+   * lost nothing and has written on.
+   */
+  public Runnable rollBack() {
+    List<Runnable> repairs = new ArrayList<>();
+    for (Shard shard : shards.values()) {
+      List<State> latest = shard.history;
+      shard.history = new ArrayList<>(latest.subList(0, 1 + world.random().nextInt(latest.size())));
+      repairs.add(
+          () -> {
+            if (latest.getLast().fence() > shard.history.getLast().fence()) {
+              shard.history = latest;
+            }
+          });
+    }
+    return () -> repairs.forEach(Runnable::run);
+  }
+
+  @Override
+  public DocumentDatabase getDatabase(ShardId shard) {
+    return shards.computeIfAbsent(shard, _ -> new Shard());
+  }
+
+  @Override
+  public CompletableFuture<?> checkCatalog(Catalog current, Catalog next) {
+    return call(() -> true);
+  }
+
+  @Override
+  public CompletableFuture<?> applyCatalog(Catalog catalog) {
+    return call(() -> true);
+  }
+
+  @Override
+  public CompletableFuture<SchemaChange> attach(String name) {
+    return CompletableFuture.failedFuture(
+        TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name));
+  }
+
+  @Override
+  public void close() {}
+
+  /** A call that fails runs at once, much later, or never. */
+  private <T> CompletableFuture<T> call(Supplier<T> operation) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    boolean fails = drawFailure();
+    if (fails) {
+      world.schedule(
+          MAX_LATENCY_MS,
+          () -> future.completeExceptionally(TwofoldException.unavailable("an injected failure")));
+    }
+    if (!fails || world.random().nextInt(3) > 0) {
+      boolean isLate = fails && world.random().nextBoolean();
+      world.schedule(
+          world.random().nextInt(isLate ? MAX_LATE_CALL_DELAY_MS : MAX_LATENCY_MS),
+          () -> {
+            T result = operation.get();
+            if (!fails) {
+              world.schedule(world.random().nextInt(MAX_LATENCY_MS), () -> future.complete(result));
+            }
+          });
+    }
+    return future;
+  }
+
+  private boolean drawFailure() {
+    return world.random().nextInt(100) < failurePercent;
+  }
+
+  private final class Shard implements DocumentDatabase {
+    /** The latest states, the current one last. */
+    List<State> history = new ArrayList<>(List.of(new State(0, 0, new TreeMap<>())));
+
+    @Override
+    public String getName() {
+      return "simulated://documents";
+    }
+
+    @Override
+    public @Nullable EncodedPatch encodePatch(
+        List<Edit> patch, int storedSize, @Nullable StoredDocument document) {
+      if (document == null) {
+        return null;
+      }
+      JsonTree body = new JsonTree(document.text());
+      patch.forEach(body::apply);
+      return new NewBody(body.read(""));
+    }
+
+    @Override
+    public int getMaxRecordSize() {
+      return Integer.MAX_VALUE;
+    }
+
+    @Override
+    public CompletableFuture<ReadResult> read(
+        Catalog catalog, List<ByteKey> keys, long snapshotTime) {
+      return call(
+          () -> {
+            State state = selectState(snapshotTime);
+            Map<ByteKey, StoredDocument> documents = new TreeMap<>();
+            for (ByteKey key : keys) {
+              if (documents.isEmpty() || !drawFailure()) {
+                documents.put(key, state.records().getOrDefault(key, StoredDocument.MISSING));
+              }
+            }
+            return new ReadResult(state.fence(), documents);
+          });
+    }
+
+    @Override
+    public CompletableFuture<WriteResult> write(
+        Catalog catalog, List<Write> writes, long minFence, long newFence) {
+      return call(
+          () -> {
+            long fence = history.getLast().fence();
+            NavigableMap<ByteKey, StoredDocument> records =
+                new TreeMap<>(history.getLast().records());
+            BitSet applied = new BitSet();
+            for (int index = 0; index < writes.size(); index++) {
+              applied.set(index, tryWrite(records, writes.get(index)) && !drawFailure());
+            }
+            addState(fence, records);
+            addState(fence >= minFence && fence < newFence ? newFence : fence, records);
+            return new WriteResult(history.getLast().fence(), applied, lastSnapshotTime);
+          });
+    }
+
+    @Override
+    public CompletableFuture<List<ByteKey>> scanKeys(
+        Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
+      CollectionDirectory collections = new CollectionDirectory(() -> catalog);
+      return call(
+          () ->
+              selectState(snapshotTime).records().tailMap(fromKey).entrySet().stream()
+                  .filter(
+                      entry ->
+                          filter == KeyFilter.WITH_BODY
+                              ? entry.getValue().text() != null
+                              : entry.getValue().attachment().length > 0)
+                  .map(Map.Entry::getKey)
+                  .filter(key -> !collections.isDropped(DocumentKeys.getCollectionId(key)))
+                  .limit(limit)
+                  .toList());
+    }
+
+    /** A snapshot that has left the history shows no fence, which its reader must refuse. */
+    private State selectState(long snapshotTime) {
+      if (snapshotTime != LATEST) {
+        return history.stream()
+            .filter(state -> state.time() == snapshotTime)
+            .findFirst()
+            .orElse(new State(snapshotTime, -1, new TreeMap<>()));
+      }
+      return drawFailure()
+          ? history.get(world.random().nextInt(history.size()))
+          : history.getLast();
+    }
+
+    private void addState(long fence, NavigableMap<ByteKey, StoredDocument> records) {
+      history.add(new State(++lastSnapshotTime, fence, records));
+      history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
+    }
+
+    private static boolean tryWrite(Map<ByteKey, StoredDocument> records, Write write) {
+      StoredDocument current = records.getOrDefault(write.key(), StoredDocument.MISSING);
+      if (current.version() != write.expectedVersion()) {
+        return false;
+      }
+      byte[] text = write.patch() instanceof NewBody body ? body.text() : current.text();
+      byte[] encoded = text == null ? new byte[0] : text;
+      if (write.version() == NO_RECORD) {
+        records.remove(write.key());
+      } else {
+        records.put(
+            write.key(), new StoredDocument(write.version(), write.attachment(), text, encoded));
+      }
+      return true;
+    }
+  }
+}

@@ -120,7 +120,7 @@ public final class Node implements AutoCloseable {
                 runtime,
                 context,
                 databases.rows(),
-                config::clusterId,
+                topology::getFoundingId,
                 topology.getDatabaseMonitor());
     Map<Role, ExternalStore> storesByRole = new EnumMap<>(Role.class);
     if (externalRows != null) {

@@ -116,6 +116,7 @@ final class ClusterTables {
 
   /** Rehearses a change, which the caller rolls back. */
   void checkCatalog(Catalog current, Catalog next) throws SQLException {
+    applyCatalog(current);
     if (catalogVersion != current.version()) {
       throw new SQLException("another schema change is in progress");
     }

@@ -147,7 +147,6 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     changeSchema(
         session -> {
-          commitCatalog(session, foundingId, current);
           ClusterTables.open(session, clusterId, foundingId).checkCatalog(current, next);
           session.rollBack();
           return next;

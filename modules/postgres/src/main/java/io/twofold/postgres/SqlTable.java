@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The statements that read and write the rows of one version of a table. Thread-safe. */
 final class SqlTable {
@@ -72,10 +73,7 @@ final class SqlTable {
   Result readRows(SqlSession session, RowDatabase.Caller caller, List<byte[]> keys)
       throws SQLException {
     List<List<Value>> storableKeys =
-        keys.stream()
-            .map(this::decodeKey)
-            .filter(key -> key.stream().allMatch(value -> SqlType.findDefect(value) == null))
-            .toList();
+        keys.stream().map(this::decodeKey).filter(key -> findDefect(key) == null).toList();
     List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller));
     addArrays(session, keyColumns, storableKeys, parameters);
     List<Entry> rows = new ArrayList<>(keys.size());
@@ -95,13 +93,23 @@ final class SqlTable {
     return new Result(fences.getFirst(), rows);
   }
 
-  /** Inserts, replaces or deletes each row. */
+  /** Inserts, replaces or deletes each row. A key that cannot be stored needs no deletion. */
   void writeRows(SqlSession session, List<Entry> rows) throws SQLException {
+    List<List<Value>> storableRows = new ArrayList<>(rows.size());
+    List<Boolean> deletionFlags = new ArrayList<>(rows.size());
+    for (Entry row : rows) {
+      List<Value> values = decodeRow(row);
+      String defect = findDefect(values);
+      if (defect == null) {
+        storableRows.add(values);
+        deletionFlags.add(row.value().length == 0);
+      } else if (row.value().length > 0) {
+        throw new SQLException("a row of table " + layout.getName() + ": " + defect);
+      }
+    }
     List<Object> parameters = new ArrayList<>();
-    addArrays(session, columns, rows.stream().map(this::decodeRow).toList(), parameters);
-    parameters.add(
-        session.createArray(
-            "bool", rows.stream().map(row -> row.value().length == 0).toArray(Boolean[]::new)));
+    addArrays(session, columns, storableRows, parameters);
+    parameters.add(session.createArray("bool", deletionFlags.toArray(Boolean[]::new)));
     session.update(writeSql, parameters.toArray());
   }
 
@@ -267,6 +275,16 @@ final class SqlTable {
           column.toStored(SqlType.readValue(row, firstIndex + index, column));
     }
     return RowCodec.encode(values);
+  }
+
+  private static @Nullable String findDefect(List<Value> values) {
+    for (Value value : values) {
+      String defect = SqlType.findDefect(value);
+      if (defect != null) {
+        return defect;
+      }
+    }
+    return null;
   }
 
   private static void addArrays(

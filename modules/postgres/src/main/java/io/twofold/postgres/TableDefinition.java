@@ -9,12 +9,14 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -137,6 +139,12 @@ final class TableDefinition {
 
   private String formatColumn(Column column) {
     requireShortName(column.name());
+    String defect =
+        SqlType.findDefect(Objects.requireNonNullElse(column.defaultValue(), Value.NULL));
+    if (defect != null) {
+      throw TwofoldException.invalid(
+          ErrorCode.TYPE_MISMATCH, "the default of column " + column.name() + ": " + defect);
+    }
     boolean isTextKey =
         column.type() == ColumnType.STRING && layout.findKeyIndex(column.name()) >= 0;
     return quoteName(column.name())

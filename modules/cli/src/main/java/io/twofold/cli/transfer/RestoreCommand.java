@@ -10,6 +10,7 @@ import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.DataDirectory;
 import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.runtime.process.Ports;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
@@ -72,12 +73,16 @@ public final class RestoreCommand implements Callable<Integer> {
       ClusterConfig config = layout.createLayout(Ports::findFreeRange).createConfig();
       ConfigFile.validate(config);
       backup = Backup.open(backupDirectory);
-      restoreLocalCluster(backup, config, directory);
+      DatabaseUrls urls = layout.getDatabases().getUrls();
+      RestoreCheck.requireRestorable(backup, urls);
+      restoreLocalCluster(backup, config, urls, directory);
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
     } else if (directory == null && node != null) {
       ClusterConfig config = node.readConfig();
       NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
+      RestoreCheck.requireRestorable(
+          backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
     } else {
       throw new CommandException("give either --dir, or --config and --name");
@@ -87,8 +92,8 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   /** Writes the configuration last, so that an interrupted restore leaves nothing to start. */
-  private static void restoreLocalCluster(Backup backup, ClusterConfig config, Path directory)
-      throws IOException {
+  private static void restoreLocalCluster(
+      Backup backup, ClusterConfig config, DatabaseUrls urls, Path directory) throws IOException {
     BackupWriter.createEmptyDirectory(directory);
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     config.nodes().parallelStream()
@@ -101,6 +106,7 @@ public final class RestoreCommand implements Callable<Integer> {
                 throw new UncheckedIOException("cannot restore " + member.name(), e);
               }
             });
+    urls.writeBeside(configFile);
     ConfigFile.write(configFile, config);
   }
 

@@ -1,0 +1,168 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
+import io.twofold.rowstore.external.DatabaseException;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class AttachTableTest extends TestServer {
+  @Test
+  void attachedTableKeepsItsRowsDefaultsAndChecks() {
+    String url = createDatabase();
+    runSql(
+        url,
+        """
+        CREATE TABLE orders (
+          note varchar DEFAULT 'it''s new', dropped int, line serial, customer text COLLATE "und-x-icu",
+          quantity smallint NOT NULL DEFAULT 1 CHECK (quantity > 0),
+          price numeric(8, 2) DEFAULT -1.5 CHECK (price BETWEEN -2 AND 99.5),
+          weight float8 CHECK (weight >= 0), placed timestamp NOT NULL DEFAULT now(),
+          PRIMARY KEY (customer, line));
+        ALTER TABLE orders DROP COLUMN dropped;
+        CREATE INDEX ON orders (placed); CREATE INDEX ON orders USING hash (note);
+        INSERT INTO orders (customer, placed) VALUES ('a', '2027-01-07 10:00'), ('B', '2027-01-08')
+        """);
+    Map<String, Value> key = Map.of("customer", Value.of("a"), "line", Value.of(1));
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      Catalog catalog = cluster.changeSchema(new SchemaChange.AttachTable("orders"));
+      assertThat(cluster.changeSchema(new SchemaChange.AttachTable("orders"))).isEqualTo(catalog);
+
+      assertThat(catalog.getTable("orders").schema())
+          .isEqualTo(
+              new TableSchema(
+                  "orders",
+                  List.of("customer"),
+                  List.of("line"),
+                  List.of(
+                      Column.of("note", ColumnType.STRING)
+                          .withNullable()
+                          .withDefault(Value.of("it's new")),
+                      Column.of("line", ColumnType.INT64)
+                          .withMin(Value.of(Integer.MIN_VALUE))
+                          .withMax(Value.of(Integer.MAX_VALUE)),
+                      Column.of("customer", ColumnType.STRING),
+                      Column.of("quantity", ColumnType.INT64)
+                          .withDefault(Value.of(1))
+                          .withMin(Value.of(1))
+                          .withMax(Value.of(Short.MAX_VALUE)),
+                      Column.ofDecimal("price", 8, 2)
+                          .withNullable()
+                          .withDefault(Value.of("-1.5"))
+                          .withMin(Value.of("-2"))
+                          .withMax(Value.of("99.5")),
+                      Column.of("weight", ColumnType.FLOAT64).withNullable().withMin(Value.of(0.0)),
+                      Column.of("placed", ColumnType.TIMESTAMP))));
+      assertThat(cluster.scanTable("orders"))
+          .extracting(row -> row.get("customer").asString())
+          .containsExactly("B", "a");
+      for (Operation overflow :
+          List.of(
+              new Operation.RowAdd("orders", key, Map.of("quantity", Value.of(Short.MAX_VALUE))),
+              new Operation.RowPut(
+                  "orders",
+                  Map.of("customer", Value.of("a"), "line", Value.of(1L << 31)),
+                  Map.of("placed", Value.of(Instant.EPOCH))))) {
+        assertThat(cluster.execute(List.of(overflow)).error().code())
+            .isEqualTo(ErrorCode.BOUND_VIOLATED);
+      }
+      assertThatThrownBy(
+              () ->
+                  cluster.changeSchema(
+                      new SchemaChange.SetBounds("orders", "quantity", null, Value.NULL)))
+          .hasMessageContaining("smallint");
+
+      cluster.commit(
+          new Operation.RowAdd("orders", key, Map.of("price", Value.of("10.25"))),
+          new Operation.RowDelete(
+              "orders", Map.of("customer", Value.of("a"), "line", Value.of(1L << 31))));
+      cluster.waitUntilFlushed();
+      assertThat(runSql(url, "SELECT orders FROM orders WHERE customer = 'a'"))
+          .containsExactly("(\"it's new\",1,a,1,8.75,,\"2027-01-07 10:00:00\")");
+      assertThatThrownBy(() -> runSql(url, "DELETE FROM orders"))
+          .hasMessageContaining("is managed by Twofold");
+    }
+  }
+
+  @Test
+  void refusalNamesTheObstacleAndLeavesTheTableOpen() {
+    String url = createDatabase();
+    String cases =
+        """
+        CREATE TABLE other (id int PRIMARY KEY) | has no table
+        CREATE VIEW t AS SELECT 1 | is a view
+        CREATE TABLE t (id int PRIMARY KEY) PARTITION BY HASH (id) | is partitioned
+        CREATE TABLE t (id int) | no primary key
+        CREATE UNLOGGED TABLE t (id int PRIMARY KEY) | UNLOGGED
+        CREATE TABLE t (id int PRIMARY KEY DEFERRABLE) | DEFERRABLE
+        CREATE TABLE t (id int PRIMARY KEY, a jsonb, b real) | type jsonb; column b has the unsupported type real
+        CREATE TABLE t (id int PRIMARY KEY, a varchar(9)) | altered to text
+        CREATE TABLE t (id int PRIMARY KEY, a numeric) | type numeric
+        CREATE TABLE t (id int PRIMARY KEY, a numeric(19, 2)) | precision from 1 to 18
+        CREATE TABLE t (id int PRIMARY KEY, a timestamptz(3)) | timestamp(3)
+        CREATE TABLE t (id int PRIMARY KEY, "a b" int) | 'a b' must match
+        CREATE TABLE t (id int PRIMARY KEY, a int UNIQUE) | index t_a_key is unique
+        CREATE TABLE t (id int PRIMARY KEY, a text); CREATE INDEX i ON t (a) | index i would reject
+        CREATE TABLE t (id int PRIMARY KEY); CREATE INDEX i ON t ((1 / id)) | index i has an expression
+        CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int REFERENCES t) | constraint u_id_fkey of u
+        CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u () INHERITS (t) | child table
+        CREATE TABLE t (id int PRIMARY KEY, a int CHECK (a > id)) | CHECK (a > id)
+        CREATE TABLE t (id int PRIMARY KEY, CHECK (id < 0 OR id > 5)) | not a constant bound
+        CREATE TABLE t (id int PRIMARY KEY, CHECK (NOT (id > 0 AND id < 5))) | not a constant bound
+        CREATE TABLE t (id int PRIMARY KEY, a int GENERATED ALWAYS AS (id) STORED) | column a is generated
+        CREATE TABLE t (id int PRIMARY KEY, a date DEFAULT now()) | computed default now()
+        CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY | row-level security
+        CREATE TABLE t (id int PRIMARY KEY); CREATE RULE r AS ON DELETE TO t DO NOTHING | rule r
+        CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger() | trigger g
+        CREATE TABLE t (id int PRIMARY KEY, a float8); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
+        CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2)); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
+        CREATE TABLE t (id int PRIMARY KEY, a date); INSERT INTO t VALUES (1, 'infinity') | a row violates "a" BETWEEN
+        CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
+        """;
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      for (String line : cases.lines().toList()) {
+        String[] sqlAndError = line.split(" \\| ", 2);
+        runSql(url, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + sqlAndError[0]);
+
+        assertThatThrownBy(() -> database.attachTable("founding", "t"), line)
+            .isInstanceOf(TwofoldException.class)
+            .hasMessageContaining(sqlAndError[1]);
+        assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'"))
+            .isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void clustersShareADatabaseButNoTable() throws DatabaseException {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY); CREATE TABLE u (id int8 PRIMARY KEY)");
+    try (PostgresDatabase first = new PostgresDatabase(url, "permanent");
+        PostgresDatabase second = new PostgresDatabase(url, "temporary-1")) {
+      first.applyCatalog(
+          "first",
+          Catalog.EMPTY.apply(new SchemaChange.CreateTable(first.attachTable("first", "t"))));
+      second.applyCatalog(
+          "second",
+          Catalog.EMPTY.apply(new SchemaChange.CreateTable(second.attachTable("second", "u"))));
+
+      assertThatThrownBy(() -> second.attachTable("second", "t"))
+          .hasMessageContaining("another Twofold cluster");
+      second.dropClusters("temporary-");
+      assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
+          .containsExactly("t");
+    }
+  }
+}

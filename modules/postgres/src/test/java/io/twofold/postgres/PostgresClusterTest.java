@@ -1,0 +1,271 @@
+package io.twofold.postgres;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulator.Host;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What is particular to a cluster on PostgreSQL: other clients, its limits and its failures. */
+class PostgresClusterTest extends TestServer {
+  private static final TableSchema DEPOTS =
+      new TableSchema(
+          "depots",
+          List.of("name"),
+          List.of(),
+          List.of(
+              Column.of("name", ColumnType.STRING),
+              Column.of("stock", ColumnType.INT64).withDefault(Value.of(0)),
+              Column.of("checked", ColumnType.TIMESTAMP).withNullable()));
+  private static final Map<String, Value> KEY = Map.of("name", Value.of("north"));
+  private static final Operation ADD_ONE =
+      new Operation.RowAdd("depots", KEY, Map.of("stock", Value.of(1)));
+
+  private String url;
+  private RowCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    url = createDatabase();
+    cluster = RowCluster.createOnPostgres(1, url);
+    cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS));
+    cluster.changeSchema(new SchemaChange.CreateCollection("trips"));
+    cluster.commit(new Operation.RowPut("depots", KEY, Map.of()));
+    cluster.waitUntilFlushed();
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void otherProgramsReadCommittedRowsAndCannotWrite() {
+    cluster.commit(ADD_ONE);
+    assertThat(
+            cluster
+                .execute(List.of(ADD_ONE, new Operation.RowInsert("depots", KEY, Map.of())))
+                .status())
+        .isEqualTo(Status.ABORTED);
+
+    for (String write :
+        List.of(
+            "UPDATE depots SET stock = 9",
+            "DELETE FROM depots",
+            "TRUNCATE depots",
+            "SET session_replication_role = replica; INSERT INTO depots VALUES ('south')")) {
+      assertThatThrownBy(() -> runSql(url, write)).hasMessageContaining("is managed by Twofold");
+    }
+    assertThat(readFlushedStock()).isEqualTo("1");
+  }
+
+  @Test
+  void valueThatPostgresCannotStoreAbortsBeforeTheVote() {
+    Map<String, Value> nulKey = Map.of("name", Value.of("a\0b"));
+    for (Operation write :
+        List.of(
+            new Operation.RowPut("depots", nulKey, Map.of()),
+            new Operation.RowUpdate(
+                "depots", KEY, Map.of("checked", Value.of("2027-01-07T10:00:00.000000001Z"))),
+            new Operation.RowUpdate(
+                "depots", KEY, Map.of("checked", Value.of("0000-06-01T00:00:00Z"))))) {
+      Reply reply = cluster.execute(List.of(write));
+      assertThat(reply.status()).isEqualTo(Status.ABORTED);
+      assertThat(reply.error().message()).contains("PostgreSQL");
+    }
+    assertThat(
+            cluster.commit(
+                new Operation.RowGet("depots", nulKey, false),
+                new Operation.RowDelete("depots", nulKey),
+                ADD_ONE))
+        .isEqualTo(Result.NONE);
+    assertThat(cluster.scan("depots", Map.of(), nulKey, Map.of(), 10)).hasSize(1);
+    assertThat(readFlushedStock()).isEqualTo("1");
+  }
+
+  @Test
+  void definitionThatPostgresCannotHoldIsRefused() {
+    runSql(url, "CREATE TABLE existing (id int8); CREATE VIEW report AS SELECT stock FROM depots");
+    Map<SchemaChange, String> errorsByChange =
+        Map.of(
+            defineTable("existing", 1),
+            "table attach",
+            defineTable("t".repeat(64), 1),
+            "63 characters",
+            defineTable("wide", 400),
+            "too many columns",
+            new SchemaChange.RenameColumn("depots", "stock", "xmin"),
+            "system column",
+            new SchemaChange.DropColumn("depots", "stock"),
+            "other objects depend on it");
+
+    errorsByChange.forEach(
+        (change, error) ->
+            assertThatThrownBy(() -> cluster.changeSchema(change)).hasMessageContaining(error));
+    assertThat(cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS)).version()).isEqualTo(2);
+  }
+
+  /**
+   * PostgreSQL keeps a value of up to 23 bytes in the page, and a pointer of 18 for a longer one.
+   */
+  @Test
+  void widestTableHoldsItsLargestInlineRow() {
+    cluster.changeSchema(defineTable("wide", 333));
+    for (int length : List.of(20, 21, 23, 24, 25, 1_000)) {
+      Map<String, Value> row = new HashMap<>();
+      Random random = new Random(length);
+      IntStream.range(0, 333)
+          .forEach(
+              index ->
+                  row.put(
+                      "c" + index,
+                      Value.of(
+                          random
+                              .ints(length, 'a', 'z')
+                              .mapToObj(Character::toString)
+                              .collect(joining()))));
+      cluster.commit(new Operation.RowPut("wide", Map.of("c0", row.get("c0")), row));
+    }
+    cluster.waitUntilFlushed();
+
+    assertThat(runSql(url, "SELECT count(*) FROM wide")).containsExactly("6");
+  }
+
+  @Test
+  void outageRefusesOnlyWhatNeedsTheDatabaseAndLosesNothing() {
+    cluster.commit(ADD_ONE);
+    server.kill();
+    try {
+      cluster.world.runFor(1_000);
+
+      Reply refused = cluster.execute(List.of(ADD_ONE));
+      assertThat(refused.status()).isEqualTo(Status.RETRY);
+      assertThat(refused.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+      assertThat(refused.error().message()).contains("postgresql://127.0.0.1").doesNotContain("@");
+      assertThat(cluster.listDatabases())
+          .singleElement()
+          .matches(
+              state ->
+                  !state.isServing() && state.unflushedCount() == 1 && state.flushLagMs() > 500);
+      cluster.commit(new Operation.DocumentPut("trips", "1", "{}"));
+    } finally {
+      server.start();
+    }
+    cluster.cluster.waitUntilHealthy();
+    cluster.commit(ADD_ONE);
+    assertThat(readFlushedStock()).isEqualTo("2");
+  }
+
+  @Test
+  void olderDatabaseIsNeitherServedNorWritten() {
+    AtomicReference<String> olderUrl = new AtomicReference<>();
+    cluster.restartNodes(() -> olderUrl.set(copyDatabase(url)));
+    cluster.cluster.waitUntilHealthy();
+    cluster.commit(ADD_ONE);
+    cluster.waitUntilFlushed();
+
+    for (String wrongUrl : List.of(olderUrl.get(), createDatabase())) {
+      cluster.restartNodes(() -> swapDatabases(url, wrongUrl));
+      cluster.world.runFor(3_000);
+      for (Operation operation :
+          List.of(
+              ADD_ONE,
+              new Operation.RowGet("depots", KEY, false),
+              new Operation.RowScan("depots", Map.of(), Map.of(), Map.of(), 0, null))) {
+        Reply reply = cluster.execute(List.of(operation));
+        assertThat(reply.status()).isEqualTo(Status.RETRY);
+        assertThat(reply.error().message()).contains("has lost committed rows");
+      }
+      cluster.restartNodes(() -> swapDatabases(url, wrongUrl));
+    }
+
+    cluster.cluster.waitUntilHealthy();
+    cluster.commit(ADD_ONE);
+    assertThat(readFlushedStock()).isEqualTo("2");
+    assertThat(runSql(olderUrl.get(), "SELECT stock FROM depots")).containsExactly("0");
+  }
+
+  @Test
+  void olderCopyOfTheClusterDoesNotServeTheNewerDatabase() {
+    List<Host> hosts = cluster.cluster.hosts();
+    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    cluster.commit(ADD_ONE);
+    cluster.waitUntilFlushed();
+
+    hosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    cluster.restartNodes(() -> hosts.forEach(host -> host.restoreImage(images.get(host.id()))));
+    cluster.world.runFor(5_000);
+
+    assertThat(cluster.execute(List.of(ADD_ONE)).error().message())
+        .contains("newer copy of this cluster");
+  }
+
+  @Test
+  void rejectedFlushIsReportedAndRepeated() {
+    runSql(url, "ALTER TABLE depots ADD CONSTRAINT empty CHECK (stock = 0)");
+    cluster.commit(ADD_ONE);
+    cluster.world.runFor(500);
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("violates check constraint");
+
+    runSql(url, "ALTER TABLE depots DROP CONSTRAINT empty");
+    assertThat(readFlushedStock()).isEqualTo("1");
+  }
+
+  @Test
+  void openFlushOfAPausedLeaderIsTerminated() throws SQLException {
+    try (Connection paused = new PostgresUrl(url).openConnection()) {
+      paused.setAutoCommit(false);
+      paused
+          .createStatement()
+          .execute("UPDATE twofold_internal.fences SET batch_number = batch_number + 1");
+      cluster.commit(ADD_ONE);
+
+      assertThat(readFlushedStock()).isEqualTo("1");
+      assertThatThrownBy(paused::commit).isInstanceOf(SQLException.class);
+    }
+  }
+
+  private String readFlushedStock() {
+    cluster.waitUntilFlushed();
+    return runSql(url, "SELECT stock FROM depots WHERE name = 'north'").getFirst();
+  }
+
+  private static SchemaChange defineTable(String name, int columnCount) {
+    List<Column> columns =
+        IntStream.range(0, columnCount)
+            .mapToObj(index -> Column.of("c" + index, ColumnType.STRING))
+            .toList();
+    return new SchemaChange.CreateTable(new TableSchema(name, List.of("c0"), List.of(), columns));
+  }
+
+  private static void swapDatabases(String firstUrl, String secondUrl) {
+    runSql(
+        server.getUrl(),
+        "ALTER DATABASE %1$s RENAME TO swapped; ALTER DATABASE %2$s RENAME TO %1$s; ALTER DATABASE swapped RENAME TO %2$s"
+            .formatted(getDatabaseName(firstUrl), getDatabaseName(secondUrl)));
+  }
+}

@@ -1,0 +1,149 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteWriter;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The calls that a stale leader or a failing server makes hard to reach through a cluster. */
+class PostgresDatabaseTest extends TestServer {
+  private static final Catalog CATALOG =
+      Catalog.EMPTY.apply(
+          new SchemaChange.CreateTable(
+              new TableSchema(
+                  "t",
+                  List.of("id"),
+                  List.of(),
+                  List.of(
+                      Column.of("id", ColumnType.INT64),
+                      Column.of("a", ColumnType.INT64),
+                      Column.of("b", ColumnType.INT64)))));
+  private static final RowDatabase.Caller CALLER = new RowDatabase.Caller("founding", 0, CATALOG);
+
+  @Test
+  void fenceAdmitsOnlyALaterBatchOnAnIntactDatabase() throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      database.write(CALLER, createBatch(2, 0));
+      for (RowDatabase.Batch batch :
+          List.of(createBatch(1, 0), createBatch(2, 0), createBatch(4, 3))) {
+        assertThatThrownBy(() -> database.write(CALLER, batch))
+            .isInstanceOf(DatabaseException.class);
+      }
+
+      assertThat(database.read(CALLER, List.of()).fence()).isEqualTo(2);
+      assertThat(runSql(url, "SELECT a FROM t")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void callerWithAnOlderCatalogCannotConfuseColumns() throws DatabaseException {
+    String url = createDatabase();
+    Catalog renamed = CATALOG.apply(new SchemaChange.RenameColumn("t", "a", "c"));
+    Catalog swapped =
+        renamed
+            .apply(new SchemaChange.RenameColumn("t", "b", "a"))
+            .apply(new SchemaChange.RenameColumn("t", "c", "b"));
+    List<byte[]> keys = List.of(createBatch(1, 0).rows().getFirst().key());
+    try (PostgresDatabase writer = new PostgresDatabase(url, "test");
+        PostgresDatabase reader = new PostgresDatabase(url, "test")) {
+      writer.write(CALLER, createBatch(1, 0));
+      assertThat(reader.read(CALLER, keys).entries()).hasSize(1);
+      writer.applyCatalog("founding", swapped);
+
+      assertThatThrownBy(() -> writer.write(CALLER, createBatch(2, 1)))
+          .hasMessageContaining("catalog version 4");
+      assertThatThrownBy(() -> reader.read(CALLER, keys)).hasMessageContaining("catalog version 4");
+      assertThat(runSql(url, "SELECT (a, b) FROM t")).containsExactly("(0,1)");
+    }
+  }
+
+  @Test
+  void commitThatNoStandbyConfirmedIsAFailure() throws DatabaseException, InterruptedException {
+    String url = createDatabase();
+    runSql(url, "ALTER DATABASE " + getDatabaseName(url) + " SET synchronous_commit = off");
+    Thread canceller =
+        new Thread(
+            () -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                runSql(
+                    url,
+                    "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+              }
+            });
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      database.write(CALLER, createBatch(1, 0));
+      setStandbyNames(url, "absent");
+      canceller.start();
+
+      // The server applies the setting in the background, so the first writes may succeed.
+      assertThatThrownBy(
+              () -> {
+                for (int number = 2; number < 10_000; number++) {
+                  database.write(CALLER, createBatch(number, number - 1));
+                }
+              })
+          .hasMessageContaining("canceling wait for synchronous replication");
+    } finally {
+      canceller.interrupt();
+      canceller.join();
+      setStandbyNames(url, "");
+    }
+  }
+
+  @Test
+  void urlKeepsItsSecretsOutOfNamesAndErrors() throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE ROLE \"a b\" LOGIN PASSWORD 'se+c:r@e/t%'; ALTER DATABASE "
+            + getDatabaseName(url)
+            + " OWNER TO \"a b\"");
+    String location = url.substring(url.indexOf('@') + 1);
+    String ownerUrl = "postgres://a%20b:se+c:r%40e%2Ft%25@" + location;
+    try (PostgresDatabase database = new PostgresDatabase(ownerUrl + "?connect_timeout=9", "test");
+        PostgresDatabase encrypted = new PostgresDatabase(ownerUrl + "?sslmode=require", "test")) {
+      database.write(CALLER, createBatch(2, 0));
+
+      assertThat(database.getName()).isEqualTo("postgresql://" + location);
+      assertThatThrownBy(() -> encrypted.read(CALLER, List.of()))
+          .hasMessageContaining("does not support SSL");
+    }
+    for (String invalid :
+        List.of(
+            "postgresql://u:secret%@127.0.0.1/d",
+            "postgresql://u:secret@127.0.0.1/d?ssl_mode=require",
+            "postgresql://u:secret@127.0.0.1")) {
+      assertThatThrownBy(() -> new PostgresUrl(invalid))
+          .isInstanceOf(IllegalArgumentException.class)
+          .hasMessageNotContaining("secret");
+    }
+  }
+
+  private static void setStandbyNames(String url, String names) {
+    runSql(url, "ALTER SYSTEM SET synchronous_standby_names = '" + names + "'");
+    runSql(url, "SELECT pg_reload_conf()");
+  }
+
+  /** Returns a batch that stores its number in column a of one row. */
+  private static RowDatabase.Batch createBatch(long number, long minFence) {
+    ByteWriter key = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1));
+    KeyCodec.encode(Value.of(7), key);
+    byte[] row = RowCodec.encode(new Value[] {Value.of(number), Value.of(0)});
+    return new RowDatabase.Batch(number, minFence, List.of(new Entry(key.toByteArray(), row)));
+  }
+}

@@ -1,0 +1,172 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.backup.Backup;
+import io.twofold.backup.BackupWriter;
+import io.twofold.backup.NodeRestorer;
+import io.twofold.model.Catalog;
+import io.twofold.model.ClusterService;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.node.ExternalDatabases;
+import io.twofold.node.Node;
+import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.Host;
+import io.twofold.simulator.SimulatedCluster;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.LineageFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
+
+/** Three simulated nodes with three row shards. Their workers may call real servers. */
+final class RowCluster implements AutoCloseable {
+  final SimulatedWorld world;
+  final SimulatedCluster cluster;
+  private final List<RowDatabase> databases;
+  private int transactionCount;
+
+  private RowCluster(long seed, int serverCount, List<String> urls) {
+    world = new SimulatedWorld(seed);
+    databases = urls.stream().<RowDatabase>map(url -> new PostgresDatabase(url, "test")).toList();
+    ClusterConfig config =
+        SimulatedCluster.createConfig(
+            Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)),
+            new ShardCounts(1, 3, 1),
+            3,
+            Settings.DEFAULTS
+                .with("log_retention_size", "4MiB")
+                .with("disk_reserve", "16KiB")
+                .with("row_store_servers", String.valueOf(serverCount)));
+    cluster =
+        urls.isEmpty()
+            ? new SimulatedCluster(world, config, 1)
+            : new SimulatedCluster(world, config, 1, new ExternalDatabases(databases));
+  }
+
+  /** Creates a cluster on PostgreSQL databases. It runs once its world does. */
+  static RowCluster createOnPostgres(long seed, String... urls) {
+    return new RowCluster(seed, urls.length, List.of(urls));
+  }
+
+  /** Creates a cluster on simulated databases, or on the built-in store if there is none. */
+  static RowCluster createSimulated(long seed, int serverCount) {
+    return new RowCluster(seed, serverCount, List.of());
+  }
+
+  ClusterService getService() {
+    return cluster.hosts().getFirst().node().cluster();
+  }
+
+  Catalog changeSchema(SchemaChange change) {
+    cluster.waitUntilHealthy();
+    world.runFor(300);
+    return cluster.waitFor("the schema changes", getService().changeSchema(change));
+  }
+
+  Reply execute(List<? extends Operation> operations) {
+    String id = "transaction-" + world.nowUs() + "-" + transactionCount++;
+    Request request = new Request.OneShot(id, List.copyOf(operations), 5_000);
+    return cluster.waitFor(
+        "a reply arrives", cluster.hosts().getFirst().node().transactions().submit(request));
+  }
+
+  /** Returns the result of the first operation. */
+  Result commit(Operation... operations) {
+    Reply reply = execute(List.of(operations));
+    assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED);
+    return reply.results().getFirst();
+  }
+
+  /** Returns the rows of all pages. */
+  List<Map<String, Value>> scan(
+      String table,
+      Map<String, Value> key,
+      Map<String, Value> from,
+      Map<String, Value> to,
+      int limit) {
+    List<Map<String, Value>> rows = new ArrayList<>();
+    String cursor = null;
+    do {
+      Result.Rows page =
+          (Result.Rows) commit(new Operation.RowScan(table, key, from, to, limit, cursor));
+      rows.addAll(page.rows());
+      cursor = page.cursor();
+    } while (cursor != null);
+    return rows;
+  }
+
+  List<Map<String, Value>> scanTable(String table) {
+    return scan(table, Map.of(), Map.of(), Map.of(), Limits.MAX_SCAN_ROWS);
+  }
+
+  List<ClusterStatus.DatabaseState> listDatabases() {
+    return getService().getStatus().join().listDatabases();
+  }
+
+  void waitUntilFlushed() {
+    world.runFor(300);
+    cluster.waitUntil(
+        "every row is flushed",
+        10_000,
+        () -> listDatabases().stream().allMatch(database -> database.unflushedCount() == 0));
+  }
+
+  /** Empties the caches. */
+  void restartNodes() {
+    restartNodes(() -> {});
+    cluster.waitUntilHealthy();
+  }
+
+  void restartNodes(Runnable whileStopped) {
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.PROCESS_KILL));
+    close();
+    whileStopped.run();
+    cluster.hosts().forEach(host -> host.machine().start());
+  }
+
+  Backup takeBackup(Path directory, Runnable beforeEachMessage) throws IOException {
+    UnaryOperator<byte[]> transport =
+        message -> {
+          beforeEachMessage.run();
+          return cluster.waitFor("the node answers", getService().exchangeBackupMessage(message));
+        };
+    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> {});
+    return Backup.open(directory);
+  }
+
+  /** Seeds a cluster that has not run yet. */
+  void restore(Backup backup) throws IOException {
+    for (Host host : cluster.hosts()) {
+      host.machine().crash(CrashMode.POWER_LOSS);
+      host.eraseDisk();
+      NodeRestorer.restoreNode(backup, cluster.config(), host.id(), host.engine());
+      new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
+          .recordRestore(backup.getManifest().computeId());
+    }
+    cluster.hosts().forEach(host -> host.machine().start());
+    cluster.waitUntilHealthy();
+  }
+
+  @Override
+  public void close() {
+    databases.forEach(RowDatabase::close);
+  }
+}

@@ -1,0 +1,65 @@
+package io.twofold.postgres;
+
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.twofold.databases.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The base of tests that share one PostgreSQL server, with a new database for each cluster. */
+abstract class TestServer {
+  static PostgresServer server;
+  private static int databaseCount;
+
+  @BeforeAll
+  static void startServer(@TempDir Path directory) {
+    server = PostgresServer.isInstalled() ? PostgresServer.start(directory) : null;
+  }
+
+  @AfterAll
+  static void stopServer() {
+    if (server != null) {
+      server.close();
+    }
+  }
+
+  /** Returns the URL of a new database, or skips the test if PostgreSQL is not installed. */
+  static String createDatabase() {
+    return copyDatabase("template1");
+  }
+
+  static String copyDatabase(String templateUrl) {
+    assumeTrue(server != null, "PostgreSQL is not installed");
+    String name = "test_" + databaseCount++;
+    runSql(
+        server.getUrl(), "CREATE DATABASE " + name + " TEMPLATE " + getDatabaseName(templateUrl));
+    return server.getUrl().replaceFirst("[^/]+$", name);
+  }
+
+  static String getDatabaseName(String url) {
+    return url.substring(url.lastIndexOf('/') + 1);
+  }
+
+  /** Runs statements as another program would, and returns the first column of the first result. */
+  static List<String> runSql(String url, String sql) {
+    try (Connection connection = new PostgresUrl(url).openConnection();
+        Statement statement = connection.createStatement()) {
+      List<String> values = new ArrayList<>();
+      ResultSet result = statement.execute(sql) ? statement.getResultSet() : null;
+      while (result != null && result.next()) {
+        values.add(result.getString(1));
+      }
+      return values;
+    } catch (SQLException e) {
+      throw new IllegalStateException(e.getMessage(), e);
+    }
+  }
+}

@@ -1,21 +1,23 @@
 package io.twofold.api;
 
+import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
+import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.model.Limits;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hands items from any thread to one I/O thread in batches.
  *
- * <p>An item wakes the I/O thread at once, unless the sink asks that thread to poll. A producer
- * then pays for one queue insertion and no wake-up, and each network write carries many items. The
- * owner bounds the number of items.
+ * <p>At a low rate an item wakes the I/O thread at once. At a high rate that thread instead sleeps
+ * for a {@link BatchInterval} after each pass over its sockets and this queue. Neither a producer
+ * nor an arriving packet then wakes it, and each read and write carries many requests.
+ *
+ * <p>An I/O thread has at most one batcher. Its owner bounds the number of items.
  */
 public final class Batcher<T> {
   /** The largest gRPC message of either side: a request or result at its limit, and framing. */
@@ -29,11 +31,6 @@ public final class Batcher<T> {
   /** The size at which a sender starts another message. */
   public static final int TARGET_MESSAGE_BYTES = 128 << 10;
 
-  /** The number of unanswered requests below which polling would save no network write. */
-  public static final int POLLING_THRESHOLD = 16;
-
-  private static final int MAX_POLL_INTERVAL_US = 10_000;
-  private static final int POLL_INTERVAL_US_PER_STREAM = 330;
   private static final int MAX_ITEMS_PER_DRAIN = 4096;
 
   /** Runs on the I/O thread. */
@@ -42,24 +39,23 @@ public final class Batcher<T> {
 
     /** Ends a batch. */
     void flush();
-
-    /** Returns how long to collect items before the next batch, or 0 to be woken by the first. */
-    int getPollIntervalUs();
   }
 
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
-  private final Executor ioThread;
+  private final SingleThreadEventLoop ioThread;
   private final Sink<T> sink;
+  private final BatchInterval interval = new BatchInterval(System.nanoTime());
+  private long passStartNanos = System.nanoTime();
 
-  public Batcher(Executor ioThread, Sink<T> sink) {
-    this.ioThread = ioThread;
+  public Batcher(EventExecutor ioThread, Sink<T> sink) {
+    this.ioThread = (SingleThreadEventLoop) ioThread;
     this.sink = sink;
   }
 
-  /** Returns the interval that bounds the packet rate when each poll writes to every stream. */
-  public static int computePollIntervalUs(int streamCount) {
-    return Math.min(streamCount * POLL_INTERVAL_US_PER_STREAM, MAX_POLL_INTERVAL_US);
+  /** Records the latency of a request that has ended. Runs on the I/O thread. */
+  public void recordLatency(long latencyNanos) {
+    interval.recordLatency(latencyNanos);
   }
 
   /** Adds an item. Once the I/O thread has stopped, the item stays queued. */
@@ -84,29 +80,31 @@ public final class Batcher<T> {
   }
 
   private void drain() {
-    int itemCount = 0;
+    int count = 0;
     try {
-      for (T item; itemCount < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; itemCount++) {
+      for (T item; count < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; count++) {
         sink.accept(item);
       }
       sink.flush();
     } finally {
-      scheduleNextDrain(itemCount);
+      boolean isBehind = count == MAX_ITEMS_PER_DRAIN;
+      // gRPC writes in a task of its own, which must run before the sleep.
+      ioThread.executeAfterEventLoopIteration(() -> endPass(isBehind));
     }
   }
 
-  private void scheduleNextDrain(int itemCount) {
-    int intervalUs =
-        itemCount > 0 && itemCount < MAX_ITEMS_PER_DRAIN ? sink.getPollIntervalUs() : 0;
-    if (intervalUs > 0) {
-      // Netty's own timer spins through the last half millisecond before a deadline.
-      CompletableFuture.delayedExecutor(intervalUs, TimeUnit.MICROSECONDS, ioThread)
-          .execute(this::drain);
+  private void endPass(boolean isBehind) {
+    long nowNanos = System.nanoTime();
+    long intervalNanos = interval.getNanos(nowNanos);
+    if (intervalNanos == 0 || isBehind || ioThread.isShuttingDown()) {
+      isDrainScheduled.set(false);
+      if (!queue.isEmpty()) {
+        requestDrain();
+      }
       return;
     }
-    isDrainScheduled.set(false);
-    if (!queue.isEmpty()) {
-      requestDrain();
-    }
+    LockSupport.parkNanos(passStartNanos + intervalNanos - nowNanos);
+    passStartNanos = System.nanoTime();
+    ioThread.execute(this::drain);
   }
 }

@@ -39,6 +39,7 @@ final class Call {
   private final int nodeTimeoutMs;
 
   int sendCount;
+  long lastSendNanos;
   private int backoffCount;
   private boolean mayHaveCommitted;
   private @Nullable TransactionError lastError;

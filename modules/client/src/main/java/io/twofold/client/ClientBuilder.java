@@ -73,7 +73,10 @@ public final class ClientBuilder {
     return this;
   }
 
-  /** Sets the number of I/O threads, each with one connection to every coordinator node. */
+  /**
+   * Sets the most I/O threads, each with one connection to every coordinator node. Only as many
+   * work as the load needs.
+   */
   public ClientBuilder ioThreads(int ioThreads) {
     require(ioThreads > 0, "ioThreads must be positive, got " + ioThreads);
     this.ioThreads = ioThreads;
@@ -81,8 +84,8 @@ public final class ClientBuilder {
   }
 
   /**
-   * Sets the most unanswered requests, divided evenly among the I/O threads. A request counts once
-   * more for every 2 KiB of its size. The default is 65,536.
+   * Sets the most unanswered requests. A request counts once more for every 2 KiB of its size. The
+   * default is 65,536.
    */
   public ClientBuilder maxInFlight(int maxInFlight) {
     require(maxInFlight > 0, "maxInFlight must be positive, got " + maxInFlight);

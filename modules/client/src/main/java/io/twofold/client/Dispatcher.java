@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.twofold.api.Batcher;
-import io.twofold.api.Requests;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
-import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -37,15 +35,10 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   static final TransactionError CLOSED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the client is closed");
 
-  private static final int MIN_POLLED_STREAMS = 3;
-  private static final int HIGH_LOAD_CALL_COUNT = 256;
-
   private final EventLoop loop;
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
-  private final int maxPermits;
-  private final TwofoldException overloadException;
-  private final AtomicInteger usedPermits = new AtomicInteger();
+  private final AtomicInteger usedPermits;
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
@@ -62,19 +55,15 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
   private long tickCount;
-  private int flushedStreamCount;
+  private boolean isBatchOpen;
+  private long batchStartNanos;
 
-  Dispatcher(EventLoop loop, ClientOptions options) {
+  /** {@code usedPermits} counts the calls of all dispatchers. */
+  Dispatcher(EventLoop loop, ClientOptions options, AtomicInteger usedPermits) {
     this.loop = loop;
     this.options = options;
     submittedCalls = new Batcher<>(loop, this);
-    maxPermits = Math.max(1, options.maxInFlight() / options.ioThreads());
-    overloadException =
-        new TwofoldException(
-            Status.RETRY,
-            new TransactionError(
-                ErrorCode.OVERLOADED,
-                "the client has reached maxInFlight = " + options.maxInFlight()));
+    this.usedPermits = usedPermits;
     refusedCalls = new ResendScheduler(loop, submittedCalls::add);
   }
 
@@ -92,21 +81,17 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     return new ClientStatistics(retriedRequests.get(), resends.get());
   }
 
-  /** Sends a request, or throws an INVALID or OVERLOADED {@link TwofoldException}. Thread-safe. */
-  Call submit(Request request, @Nullable String id, int shardIndex) {
-    // A lock holder must be able to finish while the waiters for its lock fill the limit.
-    long limit = Requests.startsTransaction(request) ? maxPermits : 2L * maxPermits;
-    // Refused calls yield their permits, or one unavailable shard would stop all others.
-    if (usedPermits.get() - refusedCalls.getPermitCount() >= limit) {
-      throw overloadException;
-    }
-    Call call = new Call(request, id, shardIndex, options.timeout());
-    usedPermits.addAndGet(call.countPermits());
+  /** Thread-safe. */
+  int getRefusedPermitCount() {
+    return refusedCalls.getPermitCount();
+  }
+
+  /** Takes over a call and its permits. Thread-safe. */
+  void submit(Call call) {
     submittedCalls.add(call);
     if (isClosed) {
       failSubmittedCalls();
     }
-    return call;
   }
 
   /** Completes every call, as UNKNOWN if it may have committed. Thread-safe. */
@@ -132,7 +117,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       return;
     }
     for (Call evicted;
-        usedPermits.get() > maxPermits && (evicted = refusedCalls.evict()) != null; ) {
+        refusedCalls.getPermitCount() > 0
+            && usedPermits.get() > options.maxInFlight()
+            && (evicted = refusedCalls.evict()) != null; ) {
       complete(evicted, evicted.toFailureReply());
     }
     NodeStream stream = chooseStream(call);
@@ -141,7 +128,12 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         resends.incrementAndGet();
         retriedRequests.addAndGet(call.sendCount == 2 ? 1 : 0);
       }
-      stream.add(call);
+      if (!isBatchOpen) {
+        isBatchOpen = true;
+        batchStartNanos = System.nanoTime();
+      }
+      call.lastSendNanos = batchStartNanos;
+      stream.add(call, batchStartNanos);
     } else if (lastFailure.getStatus() == Status.INVALID) {
       call.recordUnsent(lastFailure.getError());
       complete(
@@ -153,26 +145,13 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
 
   @Override
   public void flush() {
-    flushedStreamCount = 0;
-    for (NodeStream stream : readyStreams) {
-      flushedStreamCount += stream.flush() ? 1 : 0;
-    }
-  }
-
-  /** Waits longer as more calls are in flight, because the wait is then less of their latency. */
-  @Override
-  public int getPollIntervalUs() {
-    int inFlightCount = usedPermits.get();
-    if (inFlightCount < Batcher.POLLING_THRESHOLD) {
-      return 0;
-    }
-    int intervalUs =
-        Batcher.computePollIntervalUs(Math.max(flushedStreamCount, MIN_POLLED_STREAMS));
-    return inFlightCount < HIGH_LOAD_CALL_COUNT ? intervalUs / 3 : intervalUs;
+    readyStreams.forEach(NodeStream::flush);
+    isBatchOpen = false;
   }
 
   @Override
-  public void onReply(Call call, Reply reply) {
+  public void onReply(Call call, Reply reply, long nowNanos) {
+    submittedCalls.recordLatency(nowNanos - call.lastSendNanos);
     TransactionError earlierError = call.getLastError();
     if (call.recordReply(reply) && options.resend()) {
       sendLater(call, requireNonNull(reply.error()));

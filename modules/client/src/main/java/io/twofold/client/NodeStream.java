@@ -14,11 +14,7 @@ import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -39,7 +35,7 @@ final class NodeStream {
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
 
   interface Listener {
-    void onReply(Call call, Reply reply);
+    void onReply(Call call, Reply reply, long nowNanos);
 
     /** The stream became ready, or its node's leadership changed. */
     void onRoutingChange();
@@ -52,9 +48,8 @@ final class NodeStream {
   private final Listener listener;
   private final ManagedChannel channel;
   private final StreamObserver<byte[]> sender;
-  private final Map<Long, Call> callsByTag = new HashMap<>();
+  private final CallTable calls = new CallTable();
   private final WireWriter batch = new WireWriter(1024);
-  private long nextTag;
   private long earliestDeadlineNanos = System.nanoTime();
   private int silentTicks;
   private int largestInFlightBytes;
@@ -84,31 +79,25 @@ final class NodeStream {
   }
 
   boolean isIdle() {
-    return callsByTag.isEmpty();
+    return calls.isEmpty();
   }
 
   List<Integer> getLedShards() {
     return ledShards;
   }
 
-  void add(Call call) {
-    long tag = nextTag++;
-    callsByTag.put(tag, call);
+  void add(Call call, long nowNanos) {
     recordInFlight(call);
-    StreamWire.addRequest(batch, tag, call.encodeForSend(System.nanoTime()));
-
+    StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       flush();
     }
   }
 
-  /** Sends the batch, and returns whether there was one. */
-  boolean flush() {
-    if (batch.size() == 0 || isClosed) {
-      return false;
+  void flush() {
+    if (batch.size() > 0 && !isClosed) {
+      sender.onNext(batch.takeBytes());
     }
-    sender.onNext(batch.takeBytes());
-    return true;
   }
 
   /** Removes and returns the calls whose deadline has passed. */
@@ -116,25 +105,21 @@ final class NodeStream {
     if (nowNanos - earliestDeadlineNanos < 0 && largestInFlightBytes < UPLOAD_BYTES_PER_TICK) {
       return List.of();
     }
-    List<Call> expiredCalls = new ArrayList<>();
     earliestDeadlineNanos = nowNanos + TimeUnit.HOURS.toNanos(1);
     largestInFlightBytes = 0;
-    for (Iterator<Call> calls = callsByTag.values().iterator(); calls.hasNext(); ) {
-      Call call = calls.next();
-
-      if (nowNanos - call.deadlineNanos >= 0) {
-        calls.remove();
-        expiredCalls.add(call);
-      } else {
-        recordInFlight(call);
-      }
-    }
-    return expiredCalls;
+    return calls.removeIf(
+        call -> {
+          boolean isExpired = nowNanos - call.deadlineNanos >= 0;
+          if (!isExpired) {
+            recordInFlight(call);
+          }
+          return isExpired;
+        });
   }
 
   /** Runs every tick. Without another node to turn to, a short silence is no reason to resend. */
   void checkLiveness(boolean hasAlternative) {
-    if (isReady && callsByTag.isEmpty() && silentTicks < PING_TICKS) {
+    if (isReady && calls.isEmpty() && silentTicks < PING_TICKS) {
       silentTicks = 0;
       return;
     }
@@ -155,9 +140,7 @@ final class NodeStream {
     if (!isClosed) {
       isClosed = true;
       channel.shutdownNow();
-      List<Call> unansweredCalls = List.copyOf(callsByTag.values());
-      callsByTag.clear();
-      listener.onFailure(this, cause, unansweredCalls);
+      listener.onFailure(this, cause, calls.removeIf(call -> true));
     }
   }
 
@@ -174,11 +157,14 @@ final class NodeStream {
   }
 
   private final class Receiver implements StreamObserver<byte[]>, StreamWire.ReplyVisitor {
+    private long batchArrivalNanos;
+
     @Override
     public void onNext(byte[] replies) {
       if (loop.inEventLoop()) {
         // The answer to a ping has no bytes, so the progress tracer does not see it.
         silentTicks = 0;
+        batchArrivalNanos = System.nanoTime();
         StreamWire.visitReplies(replies, this);
       } else {
         loop.execute(() -> onNext(replies));
@@ -187,9 +173,9 @@ final class NodeStream {
 
     @Override
     public void onReply(long tag, Reply reply) {
-      Call call = callsByTag.remove(tag);
+      Call call = calls.takeAnswered(Math.toIntExact(tag));
       if (call != null) {
-        listener.onReply(call, reply);
+        listener.onReply(call, reply, batchArrivalNanos);
       }
     }
 

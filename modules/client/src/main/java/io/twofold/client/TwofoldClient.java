@@ -20,25 +20,21 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Handle;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -72,8 +68,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private final ClientOptions options;
   private final EventLoopGroup ioThreads;
   private final UnaryCaller unaryCaller;
-  private volatile ShardCounts shardCounts;
-  private final List<Dispatcher> dispatchers = new ArrayList<>();
+  private final DispatcherPool dispatchers;
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   TwofoldClient(ClientOptions options) {
@@ -88,15 +83,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     try {
       status = await(getStatus());
     } catch (RuntimeException e) {
-      close();
+      stopIoThreads(unaryCaller, ioThreads);
       throw e;
     }
-    shardCounts = status.shardCounts();
-    for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options));
-    }
+    dispatchers = new DispatcherPool(ioThreads, options, status);
     updateMembership(status);
-    dispatchers.forEach(Dispatcher::start);
     ioThreads.scheduleWithFixedDelay(
         () -> getStatus().thenAccept(this::updateMembership),
         MEMBERSHIP_REFRESH_SECONDS,
@@ -121,7 +112,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public CompletableFuture<Reply> submit(Request request) {
     try {
-      return dispatch(request).future;
+      return dispatchers.dispatch(request).future;
     } catch (TwofoldException e) {
       return CompletableFuture.completedFuture(toReply(request, e));
     }
@@ -135,7 +126,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     }
     Call call;
     try {
-      call = dispatch(request);
+      call = dispatchers.dispatch(request);
     } catch (TwofoldException e) {
       return toReply(request, e);
     }
@@ -312,19 +303,15 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   public ClientStatistics getStatistics() {
-    List<ClientStatistics> parts = dispatchers.stream().map(Dispatcher::getStatistics).toList();
-    return new ClientStatistics(
-        parts.stream().mapToLong(ClientStatistics::retriedRequests).sum(),
-        parts.stream().mapToLong(ClientStatistics::resends).sum());
+    return dispatchers.getStatistics();
   }
 
   /** Disconnects. Requests in flight complete as UNKNOWN if they may have committed. */
   @Override
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
-      unaryCaller.close();
-      dispatchers.forEach(Dispatcher::close);
-      ioThreads.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
+      dispatchers.close();
+      stopIoThreads(unaryCaller, ioThreads);
     }
   }
 
@@ -348,36 +335,20 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return isClosed.get();
   }
 
-  /** The calls of one shard share a dispatcher, and so a connection and its batches. */
-  private Call dispatch(Request request) {
-    String id = Requests.getId(request);
-    String handleText = Requests.getHandle(request);
-    int shardIndex;
-    if (handleText != null) {
-      Handle handle = Handle.parse(handleText);
-      id = handle.id();
-      shardIndex = handle.coordinatorShard();
-    } else {
-      shardIndex = id == null ? chooseAnyShard() : shardCounts.locateId(id).index();
-    }
-    return dispatchers.get(shardIndex % dispatchers.size()).submit(request, id, shardIndex);
+  private static void stopIoThreads(UnaryCaller unaryCaller, EventLoopGroup ioThreads) {
+    unaryCaller.close();
+    ioThreads.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
   }
 
   private static Reply toReply(Request request, TwofoldException refusal) {
     return Reply.ofError(Requests.getId(request), refusal.getStatus(), refusal.getError());
   }
 
-  /** Any node can run such a request. Following a shard's route lets it share a batch. */
-  private int chooseAnyShard() {
-    return ThreadLocalRandom.current().nextInt(shardCounts.coordinator());
-  }
-
   private void updateMembership(ClusterStatus status) {
-    shardCounts = status.shardCounts();
     List<String> addresses = Channels.listCoordinatorAddresses(status);
     if (!addresses.isEmpty()) {
       unaryCaller.setAdvertisedAddresses(addresses);
-      dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
+      dispatchers.updateMembership(status);
     }
   }
 

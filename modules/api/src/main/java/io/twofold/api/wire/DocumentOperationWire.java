@@ -94,9 +94,9 @@ final class DocumentOperationWire {
     Operation.ArraySlice slice = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case COLLECTION -> collection = reader.readString();
+        case COLLECTION -> collection = reader.readName();
         case KEY -> key = reader.readString();
-        case PATH -> path = reader.readString();
+        case PATH -> path = reader.readName();
         case JSON -> optionalJson = reader.readString();
         case CREATE -> create = reader.readBoolean();
         case FOR_UPDATE -> forUpdate = reader.readBoolean();

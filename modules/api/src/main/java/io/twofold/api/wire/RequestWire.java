@@ -31,11 +31,23 @@ public final class RequestWire {
   private static final int LEASE_MS = 6;
   private static final int FINGERPRINT = 7;
 
+  private static final ThreadLocal<WireWriter> WRITERS =
+      ThreadLocal.withInitial(() -> new WireWriter(512, 4096));
+
   private RequestWire() {}
 
   /** Encodes a request, or throws an INVALID {@link TwofoldException}. */
   public static byte[] encode(Request request) {
-    WireWriter writer = new WireWriter(512);
+    WireWriter writer = WRITERS.get();
+    try {
+      write(writer, request);
+      return writer.toByteArray();
+    } finally {
+      writer.clear();
+    }
+  }
+
+  private static void write(WireWriter writer, Request request) {
     int start;
     if (request instanceof Request.OneShot oneShot) {
       start = writer.beginMessage(TRANSACT_FIELD_NUMBER);
@@ -65,7 +77,6 @@ public final class RequestWire {
     writer.writeString(HANDLE, Requests.getHandle(request));
     writer.writeUnlessZero(TIMEOUT_MS, Requests.getTimeoutMs(request));
     writer.endMessage(start);
-    return writer.toByteArray();
   }
 
   /** Returns an encoded transaction or step with another {@code timeout_ms}. */

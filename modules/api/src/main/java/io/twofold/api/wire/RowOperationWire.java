@@ -82,7 +82,7 @@ final class RowOperationWire {
     String cursor = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case TABLE -> table = reader.readString();
+        case TABLE -> table = reader.readName();
         case KEY -> key = ValueWire.readColumn(reader, key);
         case VALUES -> values = ValueWire.readColumn(reader, values);
         case FOR_UPDATE -> forUpdate = reader.readBoolean();

@@ -37,14 +37,15 @@ public final class ValueWire {
 
   /** Writes a repeated {@code Field}. */
   static void writeColumns(WireWriter writer, int field, Map<String, Value> columns) {
-    for (Map.Entry<String, Value> column : columns.entrySet()) {
-      int fieldStart = writer.beginMessage(field);
-      writer.writeString(Proto.Field.NAME_FIELD_NUMBER, column.getKey());
-      int valueStart = writer.beginMessage(Proto.Field.VALUE_FIELD_NUMBER);
-      writeValue(writer, column.getValue());
-      writer.endMessage(valueStart);
-      writer.endMessage(fieldStart);
-    }
+    columns.forEach(
+        (name, value) -> {
+          int fieldStart = writer.beginMessage(field);
+          writer.writeString(Proto.Field.NAME_FIELD_NUMBER, name);
+          int valueStart = writer.beginMessage(Proto.Field.VALUE_FIELD_NUMBER);
+          writeValue(writer, value);
+          writer.endMessage(valueStart);
+          writer.endMessage(fieldStart);
+        });
   }
 
   /** Reads one {@code Field}, and returns {@code columns}, or a larger map, with it added. */
@@ -55,7 +56,7 @@ public final class ValueWire {
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case Proto.Field.NAME_FIELD_NUMBER -> name = reader.readString();
+        case Proto.Field.NAME_FIELD_NUMBER -> name = reader.readName();
         case Proto.Field.VALUE_FIELD_NUMBER -> {
           int valueLimit = reader.beginMessage();
           value = readValue(reader);

@@ -1,24 +1,35 @@
 package io.twofold.api.wire;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
+import java.util.Arrays;
 
-/** Reads protobuf fields, and checks the wire type of each. */
+/** Reads protobuf fields in place, and checks the wire type of each. */
 final class WireReader {
   /** Reads the fields of one message. */
   interface Decoder<T> {
     T decode(WireReader reader) throws IOException;
   }
 
-  private final CodedInputStream input;
+  private final byte[] bytes;
+  private int position;
+
+  /** The end of the innermost open message. */
+  private int limit;
+
   private int tag;
 
   private WireReader(byte[] bytes, int offset, int length) {
-    input = CodedInputStream.newInstance(bytes, offset, length);
+    this.bytes = bytes;
+    position = offset;
+    limit = offset + length;
   }
 
   static <T> T decode(byte[] bytes, Decoder<T> decoder) {
@@ -49,35 +60,43 @@ final class WireReader {
 
   /** Returns the next field's number, or 0 at the end of the message. */
   int nextField() throws IOException {
-    tag = input.readTag();
-    return WireFormat.getTagFieldNumber(tag);
+    if (position == limit) {
+      return 0;
+    }
+    tag = (int) readVarint();
+    int field = WireFormat.getTagFieldNumber(tag);
+    if (field == 0) {
+      throw new IOException("a tag has the field number 0");
+    }
+    return field;
   }
 
   /** Enters a nested message, and returns the argument for {@link #endMessage}. */
   int beginMessage() throws IOException {
-    requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    return input.pushLimit(input.readRawVarint32());
+    int length = readLength();
+    int outerLimit = limit;
+    limit = position + length;
+    return outerLimit;
   }
 
   void endMessage(int outerLimit) {
-    input.popLimit(outerLimit);
+    limit = outerLimit;
   }
 
   /** Skips a nested message, and returns its length. It ends at {@link #getPosition}. */
   int skipMessage() throws IOException {
-    requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    int length = input.readRawVarint32();
-    input.skipRawBytes(length);
+    int length = readLength();
+    position += length;
     return length;
   }
 
   int getPosition() {
-    return input.getTotalBytesRead();
+    return position;
   }
 
   long readLong() throws IOException {
     requireWireType(WireFormat.WIRETYPE_VARINT);
-    return input.readRawVarint64();
+    return readVarint();
   }
 
   int readInt() throws IOException {
@@ -90,27 +109,84 @@ final class WireReader {
 
   double readDouble() throws IOException {
     requireWireType(WireFormat.WIRETYPE_FIXED64);
-    return input.readDouble();
+    double value = openRest().readDouble();
+    position += Double.BYTES;
+    return value;
   }
 
   String readString() throws IOException {
-    requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    return input.readStringRequireUtf8();
+    return decodeString(skipMessage());
+  }
+
+  /** Reads a string that other requests are likely to repeat. */
+  String readName() throws IOException {
+    int length = skipMessage();
+    if (length > NameCache.MAX_NAME_BYTES) {
+      return decodeString(length);
+    }
+    String name = NameCache.find(bytes, position - length, position);
+    if (name == null) {
+      name = decodeString(length);
+      NameCache.add(bytes, position - length, position, name);
+    }
+    return name;
   }
 
   byte[] readBytes() throws IOException {
-    requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    return input.readByteArray();
+    int length = skipMessage();
+    return Arrays.copyOfRange(bytes, position - length, position);
   }
 
   /** Skips a field of a reply, which a newer node may have added. */
   void skipField() throws IOException {
-    input.skipField(tag);
+    CodedInputStream rest = openRest();
+    rest.skipField(tag);
+    position += rest.getTotalBytesRead();
   }
 
   /** Refuses a field of a request, because ignoring it could change the request's meaning. */
   TwofoldException createUnknownFieldException(String messageName) {
     return malformed(messageName + " has the unknown field " + WireFormat.getTagFieldNumber(tag));
+  }
+
+  /** Decodes the {@code length} bytes before the position. */
+  private String decodeString(int length) throws IOException {
+    String text = new String(bytes, position - length, length, UTF_8);
+    // The constructor replaces invalid input with U+FFFD, which valid input may contain too.
+    if (text.indexOf('\uFFFD') >= 0
+        && !ByteString.copyFrom(bytes, position - length, length).isValidUtf8()) {
+      throw new IOException("a string has invalid UTF-8");
+    }
+    return text;
+  }
+
+  private int readLength() throws IOException {
+    requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    long length = readVarint();
+    if (length < 0 || length > limit - position) {
+      throw new IOException("a field is longer than its message");
+    }
+    return (int) length;
+  }
+
+  private long readVarint() throws IOException {
+    return position < limit && bytes[position] >= 0 ? bytes[position++] : readLongVarint();
+  }
+
+  private long readLongVarint() throws IOException {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE && position < limit; shift += 7) {
+      byte next = bytes[position++];
+      value |= (next & 0x7FL) << shift;
+      if (next >= 0) {
+        return value;
+      }
+    }
+    throw new IOException("a varint is truncated or longer than 10 bytes");
+  }
+
+  private CodedInputStream openRest() {
+    return CodedInputStream.newInstance(bytes, position, limit - position);
   }
 
   private void requireWireType(int expected) {

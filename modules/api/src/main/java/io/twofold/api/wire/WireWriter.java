@@ -18,10 +18,16 @@ import org.jspecify.annotations.Nullable;
 public final class WireWriter {
   private static final int MAX_HEADER_BYTES = 16;
 
+  private final int maxRetainedBytes;
   private byte[] buffer;
   private int size;
 
   public WireWriter(int initialCapacity) {
+    this(initialCapacity, 4 * Batcher.TARGET_MESSAGE_BYTES);
+  }
+
+  WireWriter(int initialCapacity, int maxRetainedBytes) {
+    this.maxRetainedBytes = maxRetainedBytes;
     buffer = new byte[initialCapacity];
   }
 
@@ -33,14 +39,19 @@ public final class WireWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  /** Returns the bytes and empties the writer, which keeps its buffer unless that is large. */
+  /** Returns the bytes and empties the writer. */
   public byte[] takeBytes() {
     byte[] bytes = toByteArray();
+    clear();
+    return bytes;
+  }
+
+  /** Empties the writer, which keeps its buffer unless that is large. */
+  void clear() {
     size = 0;
-    if (buffer.length > 4 * Batcher.TARGET_MESSAGE_BYTES) {
+    if (buffer.length > maxRetainedBytes) {
       buffer = new byte[MAX_HEADER_BYTES];
     }
-    return bytes;
   }
 
   /** Starts a nested message, and returns the argument for {@link #endMessage}. */
@@ -106,9 +117,31 @@ public final class WireWriter {
 
   /** Writes nothing for null. Refuses an unpaired surrogate, which UTF-8 would turn into '?'. */
   void writeString(int field, @Nullable String text) {
-    if (text != null) {
+    if (text != null && !tryWriteShortAscii(field, text)) {
       writeBytes(field, Limits.requireWellFormed(text, "a string").getBytes(UTF_8));
     }
+  }
+
+  /** Spares names, keys and small values a temporary array. */
+  private boolean tryWriteShortAscii(int field, String text) {
+    int length = text.length();
+    if (length >= 0x80) {
+      return false;
+    }
+    int start = size;
+    reserve(MAX_HEADER_BYTES + length);
+    putVarint(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    byte[] bytes = buffer;
+    int offset = size + 1;
+    bytes[size] = (byte) length;
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      char character = text.charAt(i);
+      allBits |= character;
+      bytes[offset + i] = (byte) character;
+    }
+    size = allBits < 0x80 ? offset + length : start;
+    return size > start;
   }
 
   /** Writes a tag, and reserves the space for a length or a number after it. */

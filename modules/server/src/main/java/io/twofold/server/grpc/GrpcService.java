@@ -21,8 +21,9 @@ import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.Session;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
@@ -30,7 +31,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private final EventLoopGroup ioThreads;
   private final LeadershipWatcher leadership;
   private final ByteBudget requestBudget;
-  private final AtomicInteger busyStreamCount = new AtomicInteger();
+  private final Map<EventExecutor, ReplyDispatcher> replyDispatchers = new ConcurrentHashMap<>();
 
   GrpcService(EventLoopGroup ioThreads, LeadershipWatcher leadership, ByteBudget requestBudget) {
     this.requestBudget = requestBudget;
@@ -179,9 +180,8 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     return RequestStream.open(
         (ServerCallStreamObserver<byte[]>) observer,
         GrpcServer.SESSION.get(),
-        findCurrentThread(ioThreads),
+        replyDispatchers.computeIfAbsent(findCurrentThread(ioThreads), ReplyDispatcher::new),
         leadership,
-        busyStreamCount,
         requestBudget);
   }
 

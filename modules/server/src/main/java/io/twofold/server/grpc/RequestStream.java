@@ -9,7 +9,6 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
@@ -18,10 +17,9 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
+import io.twofold.server.grpc.ReplyDispatcher.Answer;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,22 +28,16 @@ import org.jspecify.annotations.Nullable;
  * <p>It reads the next batch only while few requests are unanswered and the client reads its
  * replies, so a slow client slows itself and holds a bounded amount of memory.
  */
-final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<RequestStream.Answer> {
+final class RequestStream implements StreamObserver<byte[]> {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
 
   /** What a request counts against the node's budget beyond its encoded size. */
   static final int REQUEST_OVERHEAD_BYTES = 256;
 
-  /** Event loops reply in bursts. With few streams, each burst is a large enough batch. */
-  private static final int MAX_UNPOLLED_STREAMS = 4;
-
-  record Answer(long tag, int requestBytes, Reply reply) {}
-
   private final ServerCallStreamObserver<byte[]> sender;
   private final Session session;
   private final LeadershipWatcher leadership;
-  private final AtomicInteger busyStreamCount;
-  private final Batcher<Answer> answers;
+  private final ReplyDispatcher answers;
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final WireWriter batch = new WireWriter(1024);
@@ -58,7 +50,8 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   private long batchResultBytes;
 
   private long unreadReplyBytes;
-  private boolean isBusy;
+  private long batchArrivalNanos;
+  private boolean hasUnflushedAnswers;
   private boolean isReading;
   private boolean hasClientFinished;
   private boolean isClosed;
@@ -66,32 +59,28 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   private RequestStream(
       ServerCallStreamObserver<byte[]> sender,
       Session session,
-      ScheduledExecutorService ioThread,
+      ReplyDispatcher answers,
       LeadershipWatcher leadership,
-      AtomicInteger busyStreamCount,
       ByteBudget requestBudget) {
     this.sender = sender;
     this.session = session;
     this.leadership = leadership;
-    this.busyStreamCount = busyStreamCount;
+    this.answers = answers;
     requestMemory = requestBudget.openAccount();
-    answers = new Batcher<>(ioThread, this);
   }
 
   static RequestStream open(
       ServerCallStreamObserver<byte[]> sender,
       Session session,
-      ScheduledExecutorService ioThread,
+      ReplyDispatcher answers,
       LeadershipWatcher leadership,
-      AtomicInteger busyStreamCount,
       ByteBudget requestBudget) {
-    RequestStream stream =
-        new RequestStream(sender, session, ioThread, leadership, busyStreamCount, requestBudget);
+    RequestStream stream = new RequestStream(sender, session, answers, leadership, requestBudget);
     sender.disableAutoRequest();
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
     stream.ticker =
-        ioThread.scheduleWithFixedDelay(
+        answers.ioThread.scheduleWithFixedDelay(
             stream::tick, 0, LeadershipWatcher.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     return stream;
   }
@@ -99,6 +88,7 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   @Override
   public void onNext(byte[] requests) {
     isReading = false;
+    batchArrivalNanos = System.nanoTime();
     if (requests.length == 0) {
       sendBatch();
     }
@@ -123,10 +113,14 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
             byteCount, isSmall ? ByteBudget.Priority.MEDIUM : ByteBudget.Priority.LOW);
     boolean canContinue =
         canStart || (isSmall && requestMemory.tryReserve(byteCount, ByteBudget.Priority.HIGH));
+    long arrivalNanos = batchArrivalNanos;
     session
         .submit(
             null, () -> admit(RequestWire.decode(requests, offset, length), canStart, canContinue))
-        .thenAccept(reply -> answers.add(new Answer(tag, canContinue ? byteCount : 0, reply)));
+        .thenAccept(
+            reply ->
+                answers.add(
+                    new Answer(this, tag, arrivalNanos, canContinue ? byteCount : 0, reply)));
   }
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
@@ -155,22 +149,26 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
     flush();
   }
 
-  @Override
-  public void accept(Answer answer) {
+  boolean hasUnflushedAnswers() {
+    return hasUnflushedAnswers;
+  }
+
+  void addAnswer(Answer answer) {
+    hasUnflushedAnswers = true;
     inFlightCount--;
-    requestMemory.release(answer.requestBytes);
+    requestMemory.release(answer.requestBytes());
     if (isClosed) {
       return;
     }
-    StreamWire.addReply(batch, answer.tag, answer.reply);
-    batchResultBytes += ResultSizes.estimateByteCount(answer.reply);
+    StreamWire.addReply(batch, answer.tag(), answer.reply());
+    batchResultBytes += ResultSizes.estimateByteCount(answer.reply());
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       sendBatch();
     }
   }
 
-  @Override
-  public void flush() {
+  void flush() {
+    hasUnflushedAnswers = false;
     if (batch.size() > 0) {
       sendBatch();
     }
@@ -179,21 +177,6 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
       sender.onCompleted();
     }
     resumeReading();
-  }
-
-  @Override
-  public int getPollIntervalUs() {
-    int streamCount = busyStreamCount.get();
-    return isBusy && streamCount > MAX_UNPOLLED_STREAMS
-        ? Batcher.computePollIntervalUs(streamCount)
-        : 0;
-  }
-
-  private void setBusy(boolean busy) {
-    if (busy != isBusy) {
-      isBusy = busy;
-      busyStreamCount.addAndGet(busy ? 1 : -1);
-    }
   }
 
   private void onReady() {
@@ -214,7 +197,6 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
   }
 
   private void tick() {
-    setBusy(inFlightCount >= Batcher.POLLING_THRESHOLD);
     Proto.Leadership current = leadership.getLeadership();
     if (!sender.isReady()) {
       return;
@@ -256,7 +238,6 @@ final class RequestStream implements StreamObserver<byte[]>, Batcher.Sink<Reques
 
   private void close() {
     isClosed = true;
-    setBusy(false);
     if (ticker != null) {
       ticker.cancel(false);
     }

@@ -1,0 +1,58 @@
+package io.twofold.client;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unanswered calls of one stream. A tag is an index, and is free again only after its reply, so
+ * a late reply cannot pass for that of another call.
+ */
+final class CallTable {
+  private @Nullable Call[] calls = new Call[16];
+  private int[] freeTags = new int[calls.length];
+  private int freeTagCount;
+  private int usedTagCount;
+  private int callCount;
+
+  boolean isEmpty() {
+    return callCount == 0;
+  }
+
+  /** Returns the call's tag. */
+  int add(Call call) {
+    if (freeTagCount == 0 && usedTagCount == calls.length) {
+      calls = Arrays.copyOf(calls, 2 * calls.length);
+      freeTags = new int[calls.length];
+    }
+    int tag = freeTagCount > 0 ? freeTags[--freeTagCount] : usedTagCount++;
+    calls[tag] = call;
+    callCount++;
+    return tag;
+  }
+
+  /** Frees the tag of a reply, and returns its call unless {@link #removeIf} has taken that. */
+  @Nullable Call takeAnswered(int tag) {
+    Call call = calls[tag];
+    calls[tag] = null;
+    callCount -= call == null ? 0 : 1;
+    freeTags[freeTagCount++] = tag;
+    return call;
+  }
+
+  /** Removes and returns the matching calls. Their tags stay reserved. */
+  List<Call> removeIf(Predicate<Call> filter) {
+    List<Call> removedCalls = new ArrayList<>();
+    for (int tag = 0; tag < usedTagCount; tag++) {
+      Call call = calls[tag];
+      if (call != null && filter.test(call)) {
+        calls[tag] = null;
+        removedCalls.add(call);
+      }
+    }
+    callCount -= removedCalls.size();
+    return removedCalls;
+  }
+}

@@ -1,0 +1,111 @@
+package io.twofold.client;
+
+import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
+import io.twofold.api.Requests;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Handle;
+import io.twofold.model.Request;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Admits calls within {@code maxInFlight} and divides them among the dispatchers. Thread-safe.
+ *
+ * <p>Each active dispatcher costs wake-ups and packets on both sides, so their number follows the
+ * calls in flight. That count also rises when a thread of either side cannot keep up.
+ */
+final class DispatcherPool {
+  private static final int PERMITS_PER_DISPATCHER = 1536;
+
+  private final ClientOptions options;
+  private final List<Dispatcher> dispatchers = new ArrayList<>();
+  private final AtomicInteger usedPermits = new AtomicInteger();
+  private final TwofoldException overloadException;
+  private volatile ShardCounts shardCounts;
+
+  DispatcherPool(EventLoopGroup ioThreads, ClientOptions options, ClusterStatus status) {
+    this.options = options;
+    shardCounts = status.shardCounts();
+    overloadException =
+        new TwofoldException(
+            Status.RETRY,
+            new TransactionError(
+                ErrorCode.OVERLOADED,
+                "the client has reached maxInFlight = " + options.maxInFlight()));
+    for (int i = 0; i < options.ioThreads(); i++) {
+      dispatchers.add(new Dispatcher(ioThreads.next(), options, usedPermits));
+    }
+    updateMembership(status);
+    dispatchers.forEach(Dispatcher::start);
+  }
+
+  void updateMembership(ClusterStatus status) {
+    shardCounts = status.shardCounts();
+    List<String> addresses = Channels.listCoordinatorAddresses(status);
+    dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
+  }
+
+  /** Sends a request, or throws an INVALID or OVERLOADED {@link TwofoldException}. */
+  Call dispatch(Request request) {
+    if (!hasPermitFor(request)) {
+      throw overloadException;
+    }
+    Call call = createCall(request);
+    chooseDispatcher(call, usedPermits.addAndGet(call.countPermits())).submit(call);
+    return call;
+  }
+
+  ClientStatistics getStatistics() {
+    List<ClientStatistics> parts = dispatchers.stream().map(Dispatcher::getStatistics).toList();
+    return new ClientStatistics(
+        parts.stream().mapToLong(ClientStatistics::retriedRequests).sum(),
+        parts.stream().mapToLong(ClientStatistics::resends).sum());
+  }
+
+  void close() {
+    dispatchers.forEach(Dispatcher::close);
+  }
+
+  private boolean hasPermitFor(Request request) {
+    // A lock holder must be able to finish while the waiters for its lock fill the limit.
+    long limit = (Requests.startsTransaction(request) ? 1L : 2L) * options.maxInFlight();
+    long excess = usedPermits.get() - limit;
+    // Refused calls yield their permits, or one unavailable shard would stop all others.
+    for (int i = 0; i < dispatchers.size() && excess >= 0; i++) {
+      excess -= dispatchers.get(i).getRefusedPermitCount();
+    }
+    return excess < 0;
+  }
+
+  private Call createCall(Request request) {
+    String handleText = Requests.getHandle(request);
+    if (handleText != null) {
+      Handle handle = Handle.parse(handleText);
+      return new Call(request, handle.id(), handle.coordinatorShard(), options.timeout());
+    }
+    // Any node can run a request without an id. Following a shard's route lets it share a batch.
+    String id = Requests.getId(request);
+    int shardIndex =
+        id == null
+            ? ThreadLocalRandom.current().nextInt(shardCounts.coordinator())
+            : shardCounts.locateId(id).index();
+    return new Call(request, id, shardIndex, options.timeout());
+  }
+
+  private Dispatcher chooseDispatcher(Call call, int permitCount) {
+    int count = dispatchers.size();
+    if (call.countPermits() > 1 && count > 1) {
+      // A large request would delay the small ones behind it on the first dispatcher's connections.
+      return dispatchers.get(ThreadLocalRandom.current().nextInt(1, count));
+    }
+    int activeCount = Math.min(1 + permitCount / PERMITS_PER_DISPATCHER, count);
+    return dispatchers.get(ThreadLocalRandom.current().nextInt(activeCount));
+  }
+}

@@ -58,7 +58,7 @@ final class RowCluster implements AutoCloseable {
     cluster =
         urls.isEmpty()
             ? new SimulatedCluster(world, config, 1)
-            : new SimulatedCluster(world, config, 1, new ExternalDatabases(databases));
+            : new SimulatedCluster(world, config, 1, new ExternalDatabases(databases, null));
   }
 
   /** Creates a cluster on PostgreSQL databases. It runs once its world does. */

@@ -41,6 +41,54 @@ run_maven() {
   (cd "$TWOFOLD_ROOT" && mvn --batch-mode --no-transfer-progress "$@")
 }
 
+readonly BUILDS=$TWOFOLD_ROOT/.build
+
+hash_sources() {
+  cd "$TWOFOLD_ROOT"
+  find bin/node.options pom.xml modules/*/pom.xml modules/*/src -path '*/src/test' -prune -o -type f -print0 |
+    LC_ALL=C sort -z | xargs -0 cksum | cksum | cut -d ' ' -f 1
+}
+
+# Each build is an immutable directory of jars, so a rebuild cannot disturb a running node.
+build_library() {
+  local library=$1 output=$TWOFOLD_ROOT/modules/cli/target/lib
+  echo "twofold: building (the first build downloads dependencies)" >&2
+  rm -rf "$output"
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseParallelGC ${MAVEN_OPTS:-}" run_maven --quiet \
+    --threads 4 -Dquick -Dmaven.test.skip --projects modules/cli --also-make package >&2 ||
+    exit_with_error "the build failed."
+  cp "$TWOFOLD_ROOT"/modules/cli/target/twofold-cli.jar "$output"
+  mv "$output" "$library"
+}
+
+# Deletes the builds that no process has in its CLASSPATH.
+delete_unused_libraries() {
+  local library processes
+  processes=$(ps axeww) || return 0
+  for library in "$BUILDS"/lib-*; do
+    [[ $processes == *"$library/"* ]] || rm -rf "$library"
+  done
+}
+
+# Sets TWOFOLD_LIBRARY to the directory of the jars.
+select_library() {
+  local library=$TWOFOLD_ROOT/lib
+  if [[ ! -d $library ]]; then
+    library=$BUILDS/lib-$(hash_sources)
+    if [[ ! -d $library ]]; then
+      mkdir -p "$BUILDS"
+      (
+        flock 9
+        if [[ ! -d $library ]]; then
+          delete_unused_libraries
+          build_library "$library"
+        fi
+      ) 9>"$BUILDS/lock"
+    fi
+  fi
+  TWOFOLD_LIBRARY=$library
+}
+
 # Installs the database servers that the PATH lacks, if micromamba is present.
 install_databases() {
   command -v micromamba >/dev/null || return 0

@@ -12,7 +12,6 @@ import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.ShardPlacement;
 import io.twofold.topology.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,35 +21,18 @@ import org.jspecify.annotations.Nullable;
  * keeps the group from full strength. Its methods queue their work on the replica's loop.
  */
 final class ReplicaAgent {
-  private static final int POLL_INTERVAL_MS = 100;
-
-  /** For how long the preferred leader must have kept up before it gets the leadership back. */
-  private static final int RETURN_DELAY_POLLS = 20;
-
-  /** A node's leaderships return one by one, because a new JVM runs leader code interpreted. */
-  private static final int RETURN_SPACING_POLLS = 5;
-
-  /** How much slower the spacing elapses while the node's JIT compiler is busy. */
-  private static final int WARM_UP_SLOWDOWN = 8;
-
   /** For how long at most a move waits for the JIT compilers of its new nodes. */
   private static final int MAX_WARM_UP_POLLS = 100;
 
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
-  private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
 
   private final ShardId shard;
   private final EventLoop loop;
   private final Topology topology;
   private @Nullable RaftGroup raft;
+  private @Nullable LeadershipPolicy policy;
   private Cancellable timer = () -> {};
-  private int preferredNodeId;
-  private double preferredReadyPolls;
   private long metadataVersion = -1;
-  private List<Integer> leaderOrder = List.of();
-  private int returnRank;
-  private boolean hasRoleMoves;
-  private long nextTakeoverMs = Long.MIN_VALUE;
   private int warmUpPolls;
   private boolean reportingMove;
 
@@ -63,8 +45,10 @@ final class ReplicaAgent {
   /** Begins to steer a group that has just started. Called on the replica's loop. */
   void attach(RaftGroup group) {
     raft = group;
+    policy = new LeadershipPolicy(shard, loop, topology, group);
+    metadataVersion = -1;
     timer.cancel();
-    timer = loop.scheduleRepeating(POLL_INTERVAL_MS, this::poll);
+    timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);
   }
 
   void stop() {
@@ -92,30 +76,11 @@ final class ReplicaAgent {
   }
 
   private void continueHandover(CompletableFuture<Boolean> done) {
-    RaftStatus status = raft == null ? null : raft.getStatus();
-    if (status == null
-        || status.leaderNodeId() != loop.nodeId()
-        || listOtherVoters(status).stream().noneMatch(topology::canLead)) {
+    if (policy != null && policy.tryHandOver(getRaft().getStatus())) {
+      loop.schedule(HANDOVER_POLL_INTERVAL_MS, () -> continueHandover(done));
+    } else {
       done.complete(true);
-      return;
     }
-    transferToAnyReadyVoter(status);
-    loop.schedule(HANDOVER_POLL_INTERVAL_MS, () -> continueHandover(done));
-  }
-
-  private void transferToAnyReadyVoter(RaftStatus status) {
-    listOtherVoters(status).stream()
-        .filter(nodeId -> isReadyToLead(nodeId, status))
-        .findFirst()
-        .ifPresent(getRaft()::transferLeadership);
-  }
-
-  /** Lists the candidates for a handover, rotated by shard so that they share the load. */
-  private List<Integer> listOtherVoters(RaftStatus status) {
-    List<Integer> nodeIds = new ArrayList<>(status.voters());
-    nodeIds.remove(Integer.valueOf(loop.nodeId()));
-    Collections.rotate(nodeIds, shard.index());
-    return nodeIds;
   }
 
   private void poll() {
@@ -123,61 +88,22 @@ final class ReplicaAgent {
     ShardPlacement placement = metadata.getPlacement(shard);
     if (metadata.version() != metadataVersion) {
       metadataVersion = metadata.version();
-      leaderOrder = metadata.listLeadersByPreference(shard);
-      returnRank = metadata.countEarlierShardsOfPreferredLeader(shard);
-      hasRoleMoves = metadata.hasMoves(shard.role());
+      requireNonNull(policy).onMetadata(metadata);
+      getRaft()
+          .updatePlacement(
+              new KnownPlacement(
+                  metadataVersion,
+                  metadata.listLeadersByPreference(shard),
+                  placement.getHolders()));
     }
-    getRaft()
-        .updatePlacement(new KnownPlacement(metadataVersion, leaderOrder, placement.getHolders()));
     RaftStatus status = getRaft().getStatus();
-    getRaft().setCampaignDeferred(hasBetterCandidate(status));
-    if (status.leaderNodeId() != loop.nodeId()) {
-      preferredReadyPolls = 0;
-      takeOverFromImpairedLeader(status);
-      topology.setWarning(shard, status.stallReason());
-      return;
-    }
-    topology.setWarning(shard, describeLaggingVoters(status));
-    if (topology.isShortOfSpace() || topology.getLinks().isCutOff()) {
-      // This leader fails transactions that another voter could serve.
-      transferToAnyReadyVoter(status);
-    }
-
-    if (placement.move() != null) {
-      advanceMove(placement.move(), status);
-    } else {
+    boolean leads = status.leaderNodeId() == loop.nodeId();
+    topology.setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
+    requireNonNull(policy).poll(status, placement.move() != null);
+    if (placement.move() == null) {
       warmUpPolls = 0;
-      returnLeadership(status);
-    }
-  }
-
-  private boolean hasBetterCandidate(RaftStatus status) {
-    return listOtherVoters(status).stream()
-        .anyMatch(nodeId -> rateCandidate(nodeId) > rateCandidate(loop.nodeId()));
-  }
-
-  /** A node that has just started would run the leader's code interpreted. */
-  private int rateCandidate(int nodeId) {
-    boolean isCold = topology.isWarmingUp(nodeId) && topology.countLeaderships(nodeId) == 0;
-    return !topology.canLead(nodeId) ? 0 : isCold ? 1 : 2;
-  }
-
-  /**
-   * The first successor takes over, provided that the leader is the only voter with a fault. After
-   * a second fault, a slow leader is more likely overloaded, and its load would overwhelm the
-   * successor too.
-   */
-  private void takeOverFromImpairedLeader(RaftStatus status) {
-    if (!topology.getLinks().isImpaired(status.leaderNodeId()) || loop.nowMs() < nextTakeoverMs) {
-      return;
-    }
-    List<Integer> successors =
-        leaderOrder.stream().filter(nodeId -> nodeId != status.leaderNodeId()).toList();
-    if (successors.size() > 1
-        && successors.getFirst() == loop.nodeId()
-        && successors.stream().allMatch(topology::canLead)) {
-      nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
-      getRaft().takeOverLeadership();
+    } else if (leads) {
+      advanceMove(placement.move(), status);
     }
   }
 
@@ -205,39 +131,6 @@ final class ReplicaAgent {
     return status.voters().stream().allMatch(topology::isReachable)
         && move.voters().stream()
             .anyMatch(nodeId -> !status.voters().contains(nodeId) && topology.isWarmingUp(nodeId));
-  }
-
-  /** Hands over to the most preferred node that is ready, once it has been for long enough. */
-  private void returnLeadership(RaftStatus status) {
-    int nodeId =
-        leaderOrder.stream()
-            .filter(candidate -> candidate == loop.nodeId() || isReadyToLead(candidate, status))
-            .findFirst()
-            .orElse(loop.nodeId());
-    if (nodeId != preferredNodeId || nodeId == loop.nodeId()) {
-      preferredNodeId = nodeId;
-      preferredReadyPolls = 0;
-      return;
-    }
-    boolean isSlowed = preferredReadyPolls >= RETURN_DELAY_POLLS && topology.isWarmingUp(nodeId);
-    preferredReadyPolls += isSlowed ? 1.0 / WARM_UP_SLOWDOWN : 1;
-    if (preferredReadyPolls >= RETURN_DELAY_POLLS + RETURN_SPACING_POLLS * returnRank
-        && !wouldOverload(nodeId)) {
-      preferredReadyPolls = 0;
-      getRaft().transferLeadership(nodeId);
-    }
-  }
-
-  /**
-   * The plan is balanced only once its moves are done. Until then a node leads its old shards too.
-   */
-  private boolean wouldOverload(int nodeId) {
-    return hasRoleMoves
-        && topology.countLeaderships(nodeId) >= topology.countLeaderships(loop.nodeId());
-  }
-
-  private boolean isReadyToLead(int nodeId, RaftStatus status) {
-    return status.caughtUpNodeIds().contains(nodeId) && topology.canLead(nodeId);
   }
 
   private static @Nullable String describeLaggingVoters(RaftStatus status) {

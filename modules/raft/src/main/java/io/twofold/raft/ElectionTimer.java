@@ -34,11 +34,8 @@ final class ElectionTimer {
       elapsedTicks++;
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
-      expiry =
-          state.loop.schedule(
-              drawDelayMs()
-                  + (state.isCampaignDeferred() ? timeoutTicks * state.timing.tickMs() : 0),
-              this::expire);
+      long deferralMs = state.timing.tickMs() * timeoutTicks * state.getCampaignDelayTimeouts();
+      expiry = state.loop.schedule(drawDelayMs() + deferralMs, this::expire);
     }
   }
 

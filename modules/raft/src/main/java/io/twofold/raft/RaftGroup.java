@@ -28,8 +28,8 @@ public interface RaftGroup {
    */
   void takeOverLeadership();
 
-  /** Sets whether this replica lets the others campaign first, since its node would lead badly. */
-  void setCampaignDeferred(boolean deferred);
+  /** Adds election timeouts to the wait before a campaign, since this node would lead badly. */
+  void setCampaignDelay(int timeoutCount);
 
   /**
    * Moves the group toward {@code voters}: new members join as learners, and once they have caught

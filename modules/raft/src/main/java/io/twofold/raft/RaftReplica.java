@@ -50,7 +50,7 @@ public final class RaftReplica implements RaftGroup {
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
-  private boolean campaignDeferred;
+  private int campaignDelayTimeouts;
 
   /** The elections started since a leader was last known. Each lengthens the next timeout. */
   private int electionCount;
@@ -126,8 +126,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public void setCampaignDeferred(boolean deferred) {
-    campaignDeferred = deferred;
+  public void setCampaignDelay(int timeoutCount) {
+    campaignDelayTimeouts = timeoutCount;
   }
 
   @Override
@@ -186,7 +186,7 @@ public final class RaftReplica implements RaftGroup {
 
   private void onTick() {
     state.onTick();
-    state.setCampaignDeferred(campaignDeferred || applier.isBehind());
+    state.setCampaignDelayTimeouts(Math.max(campaignDelayTimeouts, applier.isBehind() ? 1 : 0));
     recovery.onTick();
     role.onTick();
     if (state.isClosed()) {
@@ -334,7 +334,7 @@ public final class RaftReplica implements RaftGroup {
         !request.preVote()
             && state.getVotedFor() == HardState.NO_VOTE
             && !role.hasLiveLeader()
-            && !state.isCampaignDeferred();
+            && state.getCampaignDelayTimeouts() == 0;
     if (role instanceof Follower follower
         && (follower.hasLostLeader() || isTermVacant)
         && state.getTicksSinceSync() <= 1) {

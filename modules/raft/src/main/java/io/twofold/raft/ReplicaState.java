@@ -44,7 +44,7 @@ final class ReplicaState {
   private long membershipVersion;
   private int pendingSyncCount;
   private int ticksSinceSync;
-  private boolean campaignDeferred;
+  private int campaignDelayTimeouts;
   private boolean closed;
 
   ReplicaState(RaftOptions options, EventLoop loop, GroupLog log, MeterRegistry meters) {
@@ -130,12 +130,12 @@ final class ReplicaState {
     placement = newPlacement;
   }
 
-  boolean isCampaignDeferred() {
-    return campaignDeferred;
+  int getCampaignDelayTimeouts() {
+    return campaignDelayTimeouts;
   }
 
-  void setCampaignDeferred(boolean deferred) {
-    campaignDeferred = deferred;
+  void setCampaignDelayTimeouts(int timeoutCount) {
+    campaignDelayTimeouts = timeoutCount;
   }
 
   long getTerm() {

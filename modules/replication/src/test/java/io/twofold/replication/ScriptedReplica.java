@@ -247,7 +247,7 @@ final class ScriptedReplica implements RaftGroup {
   public void takeOverLeadership() {}
 
   @Override
-  public void setCampaignDeferred(boolean deferred) {}
+  public void setCampaignDelay(int timeoutCount) {}
 
   @Override
   public void transferLeadership(int targetNodeId) {}

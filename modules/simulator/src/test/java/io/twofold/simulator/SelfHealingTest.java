@@ -190,11 +190,11 @@ class SelfHealingTest {
     world.runFor(1_000);
     host.setCompiling(true);
     host.machine().start();
-    world.runFor(4_500);
+    world.runFor(2_300);
     assertThat(countDocumentLeaderships("node-0")).isEqualTo(1);
 
     host.setCompiling(false);
-    world.runFor(2_000);
+    world.runFor(1_000);
     assertThat(countDocumentLeaderships("node-0")).isEqualTo(3);
   }
 

@@ -113,18 +113,23 @@ public record ClusterMetadata(
     List<Integer> nodeIds = new ArrayList<>(getReplicas(shard));
     List<Integer> successors = nodeIds.subList(1, nodeIds.size());
     Collections.sort(successors);
-    Collections.rotate(successors, countEarlierShardsOfPreferredLeader(shard));
+    Collections.rotate(successors, listShardsOfPreferredLeader(shard).indexOf(shard));
     return List.copyOf(nodeIds);
   }
 
-  /** Counts the shards of the same role that precede {@code shard} and prefer the same leader. */
-  public int countEarlierShardsOfPreferredLeader(ShardId shard) {
+  /**
+   * Returns the rank of a shard among those of its role and preferred leader, from 0 to below 1.
+   */
+  public double getPositionAtPreferredLeader(ShardId shard) {
+    List<ShardId> siblings = listShardsOfPreferredLeader(shard);
+    return (double) siblings.indexOf(shard) / siblings.size();
+  }
+
+  private List<ShardId> listShardsOfPreferredLeader(ShardId shard) {
     int nodeId = getReplicas(shard).getFirst();
-    return (int)
-        placement.headMap(shard).entrySet().stream()
-            .filter(entry -> entry.getKey().role() == shard.role())
-            .filter(entry -> entry.getValue().replicas().getFirst() == nodeId)
-            .count();
+    return placement.keySet().stream()
+        .filter(other -> other.role() == shard.role() && getReplicas(other).getFirst() == nodeId)
+        .toList();
   }
 
   /** Returns whether a move of some shard of {@code role} is planned or in progress. */

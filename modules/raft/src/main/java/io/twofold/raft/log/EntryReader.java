@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Reads entries that have left the cache, on its own thread. */
+/** Reads entries that have left the cache, on its own threads. */
 final class EntryReader {
   /** Where an entry's record is. */
   record Location(long index, long position, int size) {}
@@ -19,6 +19,9 @@ final class EntryReader {
     void onRead(List<LogEntry> entries, @Nullable IOException failure);
   }
 
+  /** After a start every group replays its entries, which lie scattered over the whole log. */
+  private static final int THREAD_COUNT = 3;
+
   private final SegmentChain chain;
   private final Executor worker;
   private final Counter readCounter;
@@ -26,7 +29,7 @@ final class EntryReader {
 
   EntryReader(NodeRuntime runtime, SegmentChain chain) {
     this.chain = chain;
-    this.worker = runtime.createWorker("log-reader", 1);
+    this.worker = runtime.createWorker("log-reader", THREAD_COUNT);
     this.readCounter = runtime.meters().counter("twofold.log.disk.reads");
   }
 

@@ -1,0 +1,177 @@
+package io.twofold.node;
+
+import io.twofold.model.ShardId;
+import io.twofold.raft.RaftGroup;
+import io.twofold.raft.RaftStatus;
+import io.twofold.runtime.EventLoop;
+import io.twofold.topology.ClusterMetadata;
+import io.twofold.topology.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Chooses which replica of a shard should lead, from what Raft cannot see: the placement, and the
+ * health of nodes and links. No answer depends on it. Runs on the replica's loop.
+ */
+final class LeadershipPolicy {
+  static final int POLL_INTERVAL_MS = 100;
+
+  /** For how long the preferred leader must have kept up before it gets a leadership back. */
+  private static final int RETURN_DELAY_MS = 1_000;
+
+  /** A node's leaderships return evenly over this time, since each move costs its shard a pause. */
+  private static final int RETURN_PERIOD_MS = 1_500;
+
+  /** How much longer that period lasts while the node's JIT compiler is busy. */
+  private static final int WARM_UP_SLOWDOWN = 3;
+
+  /** For this long after its start a leader is no warmer than the preferred one. */
+  private static final int START_UP_MS = 10_000;
+
+  private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
+  private static final int DEGRADED_CAMPAIGN_DELAY_TIMEOUTS = 4;
+
+  private final ShardId shard;
+  private final EventLoop loop;
+  private final Topology topology;
+  private final RaftGroup raft;
+  private final long startMs;
+
+  private List<Integer> leaderOrder = List.of();
+  private long returnOffsetMs;
+  private boolean hasRoleMoves;
+  private int lastLeaderNodeId = -1;
+  private int returnNodeId;
+  private long returnProgressMs;
+  private long nextTakeoverMs = Long.MIN_VALUE;
+
+  LeadershipPolicy(ShardId shard, EventLoop loop, Topology topology, RaftGroup raft) {
+    this.shard = shard;
+    this.loop = loop;
+    this.topology = topology;
+    this.raft = raft;
+    this.startMs = loop.nowMs();
+  }
+
+  void onMetadata(ClusterMetadata metadata) {
+    leaderOrder = metadata.listLeadersByPreference(shard);
+    returnOffsetMs = (long) (RETURN_PERIOD_MS * metadata.getPositionAtPreferredLeader(shard));
+    hasRoleMoves = metadata.hasMoves(shard.role());
+  }
+
+  /** Called every {@link #POLL_INTERVAL_MS}. */
+  void poll(RaftStatus status, boolean isMoving) {
+    lastLeaderNodeId = status.leaderNodeId() >= 0 ? status.leaderNodeId() : lastLeaderNodeId;
+    raft.setCampaignDelay(computeCampaignDelay(status));
+    if (status.leaderNodeId() != loop.nodeId()) {
+      returnProgressMs = 0;
+      takeOverFromImpairedLeader(status.leaderNodeId());
+    } else if (topology.isShortOfSpace() || topology.getLinks().isCutOff()) {
+      tryHandOver(status);
+    } else if (!isMoving) {
+      returnLeadership(status);
+    }
+  }
+
+  /** Starts a handover if a voter is ready. Returns false if none is needed or none can succeed. */
+  boolean tryHandOver(RaftStatus status) {
+    List<Integer> successors = new ArrayList<>(status.voters());
+    successors.removeIf(nodeId -> nodeId == loop.nodeId() || !topology.canLead(nodeId));
+    if (status.leaderNodeId() != loop.nodeId() || successors.isEmpty()) {
+      return false;
+    }
+    // Rotated by shard, so that the successors share the load.
+    Collections.rotate(successors, shard.index());
+    successors.stream()
+        .filter(status.caughtUpNodeIds()::contains)
+        .findFirst()
+        .ifPresent(raft::transferLeadership);
+    return true;
+  }
+
+  /**
+   * A replica lets a better candidate go first. It also tolerates a longer stall of a leader that
+   * has just inherited a failed voter's load, since deposing it would put all load on one node.
+   */
+  private int computeCampaignDelay(RaftStatus status) {
+    int ownRating = rateCandidate(loop.nodeId());
+    boolean isFollowing = lastLeaderNodeId >= 0 && lastLeaderNodeId != loop.nodeId();
+    int timeoutCount = 0;
+    for (int nodeId : status.voters()) {
+      int rating = rateCandidate(nodeId);
+      if (rating == 0 && isFollowing && nodeId != lastLeaderNodeId) {
+        return DEGRADED_CAMPAIGN_DELAY_TIMEOUTS;
+      }
+      timeoutCount |= rating > ownRating && nodeId != lastLeaderNodeId ? 1 : 0;
+    }
+    return timeoutCount;
+  }
+
+  /** Returns 0 for a node that cannot lead, 1 for one whose leader code is cold, and else 2. */
+  private int rateCandidate(int nodeId) {
+    if (!topology.canLead(nodeId)) {
+      return 0;
+    }
+    return topology.isWarmingUp(nodeId) && topology.countLeaderships(nodeId) == 0 ? 1 : 2;
+  }
+
+  /**
+   * The first successor takes over, provided that the leader is the only voter with a fault. After
+   * a second fault, a slow leader is more likely overloaded, and its load would overwhelm the
+   * successor too.
+   */
+  private void takeOverFromImpairedLeader(int leaderNodeId) {
+    if (!topology.getLinks().isImpaired(leaderNodeId) || loop.nowMs() < nextTakeoverMs) {
+      return;
+    }
+    List<Integer> successors =
+        leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList();
+    if (successors.size() > 1
+        && successors.getFirst() == loop.nodeId()
+        && successors.stream().allMatch(topology::canLead)) {
+      nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
+      raft.takeOverLeadership();
+    }
+  }
+
+  /** Hands over to the most preferred node that is ready, once it has been for long enough. */
+  private void returnLeadership(RaftStatus status) {
+    int nodeId = findPreferredReadyNode(status);
+    if (nodeId == loop.nodeId()) {
+      // A node that lags briefly under its first leaderships does not start all over.
+      returnProgressMs = Math.max(0, returnProgressMs - POLL_INTERVAL_MS);
+      return;
+    }
+    if (nodeId != returnNodeId) {
+      returnNodeId = nodeId;
+      returnProgressMs = 0;
+    }
+    boolean isSlowed = returnProgressMs >= RETURN_DELAY_MS && topology.isWarmingUp(nodeId);
+    returnProgressMs += POLL_INTERVAL_MS / (isSlowed ? WARM_UP_SLOWDOWN : 1);
+    boolean isCold = loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId());
+    if ((isCold || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
+        && !wouldOverload(nodeId)) {
+      returnProgressMs = 0;
+      raft.transferLeadership(nodeId);
+    }
+  }
+
+  private int findPreferredReadyNode(RaftStatus status) {
+    for (int nodeId : leaderOrder) {
+      if (nodeId == loop.nodeId()
+          || (status.caughtUpNodeIds().contains(nodeId) && topology.canLead(nodeId))) {
+        return nodeId;
+      }
+    }
+    return loop.nodeId();
+  }
+
+  /**
+   * The plan is balanced only once its moves are done. Until then a node leads its old shards too.
+   */
+  private boolean wouldOverload(int nodeId) {
+    return hasRoleMoves
+        && topology.countLeaderships(nodeId) >= topology.countLeaderships(loop.nodeId());
+  }
+}

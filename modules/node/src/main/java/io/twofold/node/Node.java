@@ -245,7 +245,7 @@ public final class Node implements AutoCloseable {
       case DOCUMENT ->
           services.add(
               externalDocuments == null
-                  ? documentServices.forDocumentShard()
+                  ? documentServices.forDocumentShard(views)
                   : documentServices.forExternalShard(
                       externalDocuments, topology.getDatabaseMonitor(), views));
       case METADATA -> services.add(topology.createMetadataService());
@@ -258,7 +258,7 @@ public final class Node implements AutoCloseable {
       services.add(new DeadlockDetector(context));
     }
     // A view of the replica's own storage would omit the data that an external database holds.
-    if (!externalStores.storesByRole().containsKey(shard.role())) {
+    if (shard.role() != Role.DOCUMENT && !externalStores.storesByRole().containsKey(shard.role())) {
       services.add(views);
     }
     services.add(topology::announceLeadership);

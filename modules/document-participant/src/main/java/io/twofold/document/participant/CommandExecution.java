@@ -15,8 +15,6 @@ import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.Cancellable;
-import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ExecutionBudget;
@@ -24,13 +22,9 @@ import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -177,26 +171,11 @@ final class CommandExecution {
   private void awaitEnd(DocumentAttempt owner, ByteKey key) {
     EventLoop loop = participant.loop();
     long timeoutMs = Math.min(MAX_INTENT_WAIT_MS, attempt.getWaitDeadlineMs() - loop.nowMs());
-    Runnable onTimeout =
-        () -> refuse(ErrorCode.LOCK_TIMEOUT, key, "has an intent of attempt " + owner.getId());
-    if (timeoutMs <= 0) {
-      onTimeout.run();
-      return;
-    }
-    Cancellable[] timer = new Cancellable[1];
-    Cancellable listener =
-        owner.addEndListener(
-            () -> {
-              timer[0].cancel();
-              resume();
-            });
-    timer[0] =
-        loop.schedule(
-            timeoutMs,
-            () -> {
-              listener.cancel();
-              onTimeout.run();
-            });
+    owner.awaitEnd(
+        loop,
+        timeoutMs,
+        resumeTask,
+        () -> refuse(ErrorCode.LOCK_TIMEOUT, key, "has an intent of attempt " + owner.getId()));
   }
 
   private void runOnDraft(DocumentCommand command, Access access) {
@@ -207,7 +186,10 @@ final class CommandExecution {
       case DocumentCommand.Get get when get.path().isEmpty() && access.draft.getEdits().isEmpty() ->
           rereadDocument(access, document -> completeRead(get, document.value()));
       case DocumentCommand.Read read when access.draft.hasBody() ->
-          completeRead(read, access.draft.read(read.path()));
+          this.<byte @Nullable []>compute(
+              access.draft.measure(read.path()),
+              () -> access.draft.read(read.path()),
+              value -> completeRead(read, value));
       case DocumentCommand.Read _ -> loadBody(access);
     }
   }
@@ -390,50 +372,18 @@ final class CommandExecution {
     attempt.refuse(new TransactionError(code, participant.describeKey(key) + " " + predicate));
   }
 
-  /** Rejects the request's last write to a document that the store cannot hold afterwards (R9). */
   private void validateAndFinish() {
-    if (!(participant.store() instanceof PatchValidator validator)) {
+    if (participant.store() instanceof PatchValidator validator) {
+      new PatchValidation(participant, validator, commands, decodedCommands)
+          .run(
+              attempt,
+              rejection ->
+                  finish(
+                      new Participant.Execution(
+                          rejection == null ? results : List.of(), rejection)));
+    } else {
       finish(new Participant.Execution(results, null));
-      return;
     }
-    Map<ByteKey, Integer> lastWrites = new HashMap<>();
-    for (int index = 0; index < decodedCommands.length; index++) {
-      if (decodedCommands[index] instanceof DocumentCommand.Write write) {
-        lastWrites.put(write.key(), commands.get(index).operationIndex());
-      }
-    }
-    NavigableMap<Integer, TransactionError> rejections = new TreeMap<>();
-    Countdown.runAll(
-        attempt.accesses,
-        (access, onValidated) -> {
-          Integer index = lastWrites.get(access.key);
-          if (index == null) {
-            onValidated.run();
-            return;
-          }
-          validator.validatePatch(
-              access.key,
-              access.version,
-              List.copyOf(access.draft.getEdits()),
-              obstacle -> {
-                if (obstacle != null) {
-                  String message =
-                      participant.describeKey(access.key)
-                          + " cannot be changed: "
-                          + obstacle.getMessage();
-                  rejections.put(index, new TransactionError(obstacle.getCode(), message, index));
-                }
-                onValidated.run();
-              });
-        },
-        () -> {
-          if (attempt.isActive()) {
-            finish(
-                rejections.isEmpty()
-                    ? new Participant.Execution(results, null)
-                    : new Participant.Execution(List.of(), rejections.firstEntry().getValue()));
-          }
-        });
   }
 
   private void finish(Participant.Execution execution) {

@@ -4,12 +4,13 @@ import io.twofold.document.json.Draft;
 import io.twofold.document.store.Document;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Attempt;
 import io.twofold.transaction.lock.Hold;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a participant knows about one attempt. Any of it may be outdated (R8). */
@@ -49,7 +50,9 @@ final class DocumentAttempt extends Attempt {
 
   private boolean isPreparing;
   private @Nullable Runnable afterPreparing;
-  private @Nullable Set<Runnable> endListeners;
+
+  /** Each with its timeout. */
+  private @Nullable Map<Runnable, Cancellable> endListeners;
 
   long getWaitDeadlineMs() {
     return getLockDeadlineMs();
@@ -90,17 +93,32 @@ final class DocumentAttempt extends Attempt {
     }
   }
 
-  Cancellable addEndListener(Runnable listener) {
-    Set<Runnable> listeners = endListeners != null ? endListeners : new LinkedHashSet<>();
+  /**
+   * Runs {@code onEnded} if this attempt ends within {@code timeoutMs}, or else {@code onTimeout}.
+   */
+  void awaitEnd(EventLoop loop, long timeoutMs, Runnable onEnded, Runnable onTimeout) {
+    if (timeoutMs <= 0) {
+      onTimeout.run();
+      return;
+    }
+    Map<Runnable, Cancellable> listeners =
+        endListeners != null ? endListeners : new LinkedHashMap<>();
     endListeners = listeners;
-    listeners.add(listener);
-    return () -> listeners.remove(listener);
+    listeners.put(
+        onEnded,
+        loop.schedule(
+            timeoutMs,
+            () -> {
+              listeners.remove(onEnded);
+              onTimeout.run();
+            }));
   }
 
   void endAndNotify() {
     end();
     if (endListeners != null) {
-      List.copyOf(endListeners).forEach(Runnable::run);
+      endListeners.values().forEach(Cancellable::cancel);
+      List.copyOf(endListeners.keySet()).forEach(Runnable::run);
     }
   }
 }

@@ -111,6 +111,10 @@ sealed interface DocumentCommand extends Message {
     }
   }
 
+  static ByteKey decodeKey(byte[] bytes) {
+    return new ByteKey(new ByteReader(bytes, 1, bytes.length - 1).readBytes());
+  }
+
   static DocumentCommand decode(byte[] bytes, PathCache paths) {
     ByteReader reader = new ByteReader(bytes);
     int type = reader.readByte();

@@ -1,6 +1,7 @@
 package io.twofold.document.participant;
 
 import io.micrometer.core.instrument.Counter;
+import io.twofold.document.json.Edit;
 import io.twofold.document.json.PathCache;
 import io.twofold.document.participant.DocumentAttempt.Access;
 import io.twofold.document.store.BodyWorker;
@@ -23,6 +24,7 @@ import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Two-phase commit for one document shard, over {@link DocumentStore} alone.
@@ -51,7 +53,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     this.loop = loop;
     this.store = store;
     this.worker = worker;
-    this.intentProtocol = new IntentProtocol(store);
+    this.intentProtocol = new IntentProtocol(store, worker);
     this.collections = new CollectionDirectory(context.catalog());
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
@@ -169,26 +171,73 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     attempt.runAfterPreparing(() -> applyIntents(attempt, tokens, onDurable));
   }
 
+  @Override
+  public void preloadValues(List<Command> commands) {
+    List<ByteKey> keys = new ArrayList<>(commands.size());
+    for (Command command : commands) {
+      keys.add(DocumentCommand.decodeKey(command.bytes()));
+    }
+    store.preloadForGet(keys);
+  }
+
+  @Override
+  public int preload(DocumentAttempt attempt) {
+    ObservedIntent intent = attempt.intents.getFirst();
+    return intent == null
+        ? 0
+        : store.preloadForUpdate(intent.key()) + (int) Edit.estimateSize(intent.patch());
+  }
+
   /** Applies the intents that {@code tokens} name, then removes the attempt's others (R6). */
   private void applyIntents(DocumentAttempt attempt, List<IntentToken> tokens, Runnable onDurable) {
-    Countdown.runAll(
-        tokens,
-        (token, onApplied) ->
-            intentProtocol.commitIntent(token, attempt.intents.remove(token.key()), onApplied),
-        () -> {
-          onDurable.run();
-          removeIntentsAndEnd(attempt);
-        });
-    if (attempt.hasWaiters()) {
+    Commit commit = new Commit(attempt, tokens.size() + 1, onDurable);
+    boolean areAllKnown = true;
+    for (IntentToken token : tokens) {
+      ObservedIntent known = attempt.intents.remove(token.key());
+      areAllKnown &= known != null && known.version() == token.version();
+      intentProtocol.commitIntent(token, known, commit);
+    }
+    if (areAllKnown && store.areUpdatesVisible()) {
+      commit.endAttempt();
+    } else if (attempt.hasWaiters()) {
       releaseLocksIfVisible(attempt, tokens);
     }
+    commit.run();
   }
 
   /**
-   * Hands the locks over if the commit's writes are visible, although they may not be durable. The
-   * next intent then shares their replication round. Should they be lost, the next holder has read
-   * a version that it can neither confirm nor prepare on (R7, R8).
+   * Counts a commit's writes until they are durable. Its locks are released as soon as the writes
+   * are visible, so the next intent shares their replication round. Should they be lost, the next
+   * holder has read a version that it can neither confirm nor prepare on (R7, R8).
    */
+  private final class Commit implements Runnable {
+    private final Runnable onDurable;
+    private @Nullable DocumentAttempt attempt;
+    private int remainingCount;
+
+    Commit(DocumentAttempt attempt, int remainingCount, Runnable onDurable) {
+      this.attempt = attempt;
+      this.remainingCount = remainingCount;
+      this.onDurable = onDurable;
+    }
+
+    @Override
+    public void run() {
+      if (--remainingCount == 0) {
+        onDurable.run();
+        endAttempt();
+      }
+    }
+
+    void endAttempt() {
+      DocumentAttempt ending = attempt;
+      attempt = null;
+      if (ending != null) {
+        removeIntentsAndEnd(ending);
+      }
+    }
+  }
+
   private void releaseLocksIfVisible(DocumentAttempt attempt, List<IntentToken> tokens) {
     Countdown.runAll(
         tokens,

@@ -6,8 +6,10 @@ import io.twofold.document.participant.DocumentSettings.Placement;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreServer;
+import io.twofold.document.store.DocumentView;
 import io.twofold.document.store.RemoteDocumentStore;
 import io.twofold.document.store.ReplicatedDocumentStore;
+import io.twofold.document.store.WritePacer;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -24,11 +26,13 @@ public final class DocumentServices {
   private final ClusterContext context;
   private final Executor executor;
   private final Placement placement;
+  private final WritePacer pacer;
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
   public DocumentServices(ClusterContext context, Executor executor) {
     this.executor = executor;
     this.context = context;
+    this.pacer = new WritePacer(context.settings().get(DocumentSettings.LARGE_WRITE_RATE));
     this.placement = context.settings().get(DocumentSettings.PLACEMENT);
   }
 
@@ -37,10 +41,23 @@ public final class DocumentServices {
     return new ShardId(Role.COORDINATOR, documentShard.index() % shardCounts.coordinator());
   }
 
-  /** Returns the service of a document shard: its store, with its participant or its server. */
-  public LeaderService forDocumentShard() {
-    return host ->
-        ReplicatedDocumentStore.open(host, createWorker(host), store -> serveStore(host, store));
+  /**
+   * Returns the service of a document shard: its store, with its participant or its server.
+   *
+   * @param views is started on the shard, with a {@link DocumentView} in place of each view
+   */
+  public LeaderService forDocumentShard(LeaderService views) {
+    return host -> {
+      ReplicatedDocumentStore.open(
+          host, createWorker(host), pacer, store -> serveStore(host, store));
+      views.start(
+          new ForwardingStore(host) {
+            @Override
+            public ShardView openView() {
+              return new DocumentView(host.openView());
+            }
+          });
+    };
   }
 
   /**

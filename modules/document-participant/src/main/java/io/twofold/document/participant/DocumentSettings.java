@@ -28,9 +28,15 @@ public final class DocumentSettings {
       Setting.ofSize(
           "document_inline_size",
           "256KiB",
-          "Larger documents are parsed on a worker, so that they do not delay other shards.");
+          "Larger documents are parsed on a worker, and those over four times as large are replicated in pieces of this size, so that they do not delay other shards.");
 
-  public static final List<Setting<?>> ALL = List.of(PLACEMENT, INLINE_SIZE);
+  public static final Setting<Long> LARGE_WRITE_RATE =
+      Setting.ofSize(
+          "large_document_rate",
+          "64MiB",
+          "Bytes of such pieces that a node's leaders log each second. A put logs its document twice.");
+
+  public static final List<Setting<?>> ALL = List.of(PLACEMENT, INLINE_SIZE, LARGE_WRITE_RATE);
 
   private DocumentSettings() {}
 }

@@ -2,11 +2,15 @@ package io.twofold.document.participant;
 
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 
+import io.twofold.document.json.Edit;
 import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.MessageEncoder;
+import io.twofold.document.store.PreloadableCallback;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloading;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,9 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class IntentProtocol {
   private final DocumentStore store;
+  private final BodyWorker worker;
   private final MessageEncoder encoder = new MessageEncoder();
 
-  IntentProtocol(DocumentStore store) {
+  IntentProtocol(DocumentStore store, BodyWorker worker) {
+    this.worker = worker;
     this.store = store;
   }
 
@@ -30,26 +36,56 @@ final class IntentProtocol {
     ObservedIntent earlier = attempt.intents.get(access.key);
     if (earlier != null && earlier.version() == access.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
-      long baseVersion = earlier.intent().baseVersion();
+      long baseVersion = earlier.baseVersion();
       Intent intent = new Intent(attempt.getId(), baseVersion, access.draft.getEdits());
       verifyIntent(attempt, access, intent, onSettled);
       return;
     }
     Intent intent =
         new Intent(attempt.getId(), access.version, List.copyOf(access.draft.getEdits()));
-    store.compareAndSet(
-        access.key,
-        access.version,
-        List.of(),
-        encoder.encode(intent),
-        version -> {
-          if (version == DocumentStore.CONFLICT) {
-            verifyIntent(attempt, access, intent, onSettled);
-          } else {
-            recordIntent(attempt, access, new ObservedIntent(access.key, version, intent));
-            onSettled.run();
-          }
-        });
+    IntentWrite write = new IntentWrite(attempt, access, intent, onSettled);
+    if (worker.isInline(attempt.writtenBytes)) {
+      write.start(encoder.encode(intent));
+    } else {
+      worker.run(Edit.estimateSize(intent.patch()), intent::toBytes, write::start);
+    }
+  }
+
+  /** The CAS that stores an intent. */
+  private final class IntentWrite extends PreloadableCallback {
+    private final DocumentAttempt attempt;
+    private final Access access;
+    private final Intent intent;
+    private final Runnable onSettled;
+
+    IntentWrite(DocumentAttempt attempt, Access access, Intent intent, Runnable onSettled) {
+      this.attempt = attempt;
+      this.access = access;
+      this.intent = intent;
+      this.onSettled = onSettled;
+    }
+
+    void start(byte[] attachment) {
+      store.compareAndSet(access.key, access.version, List.of(), attachment, this);
+    }
+
+    @Override
+    protected int preload() {
+      return attempt.getId().coordinatorShard()
+          + attempt.accesses.size()
+          + access.key.bytes().length
+          + Preloading.readHeader(onSettled);
+    }
+
+    @Override
+    public void accept(long version) {
+      if (version == DocumentStore.CONFLICT) {
+        verifyIntent(attempt, access, intent, onSettled);
+      } else {
+        recordIntent(attempt, access, new ObservedIntent(access.key, version, intent));
+        onSettled.run();
+      }
+    }
   }
 
   /** Finds out whether a retransmission or another participant has stored the same intent. */
@@ -84,7 +120,7 @@ final class IntentProtocol {
     if (known == null) {
       readAndCommitIntent(token, onDurable);
     } else if (known.version() == token.version()) {
-      applyIntent(token, known.intent(), onDurable);
+      applyIntent(token, known.patch(), onDurable);
     } else {
       abortIntent(token.key(), known.version(), () -> readAndCommitIntent(token, onDurable));
     }
@@ -97,18 +133,18 @@ final class IntentProtocol {
         LINEARIZABLE,
         document -> {
           if (document.version() == token.version()) {
-            applyIntent(token, Intent.decode(document.attachment()), onDurable);
+            applyIntent(token, Intent.decode(document.attachment()).patch(), onDurable);
           } else {
             onDurable.run();
           }
         });
   }
 
-  private void applyIntent(IntentToken token, Intent intent, Runnable onDurable) {
+  private void applyIntent(IntentToken token, List<Edit> patch, Runnable onDurable) {
     store.compareAndSet(
         token.key(),
         token.version(),
-        intent.patch(),
+        patch,
         DocumentStore.NO_ATTACHMENT,
         version -> {
           Invariants.check(version != DocumentStore.INVALID_PATCH, "a prepared patch applies (R9)");

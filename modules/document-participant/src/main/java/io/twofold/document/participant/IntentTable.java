@@ -19,6 +19,11 @@ final class IntentTable {
     return others == null ? null : others.get(key);
   }
 
+  /** Returns the only intent of most attempts. */
+  @Nullable ObservedIntent getFirst() {
+    return first;
+  }
+
   void put(ObservedIntent intent) {
     if (first == null ? others == null : first.key().equals(intent.key())) {
       first = intent;

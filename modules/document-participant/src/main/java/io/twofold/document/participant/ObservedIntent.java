@@ -1,6 +1,12 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.Edit;
 import io.twofold.runtime.ByteKey;
+import java.util.List;
 
-/** An intent, and the key and version of the document that showed it. */
-record ObservedIntent(ByteKey key, long version, Intent intent) {}
+/** The key and version of a document that showed an {@link Intent}, and that intent's contents. */
+record ObservedIntent(ByteKey key, long version, long baseVersion, List<Edit> patch) {
+  ObservedIntent(ByteKey key, long version, Intent intent) {
+    this(key, version, intent.baseVersion(), intent.patch());
+  }
+}

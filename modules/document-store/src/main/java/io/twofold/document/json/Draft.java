@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * the version's text only for what the outline cannot answer.
  */
 public final class Draft {
-  private final List<Edit> edits = new ArrayList<>(1);
+  /** Immutable while it has at most one edit, as it mostly does. */
+  private List<Edit> edits = List.of();
+
   private final boolean isOriginalAbsent;
 
   /** The outline after the edits, or null if it must be derived from {@link #tree}. */
@@ -67,7 +69,7 @@ public final class Draft {
     Outline next =
         outline != null && edit instanceof Edit.Append append ? outline.applyAppend(append) : null;
     if (edit.discardsBody()) {
-      edits.clear();
+      edits = List.of();
       tree = new JsonTree(null);
     }
     if (next == null && !hasBody()) {
@@ -80,7 +82,7 @@ public final class Draft {
       next = outline.recordEdit(edit, getSize());
     }
     outline = next;
-    edits.add(edit);
+    addEdit(edit);
     if (getSize() > Limits.MAX_DOCUMENT_BYTES) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
@@ -93,6 +95,22 @@ public final class Draft {
   /** Returns the compact text at {@code path}, or null. Requires {@link #hasBody}. */
   public byte @Nullable [] read(String path) {
     return getTree().read(path);
+  }
+
+  /** Returns the size of what {@link #read} would return. Requires {@link #hasBody}. */
+  public int measure(String path) {
+    return getTree().measure(path);
+  }
+
+  private void addEdit(Edit edit) {
+    if (edits.isEmpty()) {
+      edits = List.of(edit);
+      return;
+    }
+    if (edits.size() == 1) {
+      edits = new ArrayList<>(edits);
+    }
+    edits.add(edit);
   }
 
   private JsonTree getTree() {

@@ -21,6 +21,9 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
   /** The limit on the total length of all paths but the first. Every append rewrites them. */
   private static final int MAX_PATH_CHARS = 128;
 
+  /** A larger assigned value is not searched for arrays, since that may happen on a loop. */
+  private static final int MAX_SCANNED_VALUE_BYTES = 256 << 10;
+
   /** The location of an array. */
   public record KnownArray(String path, boolean isEmpty) {}
 
@@ -77,7 +80,9 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
       case Edit.Append append -> withAppendedArray(append.path(), newSize);
       case Edit.Assign assign -> {
         List<KnownArray> kept = listArraysOutside(assign.path());
-        collectArrays(assign.value(), 0, assign.path(), kept);
+        if (assign.value().length <= MAX_SCANNED_VALUE_BYTES) {
+          collectArrays(assign.value(), 0, assign.path(), kept);
+        }
         yield new Outline(newSize, kept);
       }
       // Removing an element moves its siblings, and may empty their array.
@@ -95,12 +100,11 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
 
   /** Lists the non-empty array at {@code path} first. */
   Outline withAppendedArray(String path, int newSize) {
-    KnownArray appended = new KnownArray(path, false);
-    if (!arrays.isEmpty() && arrays.getFirst().equals(appended)) {
+    if (!arrays.isEmpty() && !arrays.get(0).isEmpty && arrays.get(0).path.equals(path)) {
       return new Outline(newSize, arrays);
     }
     List<KnownArray> reordered = new ArrayList<>(arrays.size() + 1);
-    reordered.add(appended);
+    reordered.add(new KnownArray(path, false));
     int pathChars = 0;
     for (KnownArray array : arrays) {
       if (!array.path.equals(path)) {

@@ -1,32 +1,37 @@
 package io.twofold.document.store;
 
 import io.twofold.runtime.ByteKey;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
- * The versions of the keys that have no record, which share a fixed number of buckets. Each
- * deletion raises its bucket, so that its key's version does not repeat (R7). They are not stored,
- * since the next leader starts above all of them.
+ * The versions of the keys that have no record. A deletion raises its key's, so that no version
+ * repeats (R7). They are not stored, since the next leader starts above all of them.
+ *
+ * <p>Recent deletions are remembered one by one, and so disturb no reader of another absent key.
+ * When they are too many, the version of all absent keys rises past them.
  */
 public final class AbsentVersions {
-  private static final int BUCKET_COUNT = 1 << 13;
+  private static final int MAX_REMEMBERED_DELETIONS = 48_000;
 
-  private final long[] versions = new long[BUCKET_COUNT];
+  private final Int2LongOpenHashMap versionsByKeyHash = new Int2LongOpenHashMap();
+  private long floorVersion;
+  private long highestVersion;
 
   public AbsentVersions(long firstVersion) {
-    Arrays.fill(versions, firstVersion);
+    floorVersion = firstVersion;
+    highestVersion = firstVersion;
   }
 
   public long get(ByteKey key) {
-    return versions[getBucket(key)];
+    return Math.max(floorVersion, versionsByKeyHash.get(key.hashCode()));
   }
 
   public void raise(ByteKey key, long version) {
-    int bucket = getBucket(key);
-    versions[bucket] = Math.max(versions[bucket], version);
-  }
-
-  private static int getBucket(ByteKey key) {
-    return (key.hashCode() ^ key.hashCode() >>> 16) & (BUCKET_COUNT - 1);
+    highestVersion = Math.max(highestVersion, version);
+    versionsByKeyHash.mergeLong(key.hashCode(), version, Math::max);
+    if (versionsByKeyHash.size() > MAX_REMEMBERED_DELETIONS) {
+      versionsByKeyHash.clear();
+      floorVersion = highestVersion;
+    }
   }
 }

@@ -20,15 +20,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>A {@link Head} exists exactly for the documents that have a body.
- *   <li>The body record is a sequence of edits that, applied to an absent body, give the body.
- *   <li>An {@link Attachment} is a transient record. Its version overrides the head's, so attaching
- *       writes no head.
+ *   <li>The body record is a sequence of edits that, applied to an absent body, give the body. A
+ *       large one alternates between two keyspaces; see {@link BodyRecords}.
+ *   <li>An {@link Attachment} is a record of {@link Attachments}. Its version overrides the head's,
+ *       so attaching writes no head.
  * </ul>
  */
 public final class DocumentFormat {
   public static final byte HEAD_KEYSPACE = 1;
   public static final byte BODY_KEYSPACE = 2;
   public static final byte ATTACHMENT_KEYSPACE = 3;
+
+  static final byte RELOCATED_BODY_KEYSPACE = 6;
 
   /** The key of the shard's format version and latest epoch. */
   static final byte[] EPOCH_KEY = {0};
@@ -39,7 +42,13 @@ public final class DocumentFormat {
   /** Holds no records, only cache entries of an external database's. */
   public static final byte EXTERNAL_CACHE_KEYSPACE = 5;
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+
+  /** Starts the header that {@link BodyRecords} puts before some body records. */
+  static final byte RELOCATION_MARK = (byte) 0x81;
+
+  private static final int ENDS_WITH_APPEND = 1;
+  private static final int IS_RELOCATED = 2;
 
   /** In a body record, an append to the same path as the append before it. */
   private static final int REPEATED_APPEND = 0x80;
@@ -49,27 +58,44 @@ public final class DocumentFormat {
    *
    * @param patchCost estimates the bytes of superseded data and replay work in the body record
    * @param endsWithAppend whether the body record ends with an append to the outline's first array
+   * @param isRelocated whether the body record is in {@link #RELOCATED_BODY_KEYSPACE}
    */
-  record Head(long version, int patchCost, boolean endsWithAppend, Outline outline)
+  record Head(
+      long version, int patchCost, boolean endsWithAppend, boolean isRelocated, Outline outline)
       implements Message {
-    static final Head ABSENT = new Head(0, 0, false, Outline.ABSENT);
+    static final Head ABSENT = new Head(0, 0, false, false, Outline.ABSENT);
 
     static Head decode(byte @Nullable [] bytes, PathCache paths) {
       if (bytes == null) {
         return ABSENT;
       }
       ByteReader reader = new ByteReader(bytes);
+      long version = Versions.decode(reader);
+      int patchCost = reader.readVarintAsInt();
+      int flags = reader.readByte();
       return new Head(
-          Versions.decode(reader),
-          reader.readVarintAsInt(),
-          reader.readBoolean(),
+          version,
+          patchCost,
+          (flags & ENDS_WITH_APPEND) != 0,
+          (flags & IS_RELOCATED) != 0,
           Outline.decode(reader, paths));
     }
 
     @Override
     public void encode(ByteWriter writer) {
       outline.encode(
-          Versions.encode(version, writer).writeVarint(patchCost).writeBoolean(endsWithAppend));
+          Versions.encode(version, writer)
+              .writeVarint(patchCost)
+              .writeByte(
+                  (endsWithAppend ? ENDS_WITH_APPEND : 0) | (isRelocated ? IS_RELOCATED : 0)));
+    }
+
+    Head withRelocation(boolean relocated) {
+      return new Head(version, patchCost, endsWithAppend, relocated, outline);
+    }
+
+    byte getBodyKeyspace() {
+      return isRelocated ? RELOCATED_BODY_KEYSPACE : BODY_KEYSPACE;
     }
 
     @Nullable String getLastAppendPath() {
@@ -105,7 +131,7 @@ public final class DocumentFormat {
 
   /** Returns the records that hold a document with the compact text {@code body} in a new shard. */
   public static List<ReplicatedStore.Entry> encodeDocument(ByteKey key, byte[] body) {
-    Head head = new Head(1, 0, false, Outline.ofText(body));
+    Head head = new Head(1, 0, false, false, Outline.ofText(body));
     return List.of(
         new ReplicatedStore.Entry(toRecordKey(HEAD_KEYSPACE, key), head.toBytes()),
         new ReplicatedStore.Entry(
@@ -116,6 +142,9 @@ public final class DocumentFormat {
   public static JsonTree decodeBody(byte @Nullable [] record) {
     JsonTree body = new JsonTree(null);
     ByteReader reader = new ByteReader(record == null ? new byte[0] : record);
+    if (reader.hasRemaining() && reader.array()[0] == RELOCATION_MARK) {
+      reader.skip(BodyRecords.HEADER_BYTES);
+    }
     String appendPath = "";
     while (reader.hasRemaining()) {
       Edit edit;
@@ -157,9 +186,12 @@ public final class DocumentFormat {
     }
     ByteReader reader = new ByteReader(record);
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw new DecodingException(
-          "document shard has format version " + formatVersion + ", expected " + FORMAT_VERSION);
+          "document shard has format version "
+              + formatVersion
+              + ", expected 1 to "
+              + FORMAT_VERSION);
     }
     return reader.readVarint();
   }

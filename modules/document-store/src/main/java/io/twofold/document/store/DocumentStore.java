@@ -85,4 +85,20 @@ public interface DocumentStore {
   default @Nullable String findOutage() {
     return null;
   }
+
+  /**
+   * Returns whether a get that is called now will normally reflect every compare-and-set that was
+   * called before, even one that is not yet durable. This is a hint, and proves nothing.
+   */
+  default boolean areUpdatesVisible() {
+    return false;
+  }
+
+  /** Loads into the CPU cache what gets of {@code keys} are about to read. */
+  default void preloadForGet(List<ByteKey> keys) {}
+
+  /** Reads what a compare-and-set of {@code key} is about to use, and returns a checksum. */
+  default int preloadForUpdate(ByteKey key) {
+    return 0;
+  }
 }

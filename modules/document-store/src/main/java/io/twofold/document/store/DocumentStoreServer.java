@@ -3,9 +3,11 @@ package io.twofold.document.store;
 import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.Preloading;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -14,6 +16,7 @@ public final class DocumentStoreServer {
   private final DocumentStore store;
   private final MessageBatch results;
   private final PathCache paths = new PathCache();
+  private final Preloading<Call> executor = new Preloading<>(this::preload, this::execute);
 
   /** The caller to which the open batch of results goes. */
   private long resultSessionId;
@@ -46,7 +49,21 @@ public final class DocumentStoreServer {
               batch.readVarint(),
               StoreRequest.decode(MessageBatch.readItem(batch), paths)));
     }
-    calls.forEach(this::execute);
+    executor.handleAll(calls);
+  }
+
+  private int preload(List<Call> calls) {
+    List<ByteKey> readKeys = new ArrayList<>(calls.size());
+    int checksum = 0;
+    for (Call call : calls) {
+      if (call.request instanceof StoreRequest.CompareAndSet update && !update.patch().isEmpty()) {
+        checksum += store.preloadForUpdate(update.key());
+      } else {
+        readKeys.add(call.request.key());
+      }
+    }
+    store.preloadForGet(readKeys);
+    return checksum;
   }
 
   private void execute(Call call) {

@@ -38,9 +38,15 @@ sealed interface PatchResult {
    * Computes the records of {@code version} from those of the version before.
    *
    * @param body null if it has not been read
+   * @param maxSuffixBytes a larger patch rewrites the body record
    */
   static PatchResult compute(
-      Head head, @Nullable JsonTree body, List<Edit> patch, long version, MessageEncoder encoder) {
+      Head head,
+      @Nullable JsonTree body,
+      List<Edit> patch,
+      long version,
+      long maxSuffixBytes,
+      MessageEncoder encoder) {
     Draft draft = new Draft(head.outline());
     if (body != null) {
       draft.loadBody(body);
@@ -54,8 +60,14 @@ sealed interface PatchResult {
     } catch (EditException e) {
       return new Invalid();
     }
-    if (!draft.hasBody()
-        && head.patchCost() > Math.max(MIN_FORCED_REWRITE_COST, head.outline().size())) {
+    boolean isNewBody =
+        !head.outline().exists()
+            || (!patch.isEmpty() && draft.getEdits().getFirst().discardsBody());
+    boolean mustRewrite =
+        !isNewBody
+            && (head.patchCost() > Math.max(MIN_FORCED_REWRITE_COST, head.outline().size())
+                || Edit.estimateSize(patch) > maxSuffixBytes);
+    if (mustRewrite && !draft.hasBody()) {
       return new NeedsBody();
     }
     if (!draft.exists()) {
@@ -63,25 +75,36 @@ sealed interface PatchResult {
     }
     return draft.getEdits().isEmpty()
         ? new Present(
-            new Head(version, head.patchCost(), head.endsWithAppend(), head.outline()), null, false)
-        : encodeDraft(head, draft, version, encoder);
+            new Head(
+                version,
+                head.patchCost(),
+                head.endsWithAppend(),
+                head.isRelocated(),
+                head.outline()),
+            null,
+            false)
+        : encodeDraft(isNewBody ? Head.ABSENT : head, draft, version, mustRewrite, encoder);
   }
 
   /** Appends the draft's edits to the body record, or rewrites it once edits outweigh the body. */
-  private static Present encodeDraft(Head head, Draft draft, long version, MessageEncoder encoder) {
+  private static Present encodeDraft(
+      Head head, Draft draft, long version, boolean mustRewrite, MessageEncoder encoder) {
     List<Edit> edits = draft.getEdits();
-    boolean isNewBody = !head.outline().exists() || edits.getFirst().discardsBody();
-    String lastAppendPath = isNewBody ? null : head.getLastAppendPath();
-    long patchCost = (isNewBody ? 0 : head.patchCost()) + computePatchCost(edits, lastAppendPath);
-    if (patchCost > draft.getSize() / 2 && draft.hasBody()) {
+    String lastAppendPath = head.getLastAppendPath();
+    long patchCost = head.patchCost() + computePatchCost(edits, lastAppendPath);
+    if (mustRewrite || (patchCost > draft.getSize() / 2 && draft.hasBody())) {
       byte[] record = new Edit.Replace(requireNonNull(draft.read(""))).toBytes();
-      return new Present(new Head(version, 0, false, draft.getOutline()), record, false);
+      return new Present(new Head(version, 0, false, false, draft.getOutline()), record, false);
     }
     return new Present(
         new Head(
-            version, (int) patchCost, edits.getLast() instanceof Edit.Append, draft.getOutline()),
+            version,
+            (int) patchCost,
+            edits.getLast() instanceof Edit.Append,
+            head.isRelocated(),
+            draft.getOutline()),
         encoder.encode(writer -> DocumentFormat.encodeEdits(edits, lastAppendPath, writer)),
-        !isNewBody);
+        head.outline().exists());
   }
 
   /** Returns what stored edits cost a reader beyond the document's own text. */

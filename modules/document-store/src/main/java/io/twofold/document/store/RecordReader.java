@@ -1,6 +1,5 @@
 package io.twofold.document.store;
 
-import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
@@ -42,6 +41,10 @@ final class RecordReader {
 
   void onHeadWritten() {
     recentKey = null;
+  }
+
+  @Nullable Head findRecentHead(ByteKey key) {
+    return key.equals(recentKey) ? recentHead : null;
   }
 
   void readHead(ByteKey key, Consumer<Head> callback) {
@@ -114,7 +117,7 @@ final class RecordReader {
             return;
           }
           records.get(
-              toRecordKey(BODY_KEYSPACE, key),
+              toRecordKey(head.getBodyKeyspace(), key),
               record ->
                   readHead(
                       key,

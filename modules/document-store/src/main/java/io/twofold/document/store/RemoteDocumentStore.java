@@ -23,8 +23,10 @@ public final class RemoteDocumentStore implements DocumentStore {
   private static final int POLL_INTERVAL_MS = 25;
   private static final int FIRST_RESEND_DELAY_MS = 200;
   private static final int MAX_RESEND_DELAY_MS = 3_200;
+  private static final int MIN_WRITE_BYTES_PER_MS = 2_000;
   private static final int MAX_PENDING_CALLS = 1 << 13;
   private static final long CONGESTION_REPORT_LIFETIME_MS = 100;
+  private static final int MAX_QUICK_BYTES = 64 << 10;
   private static final long NOT_SENT = -1;
 
   private final EventLoop loop;
@@ -37,6 +39,7 @@ public final class RemoteDocumentStore implements DocumentStore {
       new Long2ObjectLinkedOpenHashMap<>(256);
   private long nextCallNumber;
   private long congestedUntilMs = Long.MIN_VALUE;
+  private int slowUpdateCount;
   private boolean isPollScheduled;
 
   /** Of the last call that was sent only once. A slow leader must not get copies on top. */
@@ -88,9 +91,31 @@ public final class RemoteDocumentStore implements DocumentStore {
       List<Edit> patch,
       byte[] attachment,
       LongConsumer callback) {
+    int slowCount = isQuick(patch) ? 0 : 1;
+    slowUpdateCount += slowCount;
     call(
         new StoreRequest.CompareAndSet(key, expectedVersion, patch, attachment),
-        result -> callback.accept(result.readSignedVarint()));
+        result -> {
+          slowUpdateCount -= slowCount;
+          callback.accept(result.readSignedVarint());
+        });
+  }
+
+  /**
+   * The leader runs calls in order, but later ones pass a patch that waits for a body or worker.
+   */
+  @Override
+  public boolean areUpdatesVisible() {
+    return slowUpdateCount == 0 && hasLeader();
+  }
+
+  private static boolean isQuick(List<Edit> patch) {
+    for (int index = 0; index < patch.size(); index++) {
+      if (!(patch.get(index) instanceof Edit.Append || patch.get(index).discardsBody())) {
+        return false;
+      }
+    }
+    return Edit.estimateSize(patch) <= MAX_QUICK_BYTES;
   }
 
   @Override
@@ -108,6 +133,14 @@ public final class RemoteDocumentStore implements DocumentStore {
 
   private void call(StoreRequest request, Consumer<ByteReader> callback) {
     Call call = new Call(request, callback);
+    if (request instanceof StoreRequest.CompareAndSet update) {
+      call.resendDelayMs +=
+          (int)
+              Math.min(
+                  MAX_RESEND_DELAY_MS - FIRST_RESEND_DELAY_MS,
+                  (update.attachment().length + Edit.estimateSize(update.patch()))
+                      / MIN_WRITE_BYTES_PER_MS);
+    }
     long number = nextCallNumber++;
     pendingCalls.put(number, call);
     if (hasLeader()) {

@@ -1,21 +1,21 @@
 package io.twofold.document.store;
 
-import static io.twofold.document.store.DocumentFormat.ATTACHMENT_KEYSPACE;
-import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
-import io.twofold.document.store.DocumentFormat.Attachment;
+import io.twofold.document.store.Attachments.Attached;
 import io.twofold.document.store.DocumentFormat.Head;
+import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
-import java.util.HashMap;
+import io.twofold.runtime.Countdown;
+import io.twofold.runtime.Preloading;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -26,68 +26,115 @@ import org.jspecify.annotations.Nullable;
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
 public final class ReplicatedDocumentStore implements DocumentStore {
-  /** Sparse, because each other key in a bucket costs a cache miss. */
-  private static final float ATTACHMENTS_LOAD_FACTOR = 0.25f;
-
-  private static final int SCAN_PAGE_RECORDS = 4096;
   private static final int SCAN_PAGE_BYTES = 4 << 20;
 
   private final ReplicatedStore records;
   private final BodyWorker worker;
   private final RecordReader reader;
+  private final BodyRecords bodies;
+  private final Attachments attachments;
+  private final StagedWrites stagedWrites;
+  private final DurabilityQueue<Update> writtenUpdates;
   private final long firstVersion;
   private final AbsentVersions absentVersions;
-  private final Map<ByteKey, Attached> attachments = new HashMap<>(16, ATTACHMENTS_LOAD_FACTOR);
   private final MessageEncoder encoder = new MessageEncoder();
 
-  /**
-   * A document that has an attachment, and so will soon be written again.
-   *
-   * @param version the attachment's
-   * @param head saves that write a lookup, unless the attachment was loaded at the start
-   */
-  private record Attached(long version, byte[] attachment, @Nullable Head head) {}
+  /** The calls of {@link #compareAndSet} that wait for the disk, a worker or their staging. */
+  private int unwrittenUpdateCount;
 
-  private ReplicatedDocumentStore(ReplicatedStore records, BodyWorker worker, long epoch) {
+  /** One call of {@link #compareAndSet}. */
+  private static final class Update {
+    final ByteKey key;
+    final long expectedVersion;
+    final long version;
+    final List<Edit> patch;
+    final byte[] attachment;
+    final LongConsumer callback;
+
+    /** What the patch does to the expected version, once that is known. */
+    @Nullable PatchResult result;
+
+    StagedWrites.@Nullable Write staged;
+
+    Update(
+        ByteKey key,
+        long expectedVersion,
+        long version,
+        List<Edit> patch,
+        byte[] attachment,
+        LongConsumer callback) {
+      this.key = key;
+      this.expectedVersion = expectedVersion;
+      this.version = version;
+      this.patch = patch;
+      this.attachment = attachment;
+      this.callback = callback;
+    }
+  }
+
+  private ReplicatedDocumentStore(
+      ReplicatedStore records, BodyWorker worker, WritePacer pacer, long epoch) {
+    this.records = records;
     this.worker = worker;
     this.reader = new RecordReader(records, worker);
-    this.records = records;
+    this.bodies = new BodyRecords(records);
+    this.attachments = new Attachments(records);
+    this.stagedWrites =
+        new StagedWrites(records, bodies, attachments, pacer, worker.maxInlineBytes());
+    Preloading<Update> callbacks =
+        new Preloading<>(
+            ReplicatedDocumentStore::preloadCallbacks,
+            update -> update.callback.accept(update.version));
+    this.writtenUpdates = new DurabilityQueue<>(records, callbacks::handleAll);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */
   public static void open(
-      ReplicatedStore records, BodyWorker worker, Consumer<DocumentStore> callback) {
+      ReplicatedStore records,
+      BodyWorker worker,
+      WritePacer pacer,
+      Consumer<DocumentStore> callback) {
     records.get(
         DocumentFormat.EPOCH_KEY,
         previous -> {
           long epoch = DocumentFormat.decodeEpoch(previous) + 1;
           records.put(DocumentFormat.EPOCH_KEY, DocumentFormat.encodeEpoch(epoch));
-          ReplicatedDocumentStore store = new ReplicatedDocumentStore(records, worker, epoch);
-          store.loadAttachments(
-              DocumentKeys.MIN_KEY, () -> records.whenDurable(() -> callback.accept(store)));
+          ReplicatedDocumentStore store =
+              new ReplicatedDocumentStore(records, worker, pacer, epoch);
+          Runnable onRecovered =
+              new Countdown(2, () -> records.whenDurable(() -> callback.accept(store)));
+          store.attachments.recover(onRecovered);
+          store.bodies.recover(store.reader, onRecovered);
         });
   }
 
-  private void loadAttachments(ByteKey fromKey, Runnable callback) {
-    scanRecords(
-        ATTACHMENT_KEYSPACE,
-        fromKey,
-        SCAN_PAGE_RECORDS,
-        page -> {
-          ByteKey lastKey = null;
-          for (ReplicatedStore.Entry entry : page) {
-            lastKey = DocumentFormat.toDocumentKey(entry.key());
-            Attachment stored = Attachment.decode(entry.value());
-            attachments.put(lastKey, new Attached(stored.version(), stored.bytes(), null));
-          }
-          if (lastKey == null) {
-            callback.run();
-          } else {
-            loadAttachments(DocumentKeys.getSuccessor(lastKey), callback);
-          }
-        });
+  private static int preloadCallbacks(List<Update> updates) {
+    int checksum = 0;
+    for (Update update : updates) {
+      checksum += Preloading.readHeader(update.callback);
+    }
+    for (Update update : updates) {
+      checksum += update.callback instanceof PreloadableCallback callback ? callback.preload() : 0;
+    }
+    return checksum;
+  }
+
+  @Override
+  public void preloadForGet(List<ByteKey> keys) {
+    List<byte[]> headKeys = new ArrayList<>(keys.size());
+    for (ByteKey key : keys) {
+      headKeys.add(toRecordKey(HEAD_KEYSPACE, key));
+    }
+    records.preload(headKeys);
+  }
+
+  @Override
+  public int preloadForUpdate(ByteKey key) {
+    Attached attached = attachments.find(key);
+    Head head = attached == null ? null : attached.head();
+    return head == null ? 0 : head.outline().size();
   }
 
   @Override
@@ -121,138 +168,162 @@ public final class ReplicatedDocumentStore implements DocumentStore {
       byte[] attachment,
       LongConsumer callback) {
     long version = Math.max(expectedVersion, firstVersion) + 1;
-    compareAndApply(new Update(key, expectedVersion, version, patch, attachment, callback), null);
+    unwrittenUpdateCount++;
+    compareAndApply(new Update(key, expectedVersion, version, patch, attachment, callback));
   }
 
-  private record Update(
-      ByteKey key,
-      long expectedVersion,
-      long version,
-      List<Edit> patch,
-      byte[] attachment,
-      LongConsumer callback) {}
+  @Override
+  public boolean areUpdatesVisible() {
+    return unwrittenUpdateCount == 0;
+  }
 
-  /**
-   * @param result what the patch does to the expected version, or null if that is not yet known
-   */
-  private void compareAndApply(Update update, @Nullable PatchResult result) {
-    Attached attached = attachments.get(update.key);
-    if (attached != null && attached.head != null) {
-      compareAndApply(update, attached.head, result);
+  private void compareAndApply(Update update) {
+    Attached attached = attachments.find(update.key);
+    Head head = attached == null ? reader.findRecentHead(update.key) : attached.head();
+    if (head != null) {
+      compareAndApply(update, head, attached);
     } else {
-      reader.readHead(update.key, head -> compareAndApply(update, head, result));
+      reader.readHead(
+          update.key, read -> compareAndApply(update, read, attachments.find(update.key)));
     }
   }
 
   /** Compares and writes in one loop callback. After any wait, it compares again. */
-  private void compareAndApply(Update update, Head head, @Nullable PatchResult result) {
-    if (getVersion(update.key, head, attachments.get(update.key)) != update.expectedVersion) {
-      update.callback.accept(CONFLICT);
-    } else if (update.patch.isEmpty() && update.attachment.length > 0) {
-      finishUpdate(update, head, head);
-    } else if (result != null) {
-      applyResult(update, head, result);
-    } else {
-      long patchBytes = Edit.estimateSize(update.patch);
-      if (worker.isInline(patchBytes)) {
-        applyResult(
-            update, head, PatchResult.compute(head, null, update.patch, update.version, encoder));
-      } else {
-        worker.run(
-            patchBytes,
-            () -> computeOffLoop(update, head, null),
-            computed -> compareAndApply(update, computed));
-      }
-    }
-  }
-
-  private void applyResult(Update update, Head head, PatchResult result) {
-    ByteKey key = update.key;
-    switch (result) {
-      case PatchResult.Present present -> {
-        writeRecords(key, present);
-        finishUpdate(update, head, present.head());
-      }
-      case PatchResult.Absent _ -> {
-        deleteRecords(key, head, update.version);
-        finishUpdate(update, head, Head.ABSENT);
-      }
-      case PatchResult.NeedsBody _ ->
-          reader.<PatchResult>processBody(
-              key,
-              bodyHead -> body -> computeOffLoop(update, bodyHead, body),
-              computed -> compareAndApply(update, computed));
-      case PatchResult.Invalid _ -> update.callback.accept(INVALID_PATCH);
-    }
-  }
-
-  private static PatchResult computeOffLoop(Update update, Head head, @Nullable JsonTree body) {
-    return PatchResult.compute(head, body, update.patch, update.version, new MessageEncoder());
-  }
-
-  private void writeRecords(ByteKey key, PatchResult.Present result) {
-    byte[] bodyBytes = result.bodyBytes();
-    if (bodyBytes != null && result.isSuffix()) {
-      records.append(toRecordKey(BODY_KEYSPACE, key), bodyBytes);
-    } else if (bodyBytes != null) {
-      records.put(toRecordKey(BODY_KEYSPACE, key), bodyBytes);
-    }
-    records.put(toRecordKey(HEAD_KEYSPACE, key), encoder.encode(result.head()));
-    reader.onHeadWritten();
-  }
-
-  private void deleteRecords(ByteKey key, Head head, long version) {
-    absentVersions.raise(key, version);
-    if (head.outline().exists()) {
-      records.delete(toRecordKey(HEAD_KEYSPACE, key));
-      records.delete(toRecordKey(BODY_KEYSPACE, key));
-      reader.onHeadWritten();
-    }
-  }
-
-  /** Replaces the attachment, and reports the new version once it is durable. */
-  private void finishUpdate(Update update, Head oldHead, Head newHead) {
-    long version = update.version;
-    ByteKey key = update.key;
-    LongConsumer callback = update.callback;
-    if (update.attachment.length > 0) {
-      Attachment attachment = new Attachment(version, update.attachment);
-      attachments.put(key, new Attached(version, update.attachment, newHead));
-      records.putTransient(toRecordKey(ATTACHMENT_KEYSPACE, key), encoder.encode(attachment));
-    } else if (attachments.remove(key) != null) {
-      records.deleteTransient(toRecordKey(ATTACHMENT_KEYSPACE, key));
-    } else if (!oldHead.outline().exists() && !newHead.outline().exists()) {
-      // Nothing was written, so durability alone would not show that the comparison was current.
-      records.confirmLeadership(() -> callback.accept(version));
+  private void compareAndApply(Update update, Head head, @Nullable Attached attached) {
+    if (getVersion(update.key, head, attached) != update.expectedVersion) {
+      failUpdate(update, head, CONFLICT);
       return;
     }
-    records.whenDurable(() -> callback.accept(version));
+    if (update.result == null && (!update.patch.isEmpty() || update.attachment.length == 0)) {
+      long patchBytes = Edit.estimateSize(update.patch);
+      if (!worker.isInline(patchBytes)) {
+        worker.run(
+            patchBytes,
+            () -> computeResult(update, head, null, new MessageEncoder()),
+            result -> resumeUpdate(update, result));
+        return;
+      }
+      update.result = computeResult(update, head, null, encoder);
+    }
+    byte[] bodyRecord =
+        update.result instanceof PatchResult.Present present && !present.isSuffix()
+            ? present.bodyBytes()
+            : null;
+    if (update.result instanceof PatchResult.Invalid) {
+      failUpdate(update, head, INVALID_PATCH);
+    } else if (update.result instanceof PatchResult.NeedsBody) {
+      reader.<PatchResult>processBody(
+          update.key,
+          bodyHead -> body -> computeResult(update, bodyHead, body, new MessageEncoder()),
+          result -> resumeUpdate(update, result));
+    } else if (update.staged == null
+        && (stagedWrites.isLarge(bodyRecord) || stagedWrites.isLarge(update.attachment))) {
+      update.staged =
+          stagedWrites.add(
+              update.key,
+              head,
+              update.version,
+              bodyRecord,
+              update.attachment,
+              () -> compareAndApply(update));
+    } else {
+      writeUpdate(update, head, attached != null);
+    }
+  }
+
+  /** May run on a worker. */
+  private PatchResult computeResult(
+      Update update, Head head, @Nullable JsonTree body, MessageEncoder recordEncoder) {
+    return PatchResult.compute(
+        head,
+        body,
+        update.patch,
+        update.version,
+        stagedWrites.getMaxUnstagedBytes(),
+        recordEncoder);
+  }
+
+  private void resumeUpdate(Update update, PatchResult result) {
+    update.result = result;
+    compareAndApply(update);
+  }
+
+  private void failUpdate(Update update, Head head, long failure) {
+    unwrittenUpdateCount--;
+    if (update.staged != null) {
+      update.staged.finish(head, false);
+    }
+    update.callback.accept(failure);
+  }
+
+  /** Writes the records, and reports the new version once they are durable. */
+  private void writeUpdate(Update update, Head oldHead, boolean wasAttached) {
+    unwrittenUpdateCount--;
+    Head newHead = update.result == null ? oldHead : writeBodyAndHead(update, oldHead);
+    if (wasAttached) {
+      attachments.remove(update.key);
+    }
+    boolean isAttached = update.attachment.length > 0;
+    if (isAttached) {
+      attachments.add(
+          update.key,
+          update.version,
+          update.attachment,
+          newHead,
+          update.staged == null ? LongList.of() : update.staged.attachmentPieces);
+    }
+    if (update.staged != null) {
+      update.staged.finish(newHead, true);
+    }
+    stagedWrites.onVersionChanged(update.key);
+    if (wasAttached || isAttached || oldHead.outline().exists() || newHead.outline().exists()) {
+      writtenUpdates.add(update);
+    } else {
+      // Nothing was written, so durability alone would not show that the comparison was current.
+      records.confirmLeadership(() -> update.callback.accept(update.version));
+    }
+  }
+
+  /** Returns the new head. */
+  private Head writeBodyAndHead(Update update, Head oldHead) {
+    ByteKey key = update.key;
+    reader.onHeadWritten();
+    if (!(update.result instanceof PatchResult.Present result)) {
+      absentVersions.raise(key, update.version);
+      if (oldHead.outline().exists()) {
+        records.delete(toRecordKey(HEAD_KEYSPACE, key));
+        bodies.replace(key, oldHead, null);
+      }
+      return Head.ABSENT;
+    }
+    Head head = result.head();
+    byte[] bodyBytes = result.bodyBytes();
+    if (result.isSuffix()) {
+      bodies.append(key, head, requireNonNull(bodyBytes));
+    } else if (stagedWrites.isLarge(bodyBytes)) {
+      head = head.withRelocation(!oldHead.isRelocated());
+    } else if (bodyBytes != null) {
+      bodies.replace(key, oldHead, bodyBytes);
+    }
+    records.put(toRecordKey(HEAD_KEYSPACE, key), encoder.encode(head));
+    return head;
   }
 
   @Override
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
     if (filter == KeyFilter.WITH_ATTACHMENT) {
-      callback.accept(listAttachedKeys(fromKey, limit));
+      callback.accept(attachments.listKeys(fromKey, limit));
       return;
     }
-    scanRecords(
-        HEAD_KEYSPACE,
-        fromKey,
+    records.scan(
+        toRecordKey(HEAD_KEYSPACE, fromKey),
+        new byte[] {HEAD_KEYSPACE + 1},
         limit,
+        SCAN_PAGE_BYTES,
         page ->
             callback.accept(
                 page.stream().map(entry -> DocumentFormat.toDocumentKey(entry.key())).toList()));
-  }
-
-  private List<ByteKey> listAttachedKeys(ByteKey fromKey, int limit) {
-    NavigableSet<ByteKey> lowestKeys = new TreeSet<>();
-    for (ByteKey key : attachments.keySet()) {
-      if (key.compareTo(fromKey) >= 0 && lowestKeys.add(key) && lowestKeys.size() > limit) {
-        lowestKeys.removeLast();
-      }
-    }
-    return List.copyOf(lowestKeys);
   }
 
   @Override
@@ -260,24 +331,18 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     return records.isCongested();
   }
 
-  private void scanRecords(
-      byte keyspace, ByteKey fromKey, int limit, Consumer<List<ReplicatedStore.Entry>> callback) {
-    byte[] toKey = {(byte) (keyspace + 1)};
-    records.scan(toRecordKey(keyspace, fromKey), toKey, limit, SCAN_PAGE_BYTES, callback);
-  }
-
   private Document toDocument(ByteKey key, Head head) {
-    Attached attached = attachments.get(key);
+    Attached attached = attachments.find(key);
     return new Document(
         getVersion(key, head, attached),
-        attached == null ? NO_ATTACHMENT : attached.attachment,
+        attached == null ? NO_ATTACHMENT : attached.bytes(),
         head.outline(),
         null);
   }
 
   private long getVersion(ByteKey key, Head head, @Nullable Attached attached) {
     if (attached != null) {
-      return attached.version;
+      return attached.version();
     }
     return head.outline().exists() ? head.version() : absentVersions.get(key);
   }

@@ -44,7 +44,9 @@ public abstract class DocumentStoreContract {
 
   /** Returns the implementation under test, for the leader that has {@link #records}. */
   protected DocumentStore openStore(BodyWorker worker) {
-    return await(callback -> ReplicatedDocumentStore.open(records, worker, callback));
+    return await(
+        callback ->
+            ReplicatedDocumentStore.open(records, worker, new WritePacer(1 << 30), callback));
   }
 
   @BeforeEach

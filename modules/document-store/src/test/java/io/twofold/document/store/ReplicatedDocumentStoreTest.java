@@ -91,6 +91,33 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
   }
 
   @Test
+  void abortedCreationsLeaveTheVersionsOfOtherAbsentKeys() {
+    long version = get(KEY, null).version();
+    for (int index = 0; index < 300; index++) {
+      ByteKey key = DocumentKeys.encode(1, "aborted-" + index);
+      compareAndSet(
+          key,
+          compareAndSet(key, get(key, null).version(), new byte[] {1}),
+          DocumentStore.NO_ATTACHMENT);
+    }
+
+    for (int index = 0; index < 300; index++) {
+      assertThat(get(DocumentKeys.encode(1, "absent-" + index), null).version()).isEqualTo(version);
+    }
+  }
+
+  @Test
+  void absentVersionsNeverFallWhenOldDeletionsAreForgotten() {
+    AbsentVersions versions = new AbsentVersions(0);
+    versions.raise(KEY, 7);
+
+    for (int index = 0; index < 100_000; index++) {
+      versions.raise(DocumentKeys.encode(1, "key-" + index), 2);
+      assertThat(versions.get(KEY)).isEqualTo(7);
+    }
+  }
+
+  @Test
   void deletionLeavesNoRecord() {
     compareAndSet(KEY, write(KEY, replace("1")), new byte[] {1});
     write(KEY, new Edit.Delete());
@@ -151,8 +178,8 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
 
   @Test
   void unknownFormatVersionIsRefused() {
-    assertThatThrownBy(() -> DocumentFormat.decodeEpoch(new byte[] {2, 1}))
-        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> DocumentFormat.decodeEpoch(new byte[] {3, 1}))
+        .hasMessageContaining("format version 3");
   }
 
   /** Random patches give the same text, size and failures as a Jackson tree. */

@@ -1,0 +1,178 @@
+package io.twofold.document.store;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.store.DocumentFormat.Attachment;
+import io.twofold.document.store.DocumentFormat.Head;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shard's attachments, all of which are in memory and in a {@link TransientLog}.
+ *
+ * <p>A large attachment's record has no bytes. They are in pieces that were added before it, under
+ * the document's key followed by 0xFF, the version and the piece's offset.
+ */
+final class Attachments {
+  /** Sparse, because each other key in a bucket costs a cache miss. */
+  private static final float LOAD_FACTOR = 0.25f;
+
+  /** No name contains this byte, since names are UTF-8. */
+  private static final byte PIECE_MARK = (byte) 0xFF;
+
+  private static final int PIECE_SUFFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;
+
+  private final TransientLog log;
+  private final Map<ByteKey, Attached> attachedByKey = new HashMap<>(16, LOAD_FACTOR);
+
+  /**
+   * A document that has an attachment, and so will soon be written again.
+   *
+   * @param head saves that write a lookup, unless an earlier leader wrote the attachment
+   */
+  record Attached(
+      long version, byte[] bytes, @Nullable Head head, long handle, LongList pieceHandles) {}
+
+  Attachments(ReplicatedStore records) {
+    log = new TransientLog(records, DocumentFormat.ATTACHMENT_KEYSPACE);
+  }
+
+  /** Returns the attachments that the records of the log hold. */
+  static Map<ByteKey, Attachment> decodeAll(List<Entry> records) {
+    Map<ByteKey, byte[]> values = new LinkedHashMap<>();
+    records.forEach(
+        record -> values.put(DocumentFormat.toDocumentKey(record.key()), record.value()));
+    Map<ByteKey, Attachment> attachments = new LinkedHashMap<>();
+    for (ByteKey key : values.keySet()) {
+      if (!isPieceKey(key)) {
+        attachments.put(key, joinPieces(key, values::get));
+      }
+    }
+    return attachments;
+  }
+
+  /** Loads the attachments, and removes the pieces of unfinished ones. */
+  void recover(Runnable onRecovered) {
+    Map<ByteKey, byte[]> values = new LinkedHashMap<>();
+    Map<ByteKey, Long> unusedHandles = new LinkedHashMap<>();
+    log.recover(
+        (record, handle) -> {
+          ByteKey key = DocumentFormat.toDocumentKey(record.key());
+          values.put(key, record.value());
+          unusedHandles.put(key, handle);
+        },
+        () -> {
+          for (ByteKey key : values.keySet()) {
+            if (!isPieceKey(key)) {
+              restore(key, values, unusedHandles);
+            }
+          }
+          unusedHandles.values().forEach(log::remove);
+          onRecovered.run();
+        });
+  }
+
+  @Nullable Attached find(ByteKey key) {
+    return attachedByKey.get(key);
+  }
+
+  /** Adds the attachment of a document that has none, with all of its pieces if it was staged. */
+  void add(ByteKey key, long version, byte[] bytes, Head head, LongList pieceHandles) {
+    Attachment record =
+        new Attachment(version, pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT);
+    long handle = log.add(writer -> writer.writeRaw(key.bytes()), record);
+    attachedByKey.put(key, new Attached(version, bytes, head, handle, pieceHandles));
+  }
+
+  void remove(ByteKey key) {
+    Attached attached = requireNonNull(attachedByKey.remove(key));
+    log.remove(attached.handle);
+    removePieces(attached.pieceHandles);
+  }
+
+  /** Logs a part of a future attachment, and returns the piece's handle. */
+  long stagePiece(ByteKey key, long version, byte[] bytes, int start, int end) {
+    return log.add(
+        writer -> writer.writeRaw(toPieceKey(key, version, start).bytes()),
+        writer -> writer.writeRaw(bytes, start, end - start));
+  }
+
+  void removePieces(LongList pieceHandles) {
+    for (int index = 0; index < pieceHandles.size(); index++) {
+      log.remove(pieceHandles.getLong(index));
+    }
+  }
+
+  List<ByteKey> listKeys(ByteKey fromKey, int limit) {
+    NavigableSet<ByteKey> lowestKeys = new TreeSet<>();
+    for (ByteKey key : attachedByKey.keySet()) {
+      if (key.compareTo(fromKey) >= 0 && lowestKeys.add(key) && lowestKeys.size() > limit) {
+        lowestKeys.removeLast();
+      }
+    }
+    return List.copyOf(lowestKeys);
+  }
+
+  private void restore(ByteKey key, Map<ByteKey, byte[]> values, Map<ByteKey, Long> unusedHandles) {
+    LongList handles = new LongArrayList();
+    Attachment attachment =
+        joinPieces(
+            key,
+            recordKey -> {
+              Long handle = unusedHandles.remove(recordKey);
+              if (handle != null) {
+                handles.add(handle.longValue());
+              }
+              return values.get(recordKey);
+            });
+    attachedByKey.put(
+        key,
+        new Attached(
+            attachment.version(), attachment.bytes(), null, handles.removeLong(0), handles));
+  }
+
+  /** Looks up the record of {@code key}, and then any pieces in order. */
+  private static Attachment joinPieces(ByteKey key, Function<ByteKey, byte @Nullable []> values) {
+    Attachment record = Attachment.decode(requireNonNull(values.apply(key)));
+    if (record.bytes().length > 0) {
+      return record;
+    }
+    ByteWriter joined = new ByteWriter();
+    for (byte[] piece;
+        (piece = values.apply(toPieceKey(key, record.version(), joined.size()))) != null; ) {
+      joined.writeRaw(piece);
+    }
+    return new Attachment(record.version(), joined.toByteArray());
+  }
+
+  private static ByteKey toPieceKey(ByteKey key, long version, int offset) {
+    return new ByteKey(
+        new ByteWriter()
+            .writeRaw(key.bytes())
+            .writeByte(PIECE_MARK)
+            .writeLong(version)
+            .writeInt(offset)
+            .toByteArray());
+  }
+
+  private static boolean isPieceKey(ByteKey key) {
+    ByteReader name = new ByteReader(key.bytes());
+    name.readVarint();
+    return name.remaining() >= PIECE_SUFFIX_BYTES
+        && key.bytes()[key.bytes().length - PIECE_SUFFIX_BYTES] == PIECE_MARK;
+  }
+}

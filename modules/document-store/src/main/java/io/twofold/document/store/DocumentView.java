@@ -1,0 +1,130 @@
+package io.twofold.document.store;
+
+import static io.twofold.document.store.DocumentFormat.ATTACHMENT_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.RELOCATED_BODY_KEYSPACE;
+import static io.twofold.document.store.DocumentFormat.toDocumentKey;
+import static io.twofold.document.store.DocumentFormat.toRecordKey;
+
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Invariants;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows a shard as if each body and each attachment were one record under its document's key, in
+ * {@link DocumentFormat#BODY_KEYSPACE} and {@link DocumentFormat#ATTACHMENT_KEYSPACE}. A scan must
+ * stay within one keyspace.
+ */
+public final class DocumentView implements ShardView {
+  private final ShardView stored;
+  private @Nullable NavigableMap<ByteKey, byte[]> attachments;
+
+  public DocumentView(ShardView stored) {
+    this.stored = stored;
+  }
+
+  @Override
+  public void scan(
+      byte[] fromKey,
+      byte[] toKey,
+      int maxBytes,
+      Consumer<ShardView.Page> onPage,
+      Consumer<String> onFailure) {
+    switch (fromKey[0]) {
+      case ATTACHMENT_KEYSPACE ->
+          loadAttachments(
+              all ->
+                  onPage.accept(
+                      toPage(all.subMap(new ByteKey(fromKey), new ByteKey(toKey)), maxBytes)),
+              onFailure);
+      case BODY_KEYSPACE ->
+          stored.scan(
+              fromKey,
+              toKey,
+              maxBytes,
+              page -> resolveRelocation(page, onPage, onFailure),
+              onFailure);
+      default -> stored.scan(fromKey, toKey, maxBytes, onPage, onFailure);
+    }
+  }
+
+  @Override
+  public void close() {
+    stored.close();
+  }
+
+  /** Ends a page with its first relocated body, if it has one. */
+  private void resolveRelocation(
+      ShardView.Page page, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    List<Entry> entries =
+        new ArrayList<>(
+            page.entries().stream()
+                .takeWhile(entry -> !BodyRecords.isRelocated(entry.value()))
+                .toList());
+    if (entries.size() == page.entries().size()) {
+      onPage.accept(page);
+      return;
+    }
+    byte[] key = page.entries().get(entries.size()).key();
+    byte[] relocatedKey = toRecordKey(RELOCATED_BODY_KEYSPACE, toDocumentKey(key));
+    stored.scan(
+        relocatedKey,
+        Arrays.copyOf(relocatedKey, relocatedKey.length + 1),
+        Integer.MAX_VALUE,
+        body -> {
+          entries.add(new Entry(key, body.entries().getFirst().value()));
+          onPage.accept(
+              new ShardView.Page(
+                  entries, page.hasMore() || entries.size() < page.entries().size()));
+        },
+        onFailure);
+  }
+
+  private void loadAttachments(
+      Consumer<NavigableMap<ByteKey, byte[]>> callback, Consumer<String> onFailure) {
+    if (attachments != null) {
+      callback.accept(attachments);
+      return;
+    }
+    stored.scan(
+        new byte[] {ATTACHMENT_KEYSPACE},
+        new byte[] {ATTACHMENT_KEYSPACE + 1},
+        Integer.MAX_VALUE,
+        page -> {
+          Invariants.check(!page.hasMore(), "the attachments of a shard fit one page");
+          NavigableMap<ByteKey, byte[]> loaded = new TreeMap<>();
+          Attachments.decodeAll(TransientLog.decodeRecords(ATTACHMENT_KEYSPACE, page.entries()))
+              .forEach(
+                  (key, attachment) ->
+                      loaded.put(
+                          new ByteKey(toRecordKey(ATTACHMENT_KEYSPACE, key)),
+                          attachment.toBytes()));
+          attachments = loaded;
+          callback.accept(loaded);
+        },
+        onFailure);
+  }
+
+  private static ShardView.Page toPage(Map<ByteKey, byte[]> records, int maxBytes) {
+    List<Entry> entries = new ArrayList<>();
+    long byteCount = 0;
+    for (Map.Entry<ByteKey, byte[]> record : records.entrySet()) {
+      if (byteCount > maxBytes) {
+        return new ShardView.Page(entries, true);
+      }
+      entries.add(new Entry(record.getKey().bytes(), record.getValue()));
+      byteCount += record.getKey().bytes().length + record.getValue().length;
+    }
+    return new ShardView.Page(entries, false);
+  }
+}

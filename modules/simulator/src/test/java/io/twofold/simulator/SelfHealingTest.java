@@ -1,5 +1,8 @@
 package io.twofold.simulator;
 
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -333,12 +336,16 @@ class SelfHealingTest {
    * Writes several times the log's retention size, so that the log alone cannot restore a shard.
    */
   private void forceCheckpoints() {
-    String json = "{\"text\":\"" + "x".repeat(1_000) + "\"}";
+    SplittableRandom random = new SplittableRandom(transactionCount);
     for (int i = 0; i < 30; i++) {
-      Reply reply = submit(1, key -> new Operation.DocumentPut("items", "large-" + key, json));
+      Reply reply = submit(1, key -> new Operation.DocumentPut("items", "large-" + key, createIncompressibleJson(random)));
       assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
       world.runFor(100);
     }
+  }
+
+  private static String createIncompressibleJson(SplittableRandom random) {
+    return Arrays.toString(random.longs(50).toArray());
   }
 
   /** Also gives the nodes the newest configuration file. */

@@ -1,8 +1,5 @@
 package io.twofold.simulator;
 
-import java.util.Arrays;
-import java.util.SplittableRandom;
-
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,10 +23,12 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.TopologySettings;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -338,7 +337,12 @@ class SelfHealingTest {
   private void forceCheckpoints() {
     SplittableRandom random = new SplittableRandom(transactionCount);
     for (int i = 0; i < 30; i++) {
-      Reply reply = submit(1, key -> new Operation.DocumentPut("items", "large-" + key, createIncompressibleJson(random)));
+      Reply reply =
+          submit(
+              1,
+              key ->
+                  new Operation.DocumentPut(
+                      "items", "large-" + key, createIncompressibleJson(random)));
       assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
       world.runFor(100);
     }

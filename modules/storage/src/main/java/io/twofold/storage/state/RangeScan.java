@@ -10,6 +10,7 @@ import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.OrderedIndex;
+import io.twofold.storage.memory.Preloader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,6 +25,7 @@ final class RangeScan {
   private static final int MIN_STEP_KEY_COUNT = 16;
   private static final int MAX_STEP_KEY_COUNT = 1024;
   private static final int MAX_STEP_BYTES = 1 << 20;
+  private static final int PRELOAD_COUNT = 32;
 
   /** A key that is stored or changed, with its value in the checkpoint. */
   record Candidate(Key key, byte @Nullable [] storedValue) {}
@@ -35,9 +37,13 @@ final class RangeScan {
 
   private final ScanOrder order;
   private final Page page;
+  private final Preloader preloader = new Preloader(PRELOAD_COUNT);
   private KeyRange remaining;
   private int stepKeyCount;
   private int stepBytes;
+
+  @SuppressWarnings("UnusedVariable") // See Preloader.
+  private long preloadChecksum;
 
   RangeScan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) {
     this.order = order;
@@ -92,6 +98,9 @@ final class RangeScan {
     for (;
         count < step.candidates.size() && !page.isFull() && byteCount <= MAX_STEP_BYTES;
         count++) {
+      if (count % PRELOAD_COUNT == 0) {
+        preloadKeys(step.candidates, count, memtables);
+      }
       Candidate candidate = step.candidates.get(count);
       Lookup lookup = new Lookup(candidate.key);
       for (int i = memtables.size() - 1; i >= 0 && !lookup.isComplete(); i--) {
@@ -111,6 +120,16 @@ final class RangeScan {
     stepKeyCount = Math.min(4 * stepKeyCount, MAX_STEP_KEY_COUNT);
     stepBytes = MAX_STEP_BYTES;
     return false;
+  }
+
+  private void preloadKeys(List<Candidate> candidates, int fromIndex, List<Memtable> memtables) {
+    for (int i = fromIndex; i < Math.min(candidates.size(), fromIndex + PRELOAD_COUNT); i++) {
+      preloader.add(candidates.get(i).key);
+    }
+    for (Memtable memtable : memtables.reversed()) {
+      preloadChecksum += memtable.preload(preloader);
+    }
+    preloader.clear();
   }
 
   /** Returns false if a deleted range hides all that is older than the collected indexes. */

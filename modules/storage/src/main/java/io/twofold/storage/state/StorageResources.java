@@ -9,6 +9,7 @@ import io.twofold.storage.memory.SlabPool;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import net.jpountz.lz4.LZ4Factory;
 
 /** The workers and memory budgets that a node's replicas share. Thread-safe. */
 public final class StorageResources {
@@ -30,6 +31,7 @@ public final class StorageResources {
   private final AtomicInteger cacheCount = new AtomicInteger();
 
   public StorageResources(NodeRuntime runtime, Settings settings) {
+    LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
     scanners = runtime.createWorker("storage-scanner", READER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);

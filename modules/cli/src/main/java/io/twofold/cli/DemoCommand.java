@@ -17,6 +17,7 @@ import picocli.CommandLine.Mixin;
 final class DemoCommand implements Callable<Integer> {
   private static final int WARM_UP_SECONDS = 8;
   private static final int DURATION_SECONDS = 15;
+  private static final int MONGODB_RATE_DIVISOR = 4;
   private static final int VEHICLES_PER_CHECK_IN_PER_SECOND = 20;
 
   @Mixin private OutputOption output;
@@ -24,7 +25,11 @@ final class DemoCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    int rate = MachineSize.detect().getDemoRate();
+    int rate =
+        MachineSize.detect().getDemoRate()
+            / (layout.getDatabases().getUrls().documentStores().isEmpty()
+                ? 1
+                : MONGODB_RATE_DIVISOR);
     System.err.printf(
         "Each check-in updates three rows and appends to a document, in one transaction.%n"
             + "The demo sends %,d a second, and pauses a coordinator while it holds locks.%n",

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import io.twofold.cli.local.DatabaseSetup;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
@@ -47,6 +48,7 @@ final class LocalCommand {
           existing.reconfigure(
               layout.applyTo(existing.isFreshlyRestored() ? layout.applyBasePort(stored) : stored));
     } else {
+      DatabaseSetup.prepareDatabases(urls);
       cluster =
           LocalCluster.create(directory, layout.createLayout(Ports::findFreeRange).createConfig());
     }

@@ -1,8 +1,12 @@
 package io.twofold.mongodb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
@@ -77,6 +81,20 @@ public final class MongoStore implements DocumentDatabases {
     }
   }
 
+  /** Throws {@link TwofoldException} unless a new cluster can restore {@code catalog} there. */
+  public static void checkRestoreTarget(String url, Catalog catalog) {
+    prepareDatabase(url, _ -> false);
+    try (MongoConnection connection = MongoConnection.open(url)) {
+      MongoCollections collections = new MongoCollections(connection, connection.database());
+      runTask(connection, () -> catalog.collections().keySet().forEach(collections::requireUnused));
+    }
+  }
+
+  /** Throws {@link EditException} unless MongoDB can store the compact text {@code json}. */
+  public static void checkDocument(String json) {
+    MongoPatch.encode(List.of(new Edit.Replace(json.getBytes(UTF_8))), 0, null);
+  }
+
   @Override
   public DocumentDatabase getDatabase(ShardId shard) {
     return new MongoShard(
@@ -105,7 +123,9 @@ public final class MongoStore implements DocumentDatabases {
     SchemaChange change = new SchemaChange.CreateCollection(name);
     return runOnAll(
             database -> {
+              // The first call validates the name, and the second one the ownership.
               Catalog.EMPTY.apply(change);
+              database.applyCatalog(Catalog.EMPTY);
               MongoConnection connection = database.getConnection();
               new MongoCollections(connection, connection.getUntimedDatabase()).attach(name);
             })

@@ -50,15 +50,19 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
       Administration.Change request, SchemaChange change) {
     return externalStores
         .checkChange(this::fetchCatalog, change)
-        .thenCompose(
-            _ ->
-                request.applyOnce(
-                    metadata ->
-                        metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change)))))
+        .thenCompose(_ -> commitChange(request, change));
+  }
+
+  private CompletableFuture<Catalog> commitChange(
+      Administration.Change request, SchemaChange change) {
+    return request
+        .applyOnce(
+            metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
         .thenCompose(this::raiseFence)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
 
+  /** A table is then checked like a new one. That check would refuse a collection's documents. */
   private CompletableFuture<Catalog> attach(Administration.Change request, Role role, String name) {
     return fetchCatalog()
         .thenCompose(
@@ -67,7 +71,11 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
                     ? gateway.requireCatalogVersion(catalog.version()).thenApply(_ -> catalog)
                     : externalStores
                         .attach(role, name)
-                        .thenCompose(creation -> recordChange(request, creation)));
+                        .thenCompose(
+                            creation ->
+                                role == Role.ROW
+                                    ? recordChange(request, creation)
+                                    : commitChange(request, creation)));
   }
 
   private CompletableFuture<Catalog> fetchCatalog() {

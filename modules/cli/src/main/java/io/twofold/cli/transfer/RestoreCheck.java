@@ -3,8 +3,10 @@ package io.twofold.cli.transfer;
 import io.twofold.backup.Backup;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.MongoStore;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
@@ -26,6 +28,22 @@ final class RestoreCheck {
           checkRows(backup, database);
         }
       }
+    }
+    for (String url : urls.documentStores()) {
+      MongoStore.checkRestoreTarget(url, backup.getManifest().catalog());
+    }
+    if (!urls.documentStores().isEmpty()) {
+      backup.readDocuments(RestoreCheck::checkDocument);
+    }
+  }
+
+  private static void checkDocument(String collection, String key, String json) {
+    try {
+      MongoStore.checkDocument(json);
+    } catch (EditException e) {
+      throw new CommandException(
+          "cannot restore document '%s' of collection %s: %s"
+              .formatted(key, collection, e.getMessage()));
     }
   }
 

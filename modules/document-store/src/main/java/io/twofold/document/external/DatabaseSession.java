@@ -45,6 +45,10 @@ final class DatabaseSession {
   private static final int MAX_QUEUED_COUNT = 2 * MAX_BATCH_COUNT;
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
   private static final byte[] FENCE_KEY = {DocumentFormat.FENCE_KEYSPACE};
+
+  /** A call costs the database as much as several writes in it, so a busy shard spaces them. */
+  private static final long MIN_BATCH_INTERVAL_MS = 10;
+
   static final long RETRY_DELAY_MS = 100;
 
   /** How a write or a confirmation ended. */
@@ -77,6 +81,7 @@ final class DatabaseSession {
   private long fence;
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
+  private boolean hasConcurrentCallers;
 
   /** Whether a call is running or scheduled. */
   private boolean isBusy = true;
@@ -168,7 +173,12 @@ final class DatabaseSession {
   private void scheduleCalls() {
     if (!isBusy && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty())) {
       isBusy = true;
-      loop.runAtIterationEnd(this::sendReads);
+      long delayMs = hasConcurrentCallers ? lastWriteMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
+      if (delayMs > 0) {
+        loop.schedule(delayMs, this::sendReads);
+      } else {
+        loop.runAtIterationEnd(this::sendReads);
+      }
     }
   }
 
@@ -215,6 +225,7 @@ final class DatabaseSession {
     int confirmationCount = confirmations.size();
     long newFence = issueVersion();
     lastWriteMs = loop.nowMs();
+    hasConcurrentCallers = sentWrites.size() + confirmationCount > 1;
     await(
         database.write(
             collections.getCatalog(),

@@ -1,0 +1,180 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.CommandRun.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
+import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.cli.security.SecretFiles;
+import io.twofold.databases.MongoReplicaSet;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.bson.BsonDocument;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A running node whose documents are in a real MongoDB, reached with TLS and a password. */
+@EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
+@Timeout(180)
+class MongoClusterTest {
+  private static final String PASSWORD = "secret-password";
+  private static final Operation APPEND =
+      new Operation.DocumentAppend("trips", "k", "/a", "2", true);
+  private static final Operation GET = new Operation.DocumentGet("trips", "k", "", false);
+
+  @TempDir static Path sharedDirectory;
+  @AutoClose private static MongoReplicaSet server;
+  @AutoClose private static MongoClient client;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startServer() {
+    run("init", "--dir", sharedDirectory, "--hosts", "127.0.0.1", "--replicas", 1).assertSuccess();
+    server =
+        MongoReplicaSet.start(
+            sharedDirectory,
+            1,
+            "--tlsMode=preferTLS",
+            "--tlsCAFile=" + sharedDirectory.resolve("ca.pem"),
+            "--tlsCertificateKeyFile=" + sharedDirectory.resolve("nodes/127.0.0.1.pem"));
+    client = MongoClients.create(server.getUrl());
+    client
+        .getDatabase("admin")
+        .runCommand(BsonDocument.parse("{createUser: 'app', pwd: '" + PASSWORD + "', roles: []}"));
+  }
+
+  @Test
+  void initKeepsTheUrlOutOfTheConfigurationFile() throws IOException {
+    run("init", "--dir", directory, "--hosts", "a,b,c", "--document-store", getUrl("init"))
+        .assertSuccess();
+
+    assertThat(directory.resolve("cluster.yaml")).content().doesNotContain(PASSWORD);
+    assertThat(SecretFiles.read(directory.resolve(DatabaseUrls.FILE_NAME)))
+        .contains(getUrl("init"));
+  }
+
+  @Test
+  void serverWithAnUntrustedCertificateIsRefused() {
+    String url = server.getUrl() + "?tls=true&timeoutMS=2000";
+    run("local", "start", "--dir", directory, "--document-store", url)
+        .assertFailure("certification path");
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void attachedCollectionServesUntilItsServerIsDownWhileRowsContinue() throws IOException {
+    MongoCollection<BsonDocument> trips = getTrips("attached");
+    trips.insertOne(BsonDocument.parse("{_id: 'k', a: [1]}"));
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("attached"), true)) {
+      String address = cluster.getGrpcAddress();
+      run("collection", "create", "trips", "--connect", address).assertFailure("attach trips");
+      run("collection", "attach", "trips", "--connect", address).assertSuccess();
+      TableSchema table =
+          new TableSchema("t", List.of("k"), List.of(), List.of(Column.of("k", ColumnType.INT64)));
+      cluster.getService().changeSchema(new SchemaChange.CreateTable(table)).join();
+
+      server.members().getFirst().kill();
+      waitUntil(() -> countServingShards(cluster) == 0);
+      Reply refusal = cluster.submit("append", APPEND).join();
+      assertThat(refusal.status()).isEqualTo(Status.RETRY);
+      assertThat(refusal + run("status", "--connect", address).output()).doesNotContain(PASSWORD);
+      cluster.commit("row", new Operation.RowInsert("t", Map.of("k", Value.of(1)), Map.of()));
+
+      server.start();
+      waitUntil(() -> cluster.submit("append", APPEND).join().isCommitted());
+      assertThat(cluster.commit(null, GET).results())
+          .containsExactly(new Result.Document("{\"a\":[1,2]}"));
+      assertThat(trips.countDocuments(BsonDocument.parse("{a: [1, 2]}"))).isOne();
+
+      run("collection", "drop", "trips", "--yes", "--connect", address).assertSuccess();
+      run("collection", "create", "trips", "--connect", address).assertSuccess();
+      assertThat(cluster.commit(null, GET).results()).containsExactly(Result.NONE);
+    }
+  }
+
+  @Test
+  void backupOfTwoDatabasesIsRestoredToAThird() throws IOException {
+    Path backup = directory.resolve("backup");
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("first", "second"), true)) {
+      cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+      for (int key = 0; key < 20; key++) {
+        cluster.commit("put" + key, new Operation.DocumentPut("trips", "" + key, "{}"));
+      }
+      cluster.commit("append", APPEND);
+      run("backup", "--connect", cluster.getGrpcAddress(), "--output", backup).assertSuccess();
+    }
+    assertThat(getTrips("first").countDocuments()).isBetween(1L, 20L);
+
+    restore(backup, writeConfig("second")).assertFailure("belongs to another cluster");
+    Path configFile = writeConfig("third");
+    restore(backup, configFile).assertSuccess();
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
+      assertThat(cluster.commit("append", APPEND).duplicate()).isTrue();
+      assertThat(cluster.commit(null, GET).results())
+          .containsExactly(new Result.Document("{\"a\":[2]}"));
+      waitUntil(() -> getTrips("third").countDocuments() == 21);
+    }
+  }
+
+  private static CommandRun restore(Path backup, Path configFile) {
+    return run(
+        "restore", "--backup", backup, "--config", configFile, "--name", EmbeddedCluster.NODE_NAME);
+  }
+
+  private Path writeConfig(String... databaseNames) throws IOException {
+    DatabaseUrls urls =
+        new DatabaseUrls(
+            List.of(), Stream.of(databaseNames).map(MongoClusterTest::getUrl).toList());
+    Path configFile =
+        EmbeddedCluster.writeConfig(
+            directory.resolve(databaseNames[0]),
+            new ShardCounts(1, 1, 1 + databaseNames.length),
+            urls.addServerCounts(Settings.DEFAULTS));
+    urls.writeBeside(configFile);
+    return configFile;
+  }
+
+  private static long countServingShards(EmbeddedCluster cluster) {
+    return cluster.getService().getStatus().join().shards().stream()
+        .filter(shard -> shard.database() != null && shard.database().isServing())
+        .count();
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    assertThat(Waiting.waitUntil(Duration.ofMinutes(1), condition)).isTrue();
+  }
+
+  private static MongoCollection<BsonDocument> getTrips(String databaseName) {
+    return client.getDatabase(databaseName).getCollection("trips", BsonDocument.class);
+  }
+
+  private static String getUrl(String databaseName) {
+    return server.getUrl(databaseName).replace("//", "//app:" + PASSWORD + "@")
+        + "?authSource=admin&tlsCAFile=%s&tlsCertificateKeyFile=%s"
+            .formatted(
+                sharedDirectory.resolve("ca.pem"), sharedDirectory.resolve("nodes/127.0.0.1.pem"));
+  }
+}

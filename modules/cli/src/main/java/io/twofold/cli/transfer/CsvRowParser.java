@@ -1,19 +1,18 @@
 package io.twofold.cli.transfer;
 
+import static io.twofold.cli.transfer.FieldParser.createError;
+
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
 import org.apache.commons.csv.CSVRecord;
@@ -22,25 +21,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * RFC 4180 rows under a header of column names. An empty field is null in a nullable column and
- * otherwise the column's default, while {@code ""} is the empty string. Empty rows are skipped.
+ * otherwise the column's default, while {@code ""} is the empty string. Empty rows and trailing
+ * separators are skipped.
  */
 final class CsvRowParser implements RecordParser {
-  private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
-  private static final Pattern DECIMAL =
-      Pattern.compile("[+-]?(\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
-  private static final Pattern BOOLEAN = Pattern.compile("true|false", Pattern.CASE_INSENSITIVE);
-
   private final ImportTarget.Table table;
+  private final Dialect dialect;
   private final CSVFormat format;
   private long lineNumber = 1;
 
-  CsvRowParser(ImportTarget.Table table, char delimiter) {
+  /** The first line on which PostgreSQL's mark for null was read as a string, or 0. */
+  private long nullMarkLineNumber;
+
+  private boolean hasEmptyFieldForNull;
+
+  CsvRowParser(ImportTarget.Table table, Dialect dialect) {
     this.table = table;
+    this.dialect = dialect;
     this.format =
         CSVFormat.RFC4180
             .builder()
-            .setDelimiter(delimiter)
-            .setNullString("")
+            .setDelimiter(dialect.delimiter())
+            .setNullString(Objects.requireNonNullElse(dialect.nullText(), ""))
             .setQuoteMode(QuoteMode.ALL_NON_NULL)
             .get();
   }
@@ -48,7 +50,7 @@ final class CsvRowParser implements RecordParser {
   @Override
   public void parseRecords(BufferedReader reader, Consumer<InputRecord> consumer)
       throws IOException {
-    List<Column> header = null;
+    List<Column> header = dialect.columns() == null ? null : table.resolveHeader(dialect.columns());
     CSVParser parser = format.parse(reader);
     for (CSVRecord row : parser) {
       if (!isEmptyRow(row, header)) {
@@ -65,6 +67,10 @@ final class CsvRowParser implements RecordParser {
     if (header == null) {
       throw createError("the file is empty; expected a header of column names");
     }
+    if (nullMarkLineNumber > 0 && !hasEmptyFieldForNull) {
+      lineNumber = nullMarkLineNumber;
+      throw createNullMarkError();
+    }
   }
 
   @Override
@@ -79,28 +85,29 @@ final class CsvRowParser implements RecordParser {
   }
 
   private List<Column> parseHeader(CSVRecord row) {
-    List<Column> header = new ArrayList<>();
-    for (String name : row) {
-      Column column;
-      try {
-        column = table.getColumnIgnoringCase(name == null ? "" : name.strip());
-      } catch (TwofoldException e) {
-        throw createError(
-            e.getMessage()
-                + ". The first line must hold column names, separated by --delimiter '"
-                + format.getDelimiterString()
-                + "'");
-      }
-      if (header.contains(column)) {
-        throw createError("the header names column " + column.name() + " twice");
-      }
-      header.add(column);
+    try {
+      return table.resolveHeader(
+          row.stream().limit(countFields(row)).map(name -> name == null ? "" : name).toList());
+    } catch (TwofoldException e) {
+      throw createError(
+          e.getMessage()
+              + ". The first line must hold column names, separated by --delimiter '"
+              + dialect.delimiter()
+              + "'; for a file without them, use --no-header or --columns");
     }
-    return header;
   }
 
-  private static Map<String, Value> parseRow(List<Column> header, CSVRecord row) {
-    if (row.size() != header.size()) {
+  /** Counts the fields up to the last that is not blank. */
+  private static int countFields(CSVRecord row) {
+    int count = row.size();
+    while (count > 0 && (row.get(count - 1) == null || row.get(count - 1).isBlank())) {
+      count--;
+    }
+    return count;
+  }
+
+  private Map<String, Value> parseRow(List<Column> header, CSVRecord row) {
+    if (row.size() < header.size() || countFields(row) > header.size()) {
       throw createError("the row has " + row.size() + " fields, and the header " + header.size());
     }
     Map<String, Value> values = new LinkedHashMap<>();
@@ -110,52 +117,33 @@ final class CsvRowParser implements RecordParser {
     return values;
   }
 
-  private static Value parseField(Column column, @Nullable String field) {
+  private Value parseField(Column column, @Nullable String field) {
+    hasEmptyFieldForNull |= field == null && column.nullable();
+    if (dialect.nullText() == null && PostgresTextParser.NULL_MARK.equals(field)) {
+      noteNullMark(column);
+    }
     if (field != null && column.type() == ColumnType.STRING) {
       return Value.of(field);
     }
     String text = field == null ? "" : field.strip();
     if (text.isEmpty() && (field == null || column.type() != ColumnType.BYTES)) {
-      return getEmptyFieldValue(column);
+      return FieldParser.getEmptyFieldValue(column);
     }
-    return switch (column.type()) {
-      case INT64 -> parseInteger(column, requireMatch(column, INTEGER, text, "-1234"));
-      case FLOAT64 -> Value.of(Double.parseDouble(requireMatch(column, DECIMAL, text, "-1234.5")));
-      case BOOL -> Value.of(Boolean.parseBoolean(requireMatch(column, BOOLEAN, text, "true")));
-      // RFC 3339 allows a space between the date and the time.
-      case TIMESTAMP -> Value.of(text.replaceFirst("^(\\d{4}-\\d\\d-\\d\\d) ", "$1T"));
-      case STRING, BYTES, DECIMAL, DATE, UUID -> Value.of(text);
-    };
+    return FieldParser.parseField(column, text);
   }
 
-  private static String requireMatch(Column column, Pattern pattern, String text, String example) {
-    if (!pattern.matcher(text).matches()) {
-      throw createError(
-          "column %s expects %s, such as %s, got '%.80s'"
-              .formatted(column.name(), column.type().getLabel(), example, text));
+  /** The mark is a string only in a file that shows that it writes null as an empty field. */
+  private void noteNullMark(Column column) {
+    if (dialect.delimiter() == '\t' || column.type() != ColumnType.STRING) {
+      throw createNullMarkError();
     }
-    return text;
-  }
-
-  private static Value getEmptyFieldValue(Column column) {
-    if (column.nullable()) {
-      return Value.NULL;
-    }
-    if (column.defaultValue() == null && column.type() != ColumnType.STRING) {
-      throw createError("column " + column.name() + " is empty, but NOT NULL with no default");
-    }
-    return Objects.requireNonNullElse(column.defaultValue(), Value.of(""));
-  }
-
-  private static Value parseInteger(Column column, String text) {
-    try {
-      return Value.of(Long.parseLong(text));
-    } catch (NumberFormatException e) {
-      throw createError("value " + text + " of column " + column.name() + " does not fit an int64");
+    if (column.nullable() && nullMarkLineNumber == 0) {
+      nullMarkLineNumber = lineNumber;
     }
   }
 
-  private static TwofoldException createError(String message) {
-    return TwofoldException.invalid(ErrorCode.MALFORMED, message);
+  private static TwofoldException createNullMarkError() {
+    return createError(
+        "\\N may mean null or itself. Use --format postgres-text for the text format of COPY, --null '\\N' for CSV in which it means null, or --null '' to keep it");
   }
 }

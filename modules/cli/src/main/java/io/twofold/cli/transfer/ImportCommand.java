@@ -6,7 +6,6 @@ import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.TABLES;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.ClusterOption;
@@ -19,16 +18,13 @@ import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.SchemaJson;
 import io.twofold.storage.Directories;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,10 +41,6 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init")
 public final class ImportCommand implements Callable<Integer> {
-  private enum Format {
-    CSV,
-    JSONL
-  }
 
   @Mixin private ClusterOption cluster;
 
@@ -66,20 +58,7 @@ public final class ImportCommand implements Callable<Integer> {
       description = "The collection to load lines of {\"key\", \"value\"} into.")
   private @Nullable String collection;
 
-  @Option(
-      names = "--format",
-      paramLabel = "csv|jsonl",
-      description = "Default: csv if the file's name ends in .csv, else jsonl.")
-  private @Nullable Format format;
-
-  @Option(
-      names = "--delimiter",
-      paramLabel = "CHARACTER",
-      description = "The field separator of CSV. Default: a comma.")
-  private char delimiter = ',';
-
-  @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
-  private Charset charset = UTF_8;
+  @Mixin private FormatOptions format;
 
   @Option(
       names = "--replace",
@@ -130,7 +109,7 @@ public final class ImportCommand implements Callable<Integer> {
         client,
         input,
         table != null
-            ? new ImportTarget.Table(catalog, table, replaces)
+            ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser())
             : new ImportTarget.DocumentCollection(catalog, requireNonNull(collection), replaces));
   }
 
@@ -157,7 +136,8 @@ public final class ImportCommand implements Callable<Integer> {
     Catalog catalog = client.await(client.getCatalog());
     List<FileImport> imports = new ArrayList<>();
     for (Map.Entry<String, Path> file : listFiles(TABLES, DATA_SUFFIX).entrySet()) {
-      ImportTarget target = new ImportTarget.Table(catalog, file.getKey(), replaces);
+      ImportTarget target =
+          new ImportTarget.Table(catalog, file.getKey(), replaces, format.createFieldParser());
       imports.add(prepareFile(client, file.getValue(), target));
     }
     for (Map.Entry<String, Path> file : collectionFiles.entrySet()) {
@@ -194,19 +174,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   private FileImport prepareFile(TwofoldClient client, Path path, ImportTarget target)
       throws IOException {
-    boolean isCsv =
-        format == null
-            ? path.toString().toLowerCase(Locale.ROOT).endsWith(".csv")
-            : format == Format.CSV;
-    Supplier<RecordParser> parserFactory;
-    if (!isCsv) {
-      parserFactory = () -> new JsonLinesParser(target);
-    } else if (target instanceof ImportTarget.Table rows) {
-      parserFactory = () -> new CsvRowParser(rows, delimiter);
-    } else {
-      throw new CommandException("documents are imported from JSON Lines, not from CSV");
-    }
-    String options = List.of(isCsv, delimiter, charset.name(), replaces, runId).toString();
-    return FileImport.prepare(client, new InputFile(path, charset, parserFactory), target, options);
+    return FileImport.prepare(
+        client, format.openFile(path, target), target, format.describe(path, replaces, runId));
   }
 }

@@ -14,6 +14,7 @@ import io.twofold.server.json.JsonInput;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,11 +38,13 @@ sealed interface ImportTarget {
     private final Catalog catalog;
     private final Catalog.Table table;
     private final boolean replaces;
+    private final FieldParser fieldParser;
     private final Map<String, Column> columns = new LinkedHashMap<>();
     private final Set<String> keyNames = new HashSet<>();
     private final RowBinder binder = new RowBinder(ONE_SHARD_EACH);
 
-    Table(Catalog catalog, String name, boolean replaces) {
+    Table(Catalog catalog, String name, boolean replaces, FieldParser fieldParser) {
+      this.fieldParser = fieldParser;
       this.catalog = catalog;
       this.table = catalog.getTable(name);
       this.replaces = replaces;
@@ -55,8 +58,28 @@ sealed interface ImportTarget {
       return table.id();
     }
 
+    List<String> listColumnNames() {
+      return List.copyOf(columns.keySet());
+    }
+
+    Set<String> getKeyNames() {
+      return keyNames;
+    }
+
+    /** Returns the columns that a header names, or throws an INVALID {@link TwofoldException}. */
+    List<Column> resolveHeader(List<String> names) {
+      Set<Column> header = new LinkedHashSet<>();
+      for (String name : names) {
+        Column column = getColumnIgnoringCase(name.strip());
+        if (!header.add(column)) {
+          throw FieldParser.createError("the header names column " + column.name() + " twice");
+        }
+      }
+      return List.copyOf(header);
+    }
+
     /** Ignores case unless that makes the name ambiguous. */
-    Column getColumnIgnoringCase(String name) {
+    private Column getColumnIgnoringCase(String name) {
       List<String> matches = columns.keySet().stream().filter(name::equalsIgnoreCase).toList();
       return getColumn(matches.size() == 1 ? matches.getFirst() : name);
     }
@@ -83,13 +106,14 @@ sealed interface ImportTarget {
       row.forEach(
           (name, given) -> {
             Column column = getColumn(name);
-            Value value = column.convert(given);
+            Value normalized = fieldParser.normalize(column, given);
+            Value value = column.convert(normalized);
             if (!column.isWithinBounds(value)) {
               throw TwofoldException.invalid(
                   ErrorCode.BOUND_VIOLATED,
                   "value %s is outside the bounds of column %s".formatted(value.describe(), name));
             }
-            (keyNames.contains(name) ? key : values).put(name, given);
+            (keyNames.contains(name) ? key : values).put(name, normalized);
           });
       String name = table.schema().name();
       return replaces

@@ -25,6 +25,10 @@ record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactor
   private static final char BYTE_ORDER_MARK = '\uFEFF';
 
   InputFile {
+    requireRegularFile(path);
+  }
+
+  static void requireRegularFile(Path path) {
     if (!Files.isRegularFile(path)) {
       throw new CommandException(path + " is not a regular file");
     }

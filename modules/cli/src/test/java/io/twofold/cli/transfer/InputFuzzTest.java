@@ -76,11 +76,15 @@ final class InputFuzzTest {
 
   @Test
   void readsOrRefusesMutatedCsv() throws IOException {
-    ImportTarget.Table table = new ImportTarget.Table(CATALOG, "t", false);
+    ImportTarget.Table table = new ImportTarget.Table(CATALOG, "t", false, new FieldParser(null));
     fuzzImport(
         "id,f,s,b,at\n1,1.5e3,\"a,\"\"b\",AA==,2030-01-01 00:00:00Z\n-2,,,,\n",
         table,
-        () -> new CsvRowParser(table, ','));
+        () -> new CsvRowParser(table, new Dialect(',', null, null)));
+    fuzzImport(
+        "1\t1.5e3\ta\\tb\t\\\\x00\t2030-01-01 00:00:00+00\n-2\t\\N\t\t\\N\t\\N\n",
+        table,
+        () -> new PostgresTextParser(table, new Dialect('\t', null, null), true));
   }
 
   @Test
@@ -90,6 +94,11 @@ final class InputFuzzTest {
         "{\"key\":\"k\",\"value\":{\"a\":[1.5,null]}}\n{\"key\":\"\\u00e9\",\"value\":0}\n",
         target,
         () -> new JsonLinesParser(target));
+    fuzzImport(
+        "[{'_id':{'$oid':'ab'},'a':{'$date':{'$numberLong':'-1'}},'b':{'$binary':{'base64':'AA==','subType':'04'}}}]"
+            .replace('\'', '"'),
+        target,
+        () -> new MongoExportParser(target));
   }
 
   @Test

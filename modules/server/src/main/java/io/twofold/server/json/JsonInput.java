@@ -99,14 +99,17 @@ public final class JsonInput {
           location == null
               ? ""
               : " at line " + location.getLineNr() + ", column " + location.getColumnNr();
-      // Jackson appends hints for programmers, which do not help a caller.
-      String problem =
-          e.getOriginalMessage()
-              .replaceFirst("(?s)( \\(start marker| \\(for \\w+ starting|: enable `).*", "");
-      throw malformed(name + " is not valid JSON" + position + ": " + problem);
+      throw malformed(name + " is not valid JSON" + position + ": " + describeProblem(e));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Returns Jackson's message without its hints for programmers, which do not help a caller. */
+  public static String describeProblem(JsonProcessingException failure) {
+    return failure
+        .getOriginalMessage()
+        .replaceFirst("(?s)( \\(start marker| \\(for \\w+ starting|: enable `).*", "");
   }
 
   public String asString() {

@@ -1,15 +1,24 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -18,6 +27,9 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** An attempt is bound to the tables and collections that it has touched (R24). */
 final class SchemaChangeTest extends ScriptedCluster {
+  private static final SchemaChange MAX_OF_ONE =
+      new SchemaChange.SetBounds(StoreKind.TABLE, "count", null, Value.of(1));
+
   @ParameterizedTest
   @EnumSource
   void stepAfterItsStoreWasRecreatedEndsTheAttempt(StoreKind kind) {
@@ -70,6 +82,45 @@ final class SchemaChangeTest extends ScriptedCluster {
 
     assertThat(call(createCommit(handle, second.increment())).isCommitted()).isTrue();
     assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void attemptThatUsedTheOldBoundsCannotCommit() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.read());
+    waitFor(getGateway().node().cluster().changeSchema(MAX_OF_ONE));
+
+    assertThat(call(createCommit(handle, first.add(5))).status()).isEqualTo(Status.RETRY);
+    assertThat(waitFor(submit(ID, first.add(5))).status()).isEqualTo(Status.ABORTED);
+  }
+
+  @Test
+  void writeBetweenTheCheckAndTheChangeOfBoundsRestoresTheOldOnes() {
+    startCluster(StoreKind.ROWS);
+    Interceptor replication =
+        network.hold(
+            matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
+                .and(envelope -> envelope.payload().length > 200));
+    CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
+    waitUntilCaptured(replication);
+    commit(first.add(5));
+    replication.release();
+
+    assertThatThrownBy(() -> waitFor(change)).hasMessageContaining("is 5, outside the new bounds");
+    commit(first.add(5));
+  }
+
+  @Test
+  void addThatADroppedColumnOvertookIsInvalid() {
+    startCluster(StoreKind.ROWS);
+    Interceptor reads =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    CompletableFuture<Reply> add = submit(ID, first.increment());
+    waitUntilCaptured(reads);
+    cluster.changeSchema(new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
+    reads.release();
+
+    assertThat(waitFor(add).error().code()).isEqualTo(ErrorCode.UNKNOWN_COLUMN);
   }
 
   private void recreateStore() {

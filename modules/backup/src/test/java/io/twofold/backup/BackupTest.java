@@ -1,0 +1,173 @@
+package io.twofold.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.coordinator.Retention;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Checksums;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files of a backup. The simulator tests the cut, and the settling of prepared attempts. */
+class BackupTest {
+  private final FakeCluster cluster = new FakeCluster();
+  @TempDir Path directory;
+
+  @BeforeEach
+  void createTable() {
+    List<Column> columns =
+        Stream.of("id", "first", "second").map(name -> Column.of(name, ColumnType.INT64)).toList();
+    changeSchema(
+        new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), columns)));
+    for (int id = -50; id < 50; id++) {
+      ByteWriter key = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1));
+      KeyCodec.encode(Value.of(id), key);
+      cluster.put(
+          new ShardId(Role.ROW, Math.floorMod(id, 3)),
+          key.toByteArray(),
+          RowCodec.encode(new Value[] {Value.of(1), Value.of(2)}));
+    }
+  }
+
+  @Test
+  void rowsOfAllShardsAndPagesComeBackInKeyOrder() throws IOException {
+    Backup backup = takeBackup();
+
+    assertThat(readRows(backup))
+        .extracting(row -> row.get("id").asLong())
+        .isEqualTo(LongStream.range(-50, 50).boxed().toList());
+    assertThat(backup.getManifest().countEntries(Role.ROW)).isEqualTo(100);
+    assertThat(cluster.openViews).isEmpty();
+  }
+
+  @Test
+  void rowsHaveTheColumnsOfTheCut() throws IOException {
+    changeSchema(new SchemaChange.DropColumn("t", "first"));
+    changeSchema(
+        new SchemaChange.AddColumn("t", Column.ofDecimal("first", 3, 2).withDefault(Value.of(7))));
+    Backup backup = takeBackup();
+
+    assertThat(backup.getManifest().catalog()).isEqualTo(cluster.catalog);
+    assertThat(readRows(backup).getLast())
+        .isEqualTo(
+            Map.of(
+                "id",
+                Value.of(49),
+                "second",
+                Value.of(2),
+                "first",
+                Value.of(new BigDecimal("7.00"))));
+  }
+
+  @Test
+  void rowsOfADroppedTableAreLeftOut() throws IOException {
+    changeSchema(new SchemaChange.DropTable("t"));
+
+    assertThat(readRows(takeBackup())).isEmpty();
+  }
+
+  @Test
+  void outcomesComeWithTheHighestWatermark() throws IOException {
+    for (int index = 0; index < 2; index++) {
+      ShardId shard = new ShardId(Role.COORDINATOR, index);
+      cluster.put(
+          shard,
+          new byte[] {CoordinatorKeys.RETENTION},
+          new Retention.State(9, 5 - index, 0).toBytes());
+      cluster.put(
+          shard,
+          new byte[] {CoordinatorKeys.PERMANENT_OUTCOME, (byte) ('a' + index)},
+          new byte[] {(byte) index});
+    }
+    Backup backup = takeBackup();
+    List<String> outcomes = new ArrayList<>();
+    backup.readOutcomes((id, outcome) -> outcomes.add(id + outcome[0]));
+
+    assertThat(outcomes).containsExactly("a0", "b1");
+    assertThat(backup.getManifest().retention().watermarkMs()).isEqualTo(5);
+  }
+
+  @Test
+  void failedShardLeavesNoFileAndNoView() {
+    cluster.failingShard = new ShardId(Role.ROW, 1);
+
+    assertThatThrownBy(this::takeBackup)
+        .hasMessage("cannot back up shard row-1: the view is closed");
+    assertThat(directory).isEmptyDirectory();
+    assertThat(cluster.openViews).isEmpty();
+  }
+
+  @Test
+  void existingBackupIsNotOverwritten() throws IOException {
+    takeBackup();
+
+    assertThatThrownBy(this::takeBackup).hasMessageContaining("not an empty directory");
+    assertThat(readRows(Backup.open(directory))).hasSize(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "row-2.data"})
+  void everyChangedByteAndEveryTruncationIsDetected(String name) throws IOException {
+    takeBackup();
+    Path file = directory.resolve(name);
+    byte[] original = Files.readAllBytes(file);
+
+    for (int index = 0; index < original.length; index++) {
+      byte[] changed = original.clone();
+      changed[index] ^= 1;
+      for (byte[] damaged : List.of(changed, Arrays.copyOf(original, index))) {
+        Files.write(file, damaged);
+        assertThatThrownBy(() -> Backup.open(directory)).hasMessageContaining(name + " is damaged");
+      }
+    }
+  }
+
+  @Test
+  void laterFormatVersionIsRefused() throws IOException {
+    ByteWriter manifest = new ByteWriter().writeByte(99);
+    manifest.writeInt(Checksums.computeCrc(manifest.array(), 0, 1));
+    Files.write(directory.resolve(Manifest.FILE_NAME), manifest.toByteArray());
+
+    assertThatThrownBy(() -> Backup.open(directory)).hasMessageContaining("has format version 99");
+  }
+
+  private void changeSchema(SchemaChange change) {
+    cluster.catalog = cluster.catalog.apply(change);
+  }
+
+  private Backup takeBackup() throws IOException {
+    BackupWriter.takeBackup(cluster, directory, Runnable::run, (_, _) -> {});
+    return Backup.open(directory);
+  }
+
+  private static List<Map<String, Value>> readRows(Backup backup) throws IOException {
+    List<Map<String, Value>> rows = new ArrayList<>();
+    backup.readRows((_, columns) -> rows.add(columns));
+    return rows;
+  }
+}

@@ -1,0 +1,78 @@
+package io.twofold.backup;
+
+import io.twofold.backup.cut.Cut;
+import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.ShardRequest;
+import io.twofold.backup.cut.ShardResponse;
+import io.twofold.backup.cut.ViewAddress;
+import io.twofold.model.Catalog;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteReader;
+import io.twofold.storage.KeyValue;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Answers a backup's requests from sorted maps, two entries to a page. */
+final class FakeCluster implements UnaryOperator<byte[]> {
+  static final ShardCounts SHARD_COUNTS = new ShardCounts(2, 3, 2);
+  private static final int PAGE_ENTRIES = 2;
+
+  final Set<ShardId> openViews = new HashSet<>();
+  Catalog catalog = Catalog.EMPTY;
+  @Nullable ShardId failingShard;
+  private final Map<ShardId, NavigableMap<byte[], byte[]>> shards = new TreeMap<>();
+
+  FakeCluster() {
+    SHARD_COUNTS
+        .listAllShards()
+        .forEach(shard -> shards.put(shard, new TreeMap<>(Arrays::compareUnsigned)));
+    shards.remove(ShardId.METADATA);
+  }
+
+  void put(ShardId shard, byte[] key, byte[] value) {
+    shards.get(shard).put(key, value);
+  }
+
+  @Override
+  public byte[] apply(byte[] message) {
+    return switch (DriverRequest.decode(new ByteReader(message))) {
+      case DriverRequest.TakeCut _ -> {
+        openViews.addAll(shards.keySet());
+        List<ViewAddress> views =
+            shards.keySet().stream().map(shard -> new ViewAddress(shard, 0, 0)).toList();
+        yield new Cut(1, 1_000, catalog, views).toBytes();
+      }
+      case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();
+      case DriverRequest.Broadcast broadcast -> {
+        broadcast.views().forEach(view -> answer(view.shard(), broadcast.request()));
+        yield new byte[0];
+      }
+      default -> throw new AssertionError("a backup only reads");
+    };
+  }
+
+  private ShardResponse answer(ShardId shard, ShardRequest request) {
+    if (request.kind() == ShardRequest.Kind.CLOSE) {
+      openViews.remove(shard);
+    }
+    if (shard.equals(failingShard) || !openViews.contains(shard)) {
+      return new ShardResponse("the view is closed", 0, List.of(), false);
+    }
+    Map<byte[], byte[]> range =
+        shards.get(shard).subMap(request.range().from(), request.range().to());
+    List<KeyValue> page =
+        range.entrySet().stream()
+            .limit(PAGE_ENTRIES)
+            .map(entry -> new KeyValue(entry.getKey(), entry.getValue()))
+            .toList();
+    return new ShardResponse(null, 0, page, range.size() > PAGE_ENTRIES);
+  }
+}

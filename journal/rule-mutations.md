@@ -147,6 +147,18 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R19 | Ignore a checkpoint's format version | `CheckpointHeader` | `CheckpointHeaderTest.refusesAnUnknownFormatVersion` (added) |
 | R19 | Ignore a snapshot chunk's checksum | `SnapshotChunk` | `SnapshotTest.damagedChunkIsRefused` |
 | R19 | Store a checkpoint with the previous applied index | `CheckpointTask` | `ReplicatedStoreModelTest.storeMatchesSortedMap` |
+| R24 | Do not recognize a request id | `Administration` | `DelayedChangeTest.dropWithATokenAppliesOnceAndNeverLate` |
+| R24 | Apply a change that a later one overtook | `Administration` | `DelayedChangeTest.delayedDrainLeavesANodeThatWasReturnedToService` |
+| R24 | Accept a token that is older than the change log | `Administration` | `DelayedChangeTest.changeOlderThanTheLogIsNotApplied` |
+| R24 | Let a delayed vouch cover a later start | `Administration` | `DelayedChangeTest.delayedVouchDoesNotCoverALaterStart` |
+| R24 | Do not notice a pause | `ArrivalState` | `DelayedChangeTest.dropThatWaitedInAPausedNodeSparesTheRecreatedStore` |
+| R24 | Decide a one-shot transaction below the fence | `OneShotTransaction` | `SchemaChangeTest.preparedOneShotRunsAgainOnTheRecreatedStore` |
+| R24 | Continue an attempt whose table was dropped | `CatalogFence` | `SchemaChangeTest.stepAfterItsStoreWasRecreatedEndsTheAttempt` |
+| R24 | Continue an attempt whose table was altered | `Catalog` | `SchemaChangeTest.attemptThatUsedTheOldBoundsCannotCommit` |
+| R24 | Import no outcomes | `ImportCommand` | `BackupCommandsTest.resentIdIsADuplicateAfterEachImportWhateverTheTableIds` |
+| R24 | Compare an imported fingerprint under the new table ids only | `Gateway` | The same |
+| R24 | Export the ids of an earlier import | `OutcomeFiles` | The same |
+| R24 | Import no watermark | `OutcomeImporter` | `BackupCommandsTest.idThatHadExpiredStaysExpiredAfterAnImport` |
 | R25 | Commit when the body returns, whatever failed in it | `TransactionRunner` | `TransactionRunnerTest.invalidCommitIsNotFollowedByAnEmptyOne` |
 | R25 | A successful step clears an earlier failure | `client.Transaction` | `TransactionRunnerTest.invalidStepThatTheBodyCatchesPreventsTheImplicitCommit` |
 | R25 | A step that throws before it is sent is no failure | `client.Transaction` | `TransactionRunnerTest.stepThatThrowsBeforeItIsSentPreventsTheImplicitCommit` |

@@ -84,7 +84,7 @@ final class PostgresTextParser implements RecordParser {
   private static void requireUnambiguous(String field) {
     if (field.startsWith("\"") || (field.contains("\\") && !field.equals(NULL_MARK))) {
       throw createError(
-          ("field '%.80s' reads differently in a file from PostgreSQL (--format postgres-text) and one from a spreadsheet (--format csv)")
+          "field '%.80s' reads differently in a file from PostgreSQL (--format postgres-text) and one from a spreadsheet (--format csv)"
               .formatted(field));
     }
   }

@@ -1,5 +1,6 @@
 package io.twofold.coordinator;
 
+import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.model.ShardId;
 import java.util.List;
 
@@ -8,8 +9,10 @@ final class ResendTimer {
   /** The age below which a request needs no resend, so that a tick need not visit it. */
   static final int MIN_AGE_MS = 75;
 
-  private static final int FIRST_DELAY_MS = 200;
-  private static final int MAX_DELAY_MS = 1_600;
+  /** Only a broken connection loses a request. A late reply usually means an overloaded leader. */
+private static final int FIRST_DELAY_MS = 500;
+
+private static final int MAX_DELAY_MS = 1_600;
 
   private long sentAtMs;
   private int delayMs = FIRST_DELAY_MS;
@@ -20,16 +23,14 @@ final class ResendTimer {
 
   /** Returns whether the requests to {@code participants} are due. If so, the timer restarts. */
   boolean restartIfDue(ParticipantLinks links, List<ShardId> participants) {
-    boolean hasNewLeader = false;
+    boolean hasNewLeader = false; boolean areAllElecting = true;
     for (ShardId participant : participants) {
-      hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs);
-    }
-    if (!hasNewLeader && links.nowMs() - sentAtMs < delayMs) {
+      hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs); areAllElecting &= links.getAvailability(participant) == Availability.ELECTING; } if (!hasNewLeader && (areAllElecting || links.nowMs() - sentAtMs < delayMs)) {
       return false;
     }
-    // A new leader is announced just before it has recovered and serves.
-    delayMs = hasNewLeader ? Coordinator.TICK_MS : Math.min(2 * delayMs, MAX_DELAY_MS);
-    sentAtMs = links.nowMs();
+    delayMs = hasNewLeader ? FIRST_DELAY_MS : Math.min(2 * delayMs, MAX_DELAY_MS);
+    // After the leader changes of this tick, so that each causes one resend.
+sentAtMs = links.nowMs() + 1;
     return true;
   }
 }

@@ -27,7 +27,7 @@ final class LeadershipPolicy {
   private static final int WARM_UP_SLOWDOWN = 3;
 
   /** For this long after its start a leader is no warmer than the preferred one. */
-  private static final int START_UP_MS = 10_000;
+  private static final int START_UP_MS = 15_000;
 
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
   private static final int DEGRADED_CAMPAIGN_DELAY_TIMEOUTS = 4;
@@ -92,12 +92,13 @@ final class LeadershipPolicy {
 
   /**
    * A replica lets a better candidate go first. It also tolerates a longer stall of a leader that
-   * has just inherited a failed voter's load, since deposing it would put all load on one node.
+   * has just inherited a failed voter's load, since deposing it would put all load on one node. While it is starting up, it would lead no better than a stalled leader.
    */
   private int computeCampaignDelay(RaftStatus status) {
     int ownRating = rateCandidate(loop.nodeId());
     boolean isFollowing = lastLeaderNodeId >= 0 && lastLeaderNodeId != loop.nodeId();
-    int timeoutCount = 0;
+    if (isFollowing && isStartingUp()) { return DEGRADED_CAMPAIGN_DELAY_TIMEOUTS; }
+int timeoutCount = 0;
     for (int nodeId : status.voters()) {
       int rating = rateCandidate(nodeId);
       if (rating == 0 && isFollowing && nodeId != lastLeaderNodeId) {
@@ -118,7 +119,7 @@ final class LeadershipPolicy {
 
   /**
    * The first successor takes over, provided that the leader is the only voter with a fault. After
-   * a second fault, a slow leader is more likely overloaded, and its load would overwhelm the
+   * a second fault or a restart, a slow leader is more likely overloaded, and its load would overwhelm the
    * successor too.
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
@@ -129,7 +130,7 @@ final class LeadershipPolicy {
         leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList();
     if (successors.size() > 1
         && successors.getFirst() == loop.nodeId()
-        && successors.stream().allMatch(topology::canLead)) {
+        && successors.stream().allMatch(topology::canLead) && successors.stream().allMatch(topology.getLinks()::isStable)) {
       nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
       raft.takeOverLeadership();
     }
@@ -149,15 +150,16 @@ final class LeadershipPolicy {
     }
     boolean isSlowed = returnProgressMs >= RETURN_DELAY_MS && topology.isWarmingUp(nodeId);
     returnProgressMs += POLL_INTERVAL_MS / (isSlowed ? WARM_UP_SLOWDOWN : 1);
-    boolean isCold = loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId());
-    if ((isCold || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
+    if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
         && !wouldOverload(nodeId)) {
       returnProgressMs = 0;
       raft.transferLeadership(nodeId);
     }
   }
 
-  private int findPreferredReadyNode(RaftStatus status) {
+  private boolean isStartingUp() { return loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId()); }
+
+private int findPreferredReadyNode(RaftStatus status) {
     for (int nodeId : leaderOrder) {
       if (nodeId == loop.nodeId()
           || (status.caughtUpNodeIds().contains(nodeId) && topology.canLead(nodeId))) {

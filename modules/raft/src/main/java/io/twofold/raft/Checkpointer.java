@@ -10,7 +10,14 @@ final class Checkpointer {
 
   private static final long MAX_STAGGER_MS = 10_000;
 
-  private static final int NOT_SCHEDULED = -1;
+  /**
+ * A restart replays the log since the checkpoint. At a low write rate that log has many small entries and would take longest, so a busy group also checkpoints after one to two such intervals.
+ */
+private static final long REPLAY_INTERVAL_MS = 15_000;
+
+private static final long MIN_REPLAY_ENTRY_COUNT = 2_000;
+
+private static final int NOT_SCHEDULED = -1;
 
   private final ReplicaState state;
   private final StateMachine stateMachine;
@@ -19,13 +26,14 @@ final class Checkpointer {
   private long releasedIndex;
   private int ticksUntilCheckpoint = NOT_SCHEDULED;
   private long ticksSinceCheckpoint;
-  private boolean inProgress;
+  private long maxReplayTicks;
+private boolean inProgress;
 
   Checkpointer(ReplicaState state, StateMachine stateMachine, Applier applier) {
     this.state = state;
     this.stateMachine = stateMachine;
     this.applier = applier;
-    this.checkpointIndex = applier.getAppliedIndex();
+    this.checkpointIndex = applier.getAppliedIndex(); this.maxReplayTicks = drawMaxReplayTicks();
   }
 
   boolean isInProgress() {
@@ -39,7 +47,8 @@ final class Checkpointer {
     if (inProgress || appliedIndex == checkpointIndex) {
       return;
     }
-    if (stateMachine.needsCheckpoint() || isLogRequestDue()) {
+    boolean isReplayLong = ticksSinceCheckpoint >= maxReplayTicks && appliedIndex - checkpointIndex >= MIN_REPLAY_ENTRY_COUNT;
+if (stateMachine.needsCheckpoint() || isReplayLong || isLogRequestDue()) {
       startCheckpoint(appliedIndex);
     }
   }
@@ -76,9 +85,11 @@ final class Checkpointer {
         || state.log.isReclamationOverdue();
   }
 
-  private void startCheckpoint(long index) {
+  private long drawMaxReplayTicks() { return state.timing.toTicks(state.loop.random().nextLong(REPLAY_INTERVAL_MS, 2 * REPLAY_INTERVAL_MS)); }
+
+private void startCheckpoint(long index) {
     inProgress = true;
-    ticksSinceCheckpoint = 0;
+    ticksSinceCheckpoint = 0; maxReplayTicks = drawMaxReplayTicks();
     ticksUntilCheckpoint = NOT_SCHEDULED;
     state.counters.checkpoints().increment();
     CheckpointMetadata metadata =

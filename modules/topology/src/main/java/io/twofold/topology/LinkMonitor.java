@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.ConcurrentHashMap;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +35,10 @@ public final class LinkMonitor {
   /** For this long a returning node, and not the last peer that it reaches, covers its links. */
   private static final int SUSPICION_INTERVALS = 30;
 
-  private final EventLoop loop;
+  /** For this long after its start or an impairment, a node may be short of processor time. */
+private static final int UNSTABLE_INTERVALS = 150;
+
+private final EventLoop loop;
   private final int address;
   private final Map<Integer, NodeConfig> nodes = new TreeMap<>();
   private final Map<Integer, Link> links = new TreeMap<>();
@@ -42,7 +47,8 @@ public final class LinkMonitor {
   private final Map<Integer, Integer> coverDurations = new TreeMap<>();
 
   private final Map<Integer, Long> suspicionEndIntervals = new TreeMap<>();
-  private long interval;
+  private final Map<Integer, Long> lastImpairedIntervals = new ConcurrentHashMap<>();
+private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
   private volatile boolean isCutOff;
 
@@ -58,7 +64,10 @@ public final class LinkMonitor {
     return impairedNodeIds.contains(nodeId);
   }
 
-  /** Returns whether the local node is impaired by cut links, and not by slowness. Thread-safe. */
+  /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
+public boolean isStable(int nodeId) { return intervalCount.get() - lastImpairedIntervals.getOrDefault(nodeId, 0L) >= UNSTABLE_INTERVALS; }
+
+/** Returns whether the local node is impaired by cut links, and not by slowness. Thread-safe. */
   public boolean isCutOff() {
     return isCutOff;
   }
@@ -72,7 +81,7 @@ public final class LinkMonitor {
   }
 
   void onHeartbeatInterval() {
-    interval++;
+    intervalCount.incrementAndGet();
     long medianRoundTripMs =
         computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
@@ -135,13 +144,14 @@ public final class LinkMonitor {
   }
 
   private Set<Integer> findImpairedNodes(ImpairedLinks graph) {
-    suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
+    long interval = intervalCount.get();
+suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
     Set<Integer> cover = graph.findCover(suspicionEndIntervals.keySet());
     coverDurations.keySet().retainAll(cover);
     Set<Integer> verdict = new TreeSet<>();
     for (int nodeId : cover) {
       if (coverDurations.merge(nodeId, 1, Integer::sum) >= VERDICT_DELAY_INTERVALS) {
-        verdict.add(nodeId);
+        verdict.add(nodeId); lastImpairedIntervals.put(nodeId, interval);
       }
     }
     // Only a node's own share renews a suspicion, so all nodes converge on the same cover.

@@ -101,13 +101,13 @@ public final class ParticipantServer<A extends Attempt> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(inspector.inspect(attempts.getAll()))));
-    MessageHandler handler =
+    EarlyRequests earlyRequests = new EarlyRequests(loop, () -> context.catalog().get().version(), this::onRequest);
+MessageHandler handler =
         new GroupingHandler<>(
             loop,
             ParticipantRequest::decode,
-            new RequestPreloader<>(attempts, participant)::preload,
-            this::onRequest);
-    participant.recover(() -> loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler));
+            new RequestPreloader<>(attempts, participant)::preload, earlyRequests);
+    loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler); participant.recover(earlyRequests::onRecovered);
   }
 
   /** Frees the server's gauge and memory. To be called when the host's term ends. */
@@ -180,9 +180,6 @@ public final class ParticipantServer<A extends Attempt> {
   }
 
   private void onExecute(int senderNodeId, Execute request) {
-    if (request.catalogVersion() > context.catalog().get().version()) {
-      return;
-    }
     AttemptId id = request.attempt();
     A known = attempts.find(id);
     if (known != null && handleRepeatedRequest(known, senderNodeId, request.requestNumber())) {

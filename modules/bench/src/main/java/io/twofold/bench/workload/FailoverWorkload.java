@@ -11,7 +11,7 @@ import java.util.Locale;
 import java.util.Map;
 
 /**
- * Check-ins while one node is paused, killed or isolated. The fault begins a sixth into the
+ * Check-ins while one node has a fault. The fault begins a sixth into the
  * measured window and lasts 20 s, or half of the window if that is shorter.
  */
 public final class FailoverWorkload implements Workload {
@@ -80,7 +80,9 @@ public final class FailoverWorkload implements Workload {
         NodeProcesses nodes = getLocalNodes(run);
         yield new FaultActions(() -> nodes.partition(List.of(name)), nodes::healNetwork);
       }
-      case EXTERNAL -> new FaultActions(() -> {}, () -> {});
+      case CUT -> { NodeProcesses nodes = getLocalNodes(run); List<String> peerNames = run.listNodesOfOtherRoles(name); yield new FaultActions(() -> nodes.cutLinks(name, peerNames), nodes::healNetwork); }
+case RESTART -> { NodeProcesses nodes = getLocalNodes(run); yield new FaultActions(() -> nodes.stop(name), () -> nodes.start(name)); }
+case EXTERNAL -> new FaultActions(() -> {}, () -> {});
     };
   }
 

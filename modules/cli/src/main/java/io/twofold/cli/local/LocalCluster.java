@@ -224,7 +224,7 @@ public final class LocalCluster implements NodeProcesses {
     getNode(nodeName).start(machine.listJavaOptions(nodeCount), nodeOptions);
   }
 
-  /** Stops a node gracefully. */
+  @Override
   public void stop(String nodeName) {
     findProcess(nodeName).ifPresent(ProcessHandle::destroy);
     getNode(nodeName).awaitExit();
@@ -264,7 +264,9 @@ public final class LocalCluster implements NodeProcesses {
     otherSide.forEach(name -> blockMessages(name, side));
   }
 
-  @Override
+  @Override public void cutLinks(String nodeName, List<String> peerNames) { peerNames.forEach(name -> blockMessages(name, List.of(nodeName))); blockMessages(nodeName, peerNames); }
+
+@Override
   public void healNetwork() {
     partition(List.of());
   }

@@ -103,7 +103,8 @@ public final class FaultInjector {
       case ISOLATE -> runFault(() -> cluster.partition(List.of(nodeName)), cluster::healNetwork);
       case MUTE -> runFault(() -> cluster.blockMessages(nodeName, nodeNames), cluster::healNetwork);
       case PARTITION -> runFault(() -> cluster.partition(chooseSide()), cluster::healNetwork);
-      case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
+      case CUT -> runFault(() -> cluster.cutLinks(nodeName, chooseSide()), cluster::healNetwork);
+case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
       case OLD_DISK -> restoreOldDisk(nodeName);
       default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }

@@ -37,10 +37,10 @@ public record BenchmarkOptions(
     PAUSE,
     KILL,
     ISOLATE,
-/** The node reaches only the nodes that have the same roles, and so its replicas. */
-CUT,
-/** A graceful stop, as in a rolling restart. */
-RESTART,
+    /** The node reaches only the nodes that have the same roles, and so its replicas. */
+    CUT,
+    /** A graceful stop, as in a rolling restart. */
+    RESTART,
     /** The benchmark only measures; something else injects a fault when it would. */
     EXTERNAL
   }

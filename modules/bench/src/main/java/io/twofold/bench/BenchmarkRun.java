@@ -109,6 +109,20 @@ public final class BenchmarkRun {
     return nodes.stream().filter(node -> node.roles().contains(Role.COORDINATOR)).toList();
   }
 
+  /** Returns the names of the nodes whose roles differ from those of {@code nodeName}. */
+  public List<String> listNodesOfOtherRoles(String nodeName) {
+    List<Role> roles =
+        nodes.stream()
+            .filter(node -> node.name().equals(nodeName))
+            .findFirst()
+            .orElseThrow(() -> new IllegalArgumentException("no node is named " + nodeName))
+            .roles();
+    return nodes.stream()
+        .filter(node -> !node.roles().equals(roles))
+        .map(ClusterStatus.NodeStatus::name)
+        .toList();
+  }
+
   /** Returns the CPU time that the nodes have used, or 0 if they run on other machines. */
   public long sampleNodeCpuMicros() {
     return nodes.stream()

@@ -14,16 +14,16 @@ public interface NodeProcesses {
 
   void kill(String nodeName);
 
-/** Stops the node gracefully. */
-void stop(String nodeName);
+  /** Stops the node gracefully. */
+  void stop(String nodeName);
 
   /** Drops all messages between the nodes of {@code side} and the others. Clients reach both. */
   void partition(List<String> side);
 
   /** Drops all messages between one node and {@code peerNames}. Both still reach the others. */
-void cutLinks(String nodeName, List<String> peerNames);
+  void cutLinks(String nodeName, List<String> peerNames);
 
-void healNetwork();
+  void healNetwork();
 
   /** Starts the node unless it is running. */
   void start(String nodeName);

@@ -1,7 +1,7 @@
 package io.twofold.coordinator;
 
-import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.model.ShardId;
+import io.twofold.replication.ShardRouter.Availability;
 import java.util.List;
 
 /** Decides when unanswered requests are resent: at once to a new leader, else with backoff. */
@@ -10,9 +10,9 @@ final class ResendTimer {
   static final int MIN_AGE_MS = 75;
 
   /** Only a broken connection loses a request. A late reply usually means an overloaded leader. */
-private static final int FIRST_DELAY_MS = 500;
+  private static final int FIRST_DELAY_MS = 500;
 
-private static final int MAX_DELAY_MS = 1_600;
+  private static final int MAX_DELAY_MS = 1_600;
 
   private long sentAtMs;
   private int delayMs = FIRST_DELAY_MS;
@@ -23,14 +23,18 @@ private static final int MAX_DELAY_MS = 1_600;
 
   /** Returns whether the requests to {@code participants} are due. If so, the timer restarts. */
   boolean restartIfDue(ParticipantLinks links, List<ShardId> participants) {
-    boolean hasNewLeader = false; boolean areAllElecting = true;
+    boolean hasNewLeader = false;
+    boolean areAllElecting = true;
     for (ShardId participant : participants) {
-      hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs); areAllElecting &= links.getAvailability(participant) == Availability.ELECTING; } if (!hasNewLeader && (areAllElecting || links.nowMs() - sentAtMs < delayMs)) {
+      hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs);
+      areAllElecting &= links.getAvailability(participant) == Availability.ELECTING;
+    }
+    if (!hasNewLeader && (areAllElecting || links.nowMs() - sentAtMs < delayMs)) {
       return false;
     }
     delayMs = hasNewLeader ? FIRST_DELAY_MS : Math.min(2 * delayMs, MAX_DELAY_MS);
     // After the leader changes of this tick, so that each causes one resend.
-sentAtMs = links.nowMs() + 1;
+    sentAtMs = links.nowMs() + 1;
     return true;
   }
 }

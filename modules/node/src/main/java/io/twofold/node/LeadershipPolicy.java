@@ -30,7 +30,8 @@ final class LeadershipPolicy {
   private static final int START_UP_MS = 15_000;
 
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
-  private static final int DEGRADED_CAMPAIGN_DELAY_TIMEOUTS = 4;
+  private static final int MAX_CAMPAIGN_DELAY_TIMEOUTS = 4;
+  private static final int ROUND_TRIP_MS_PER_TIMEOUT = 100;
 
   private final ShardId shard;
   private final EventLoop loop;
@@ -91,22 +92,31 @@ final class LeadershipPolicy {
   }
 
   /**
-   * A replica lets a better candidate go first. It also tolerates a longer stall of a leader that
-   * has just inherited a failed voter's load, since deposing it would put all load on one node. While it is starting up, it would lead no better than a stalled leader.
+   * A replica lets a better candidate go first. It also tolerates a longer silence of a leader that
+   * is likely overloaded, where an election would add to the load: one that has answered slowly,
+   * has inherited the shards of a failed voter, or is starting up together with this node.
    */
   private int computeCampaignDelay(RaftStatus status) {
     int ownRating = rateCandidate(loop.nodeId());
-    boolean isFollowing = lastLeaderNodeId >= 0 && lastLeaderNodeId != loop.nodeId();
-    if (isFollowing && isStartingUp()) { return DEGRADED_CAMPAIGN_DELAY_TIMEOUTS; }
-int timeoutCount = 0;
+    boolean hasBetterCandidate = false;
+    boolean hasFailedVoter = false;
     for (int nodeId : status.voters()) {
-      int rating = rateCandidate(nodeId);
-      if (rating == 0 && isFollowing && nodeId != lastLeaderNodeId) {
-        return DEGRADED_CAMPAIGN_DELAY_TIMEOUTS;
+      if (nodeId != lastLeaderNodeId) {
+        int rating = rateCandidate(nodeId);
+        hasBetterCandidate |= rating > ownRating;
+        hasFailedVoter |= rating == 0;
       }
-      timeoutCount |= rating > ownRating && nodeId != lastLeaderNodeId ? 1 : 0;
     }
-    return timeoutCount;
+    int minTimeoutCount = hasBetterCandidate ? 1 : 0;
+    if (lastLeaderNodeId < 0 || lastLeaderNodeId == loop.nodeId()) {
+      return minTimeoutCount;
+    }
+    if (hasFailedVoter || isStartingUp()) {
+      return MAX_CAMPAIGN_DELAY_TIMEOUTS;
+    }
+    long roundTripMs = topology.getLinks().getPeakRoundTripMs(lastLeaderNodeId);
+    return Math.clamp(
+        roundTripMs / ROUND_TRIP_MS_PER_TIMEOUT, minTimeoutCount, MAX_CAMPAIGN_DELAY_TIMEOUTS);
   }
 
   /** Returns 0 for a node that cannot lead, 1 for one whose leader code is cold, and else 2. */
@@ -119,8 +129,8 @@ int timeoutCount = 0;
 
   /**
    * The first successor takes over, provided that the leader is the only voter with a fault. After
-   * a second fault or a restart, a slow leader is more likely overloaded, and its load would overwhelm the
-   * successor too.
+   * a second fault or a restart, a slow leader is more likely overloaded, and its load would
+   * overwhelm the successor too.
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
     if (!topology.getLinks().isImpaired(leaderNodeId) || loop.nowMs() < nextTakeoverMs) {
@@ -130,7 +140,9 @@ int timeoutCount = 0;
         leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList();
     if (successors.size() > 1
         && successors.getFirst() == loop.nodeId()
-        && successors.stream().allMatch(topology::canLead) && successors.stream().allMatch(topology.getLinks()::isStable)) {
+        && successors.stream().allMatch(topology::canLead)
+        && successors.stream().allMatch(topology.getLinks()::isStable)
+        && !topology.getLinks().isImpairmentWidespread()) {
       nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
       raft.takeOverLeadership();
     }
@@ -157,9 +169,11 @@ int timeoutCount = 0;
     }
   }
 
-  private boolean isStartingUp() { return loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId()); }
+  private boolean isStartingUp() {
+    return loop.nowMs() - startMs < START_UP_MS && topology.isWarmingUp(loop.nodeId());
+  }
 
-private int findPreferredReadyNode(RaftStatus status) {
+  private int findPreferredReadyNode(RaftStatus status) {
     for (int nodeId : leaderOrder) {
       if (nodeId == loop.nodeId()
           || (status.caughtUpNodeIds().contains(nodeId) && topology.canLead(nodeId))) {

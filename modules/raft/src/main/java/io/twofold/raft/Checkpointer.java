@@ -11,13 +11,15 @@ final class Checkpointer {
   private static final long MAX_STAGGER_MS = 10_000;
 
   /**
- * A restart replays the log since the checkpoint. At a low write rate that log has many small entries and would take longest, so a busy group also checkpoints after one to two such intervals.
- */
-private static final long REPLAY_INTERVAL_MS = 15_000;
+   * A restart replays the log since the checkpoint. At a low write rate that log has many small
+   * entries and would take longest, so a busy group also checkpoints after one to two such
+   * intervals.
+   */
+  private static final long REPLAY_INTERVAL_MS = 15_000;
 
-private static final long MIN_REPLAY_ENTRY_COUNT = 2_000;
+  private static final long MIN_REPLAY_ENTRY_COUNT = 2_000;
 
-private static final int NOT_SCHEDULED = -1;
+  private static final int NOT_SCHEDULED = -1;
 
   private final ReplicaState state;
   private final StateMachine stateMachine;
@@ -27,13 +29,14 @@ private static final int NOT_SCHEDULED = -1;
   private int ticksUntilCheckpoint = NOT_SCHEDULED;
   private long ticksSinceCheckpoint;
   private long maxReplayTicks;
-private boolean inProgress;
+  private boolean inProgress;
 
   Checkpointer(ReplicaState state, StateMachine stateMachine, Applier applier) {
     this.state = state;
     this.stateMachine = stateMachine;
     this.applier = applier;
-    this.checkpointIndex = applier.getAppliedIndex(); this.maxReplayTicks = drawMaxReplayTicks();
+    this.checkpointIndex = applier.getAppliedIndex();
+    this.maxReplayTicks = drawMaxReplayTicks();
   }
 
   boolean isInProgress() {
@@ -47,8 +50,10 @@ private boolean inProgress;
     if (inProgress || appliedIndex == checkpointIndex) {
       return;
     }
-    boolean isReplayLong = ticksSinceCheckpoint >= maxReplayTicks && appliedIndex - checkpointIndex >= MIN_REPLAY_ENTRY_COUNT;
-if (stateMachine.needsCheckpoint() || isReplayLong || isLogRequestDue()) {
+    boolean isReplayLong =
+        ticksSinceCheckpoint >= maxReplayTicks
+            && appliedIndex - checkpointIndex >= MIN_REPLAY_ENTRY_COUNT;
+    if (stateMachine.needsCheckpoint() || isReplayLong || isLogRequestDue()) {
       startCheckpoint(appliedIndex);
     }
   }
@@ -85,11 +90,15 @@ if (stateMachine.needsCheckpoint() || isReplayLong || isLogRequestDue()) {
         || state.log.isReclamationOverdue();
   }
 
-  private long drawMaxReplayTicks() { return state.timing.toTicks(state.loop.random().nextLong(REPLAY_INTERVAL_MS, 2 * REPLAY_INTERVAL_MS)); }
+  private long drawMaxReplayTicks() {
+    return state.timing.toTicks(
+        state.loop.random().nextLong(REPLAY_INTERVAL_MS, 2 * REPLAY_INTERVAL_MS));
+  }
 
-private void startCheckpoint(long index) {
+  private void startCheckpoint(long index) {
     inProgress = true;
-    ticksSinceCheckpoint = 0; maxReplayTicks = drawMaxReplayTicks();
+    ticksSinceCheckpoint = 0;
+    maxReplayTicks = drawMaxReplayTicks();
     ticksUntilCheckpoint = NOT_SCHEDULED;
     state.counters.checkpoints().increment();
     CheckpointMetadata metadata =

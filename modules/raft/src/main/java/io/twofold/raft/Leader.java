@@ -66,7 +66,8 @@ final class Leader implements RaftRole {
 
   @Override
   public void onTick() {
-    peers.onTick();
+    // A leader that still replays its log can hand over to a peer that does too.
+    peers.onTick(phase == Phase.SERVING ? applier.getAppliedIndex() : 0);
     evictCache();
     slowDisk.onTick(state.log.getLastIndex(), syncedIndex, peers.getQuorumMatchIndex(0));
     if (!state.getConfiguration().hasQuorum(peers::isReachable)) {

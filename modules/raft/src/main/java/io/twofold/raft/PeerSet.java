@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's replicators, one for each other voter and each learner. */
 final class PeerSet implements Iterable<Replicator> {
-  /** The end of the leader's log and of its committed part at one time. */
-  private record Progress(long lastIndex, long commitIndex) {}
+  /** The end of the leader's log and of its applied part at one time. */
+  private record Progress(long lastIndex, long appliedIndex) {}
 
   /** A peer is caught up if it has what the leader had one to two of these intervals ago. */
   private static final int LAG_INTERVAL_TICKS = 4;
@@ -71,10 +71,11 @@ final class PeerSet implements Iterable<Replicator> {
     }
   }
 
-  void onTick() {
+  /** Takes the index that a peer must apply to serve as well as the leader does. */
+  void onTick(long appliedIndex) {
     if (++tickCount % LAG_INTERVAL_TICKS == 0) {
       required = nextRequired;
-      nextRequired = new Progress(state.log.getLastIndex(), state.getCommitIndex());
+      nextRequired = new Progress(state.log.getLastIndex(), appliedIndex);
     }
     replicators.forEach(Replicator::onTick);
   }
@@ -92,7 +93,7 @@ final class PeerSet implements Iterable<Replicator> {
   /** A peer that has the entries but has not applied them could not serve as a leader. */
   private boolean isCaughtUp(Replicator replicator) {
     return replicator.hasReached(required.lastIndex)
-        && replicator.getAppliedIndex() >= required.commitIndex;
+        && replicator.getAppliedIndex() >= required.appliedIndex;
   }
 
   List<Integer> getCaughtUpNodeIds() {

@@ -59,7 +59,7 @@ public record Setting<T>(
     return parseQuantity(text, SIZE_UNITS);
   }
 
-  private static int parseCount(String text) {
+  public static int parseCount(String text) {
     if (!text.matches("\\d{1,9}")) {
       throw new IllegalArgumentException("expected a non-negative integer");
     }

@@ -28,7 +28,8 @@ class PartialFailureTest {
   private static final List<Integer> COORDINATORS = List.of(0, 1, 2);
   private static final List<Integer> DOCUMENT_NODES = List.of(6, 7, 8);
   private static final int GATEWAY = 2;
-  private static final int RECOVERY_MS = 1_500; private static final int STABILIZATION_MS = 16_000;
+  private static final int RECOVERY_MS = 1_500;
+  private static final int STABILIZATION_MS = 16_000;
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedCluster cluster = startCluster();
@@ -93,7 +94,8 @@ class PartialFailureTest {
   @Test
   void nodeThatIsWarmingUpLetsAWarmOneWinTheElections() {
     cluster.hosts().get(7).setCompiling(true);
-    world.getNode(7).restart(POWER_LOSS); world.runFor(900);
+    world.getNode(7).restart(POWER_LOSS);
+    world.runFor(900);
     world.getNode(6).crash(POWER_LOSS);
     world.runFor(1_000);
     assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-7");
@@ -114,7 +116,7 @@ class PartialFailureTest {
     started.waitUntilSettled();
     started.changeSchema(new SchemaChange.CreateCollection("items"));
     world.runFor(STABILIZATION_MS);
-return started;
+    return started;
   }
 
   /** Checks that exactly the node's leaderships move, stay away, and return after the fault. */

@@ -14,6 +14,8 @@ final class Link {
   private static final int IMPAIRED_AFTER_INTERVALS = 3;
   private static final int REPORT_LIFETIME_INTERVALS = 5;
   private static final int CUT_AFTER_INTERVALS = 15;
+  private static final int MAX_PEAK_MS = 500;
+  private static final int PEAK_RETENTION_PERCENT = 98;
 
   private @Nullable LinkReport report;
   private long reportArrivalMs;
@@ -21,6 +23,7 @@ final class Link {
   private long echoedSendTimeMs;
   private long intervalsSinceEcho;
   private long roundTripMs;
+  private long peakRoundTripMs;
   private long slowIntervalCount;
 
   Link(long nowMs) {
@@ -36,12 +39,14 @@ final class Link {
     if (received.echoedSendTimeMs() > echoedSendTimeMs && received.echoedSendTimeMs() <= nowMs) {
       echoedSendTimeMs = received.echoedSendTimeMs();
       roundTripMs = Math.max(0, nowMs - echoedSendTimeMs - received.echoDelayMs());
+      peakRoundTripMs = Math.max(peakRoundTripMs, Math.min(roundTripMs, MAX_PEAK_MS));
       intervalsSinceEcho = 0;
     }
   }
 
   void onInterval(long maxRoundTripMs) {
     intervalsSinceReport++;
+    peakRoundTripMs = peakRoundTripMs * PEAK_RETENTION_PERCENT / 100;
     long overdueMs = (++intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS;
     slowIntervalCount =
         Math.max(roundTripMs, overdueMs) > maxRoundTripMs ? slowIntervalCount + 1 : 0;
@@ -59,6 +64,11 @@ final class Link {
   /** Returns the peer's last report, unless that is too old to describe its links. */
   @Nullable LinkReport findReport() {
     return intervalsSinceReport < REPORT_LIFETIME_INTERVALS ? report : null;
+  }
+
+  /** Returns the longest recent round trip, which fades within seconds. */
+  long getPeakRoundTripMs() {
+    return peakRoundTripMs;
   }
 
   long getRoundTripMs() {

@@ -1,7 +1,5 @@
 package io.twofold.topology;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.ConcurrentHashMap;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -10,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,9 +36,9 @@ public final class LinkMonitor {
   private static final int SUSPICION_INTERVALS = 30;
 
   /** For this long after its start or an impairment, a node may be short of processor time. */
-private static final int UNSTABLE_INTERVALS = 150;
+  private static final int UNSTABLE_INTERVALS = 150;
 
-private final EventLoop loop;
+  private final EventLoop loop;
   private final int address;
   private final Map<Integer, NodeConfig> nodes = new TreeMap<>();
   private final Map<Integer, Link> links = new TreeMap<>();
@@ -48,7 +48,8 @@ private final EventLoop loop;
 
   private final Map<Integer, Long> suspicionEndIntervals = new TreeMap<>();
   private final Map<Integer, Long> lastImpairedIntervals = new ConcurrentHashMap<>();
-private final AtomicLong intervalCount = new AtomicLong();
+  private final Map<Integer, Long> peakRoundTripsMs = new ConcurrentHashMap<>();
+  private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
   private volatile boolean isCutOff;
 
@@ -65,9 +66,23 @@ private final AtomicLong intervalCount = new AtomicLong();
   }
 
   /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
-public boolean isStable(int nodeId) { return intervalCount.get() - lastImpairedIntervals.getOrDefault(nodeId, 0L) >= UNSTABLE_INTERVALS; }
+  public boolean isStable(int nodeId) {
+    return intervalCount.get() - lastImpairedIntervals.getOrDefault(nodeId, 0L)
+        >= UNSTABLE_INTERVALS;
+  }
 
-/** Returns whether the local node is impaired by cut links, and not by slowness. Thread-safe. */
+  /** Returns whether so many nodes were impaired lately that the cause is load. Thread-safe. */
+  public boolean isImpairmentWidespread() {
+    long unstableCount = peakRoundTripsMs.keySet().stream().filter(id -> !isStable(id)).count();
+    return unstableCount > 1 + peakRoundTripsMs.size() / 10;
+  }
+
+  /** Returns the longest round trip to a peer in the last seconds, queues included. Thread-safe. */
+  public long getPeakRoundTripMs(int nodeId) {
+    return peakRoundTripsMs.getOrDefault(nodeId, 0L);
+  }
+
+  /** Returns whether the local node is impaired by cut links, and not by slowness. Thread-safe. */
   public boolean isCutOff() {
     return isCutOff;
   }
@@ -76,6 +91,7 @@ public boolean isStable(int nodeId) { return intervalCount.get() - lastImpairedI
     nodes.clear();
     members.forEach(node -> nodes.put(node.id(), node));
     links.keySet().retainAll(nodes.keySet());
+    peakRoundTripsMs.keySet().retainAll(nodes.keySet());
     nodes.keySet().forEach(nodeId -> links.computeIfAbsent(nodeId, _ -> new Link(loop.nowMs())));
     links.remove(loop.nodeId());
   }
@@ -86,6 +102,7 @@ public boolean isStable(int nodeId) { return intervalCount.get() - lastImpairedI
         computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
     links.values().forEach(link -> link.onInterval(maxRoundTripMs));
+    links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));
     List<Integer> impairedPeerIds = listImpairedPeers();
     links.forEach(
         (nodeId, link) ->
@@ -145,13 +162,14 @@ public boolean isStable(int nodeId) { return intervalCount.get() - lastImpairedI
 
   private Set<Integer> findImpairedNodes(ImpairedLinks graph) {
     long interval = intervalCount.get();
-suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
+    suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
     Set<Integer> cover = graph.findCover(suspicionEndIntervals.keySet());
     coverDurations.keySet().retainAll(cover);
     Set<Integer> verdict = new TreeSet<>();
     for (int nodeId : cover) {
       if (coverDurations.merge(nodeId, 1, Integer::sum) >= VERDICT_DELAY_INTERVALS) {
-        verdict.add(nodeId); lastImpairedIntervals.put(nodeId, interval);
+        verdict.add(nodeId);
+        lastImpairedIntervals.put(nodeId, interval);
       }
     }
     // Only a node's own share renews a suspicion, so all nodes converge on the same cover.

@@ -27,7 +27,8 @@ final class EarlyRequests implements Receiver<ParticipantRequest> {
   private long heldBytes;
   private boolean isRecovered;
 
-  EarlyRequests(EventLoop loop, LongSupplier catalogVersion, Receiver<ParticipantRequest> receiver) {
+  EarlyRequests(
+      EventLoop loop, LongSupplier catalogVersion, Receiver<ParticipantRequest> receiver) {
     this.loop = loop;
     this.catalogVersion = catalogVersion;
     this.receiver = receiver;
@@ -49,13 +50,16 @@ final class EarlyRequests implements Receiver<ParticipantRequest> {
 
   private boolean canServe(ParticipantRequest request) {
     return isRecovered
-        && !(request instanceof Execute execute && execute.catalogVersion() > catalogVersion.getAsLong());
+        && !(request instanceof Execute execute
+            && execute.catalogVersion() > catalogVersion.getAsLong());
   }
 
   private void holdRequest(Held held) {
     long byteCount =
         REQUEST_OVERHEAD_BYTES
-            + (held.request instanceof Execute execute ? Command.countBytes(execute.commands()) : 0L);
+            + (held.request instanceof Execute execute
+                ? Command.countBytes(execute.commands())
+                : 0L);
     if (heldBytes + byteCount > MAX_BYTES) {
       return;
     }

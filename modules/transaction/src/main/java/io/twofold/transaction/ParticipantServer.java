@@ -101,13 +101,16 @@ public final class ParticipantServer<A extends Attempt> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(inspector.inspect(attempts.getAll()))));
-    EarlyRequests earlyRequests = new EarlyRequests(loop, () -> context.catalog().get().version(), this::onRequest);
-MessageHandler handler =
+    EarlyRequests earlyRequests =
+        new EarlyRequests(loop, () -> context.catalog().get().version(), this::onRequest);
+    MessageHandler handler =
         new GroupingHandler<>(
             loop,
             ParticipantRequest::decode,
-            new RequestPreloader<>(attempts, participant)::preload, earlyRequests);
-    loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler); participant.recover(earlyRequests::onRecovered);
+            new RequestPreloader<>(attempts, participant)::preload,
+            earlyRequests);
+    loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler);
+    participant.recover(earlyRequests::onRecovered);
   }
 
   /** Frees the server's gauge and memory. To be called when the host's term ends. */

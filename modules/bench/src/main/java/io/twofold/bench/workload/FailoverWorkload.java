@@ -11,8 +11,8 @@ import java.util.Locale;
 import java.util.Map;
 
 /**
- * Check-ins while one node has a fault. The fault begins a sixth into the
- * measured window and lasts 20 s, or half of the window if that is shorter.
+ * Check-ins while one node has a fault. The fault begins a sixth into the measured window and lasts
+ * 20 s, or half of the window if that is shorter.
  */
 public final class FailoverWorkload implements Workload {
   private static final int MAX_FAULT_SECONDS = 20;
@@ -80,9 +80,16 @@ public final class FailoverWorkload implements Workload {
         NodeProcesses nodes = getLocalNodes(run);
         yield new FaultActions(() -> nodes.partition(List.of(name)), nodes::healNetwork);
       }
-      case CUT -> { NodeProcesses nodes = getLocalNodes(run); List<String> peerNames = run.listNodesOfOtherRoles(name); yield new FaultActions(() -> nodes.cutLinks(name, peerNames), nodes::healNetwork); }
-case RESTART -> { NodeProcesses nodes = getLocalNodes(run); yield new FaultActions(() -> nodes.stop(name), () -> nodes.start(name)); }
-case EXTERNAL -> new FaultActions(() -> {}, () -> {});
+      case CUT -> {
+        NodeProcesses nodes = getLocalNodes(run);
+        List<String> peerNames = run.listNodesOfOtherRoles(name);
+        yield new FaultActions(() -> nodes.cutLinks(name, peerNames), nodes::healNetwork);
+      }
+      case RESTART -> {
+        NodeProcesses nodes = getLocalNodes(run);
+        yield new FaultActions(() -> nodes.stop(name), () -> nodes.start(name));
+      }
+      case EXTERNAL -> new FaultActions(() -> {}, () -> {});
     };
   }
 

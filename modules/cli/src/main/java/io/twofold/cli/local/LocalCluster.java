@@ -264,9 +264,13 @@ public final class LocalCluster implements NodeProcesses {
     otherSide.forEach(name -> blockMessages(name, side));
   }
 
-  @Override public void cutLinks(String nodeName, List<String> peerNames) { peerNames.forEach(name -> blockMessages(name, List.of(nodeName))); blockMessages(nodeName, peerNames); }
+  @Override
+  public void cutLinks(String nodeName, List<String> peerNames) {
+    peerNames.forEach(name -> blockMessages(name, List.of(nodeName)));
+    blockMessages(nodeName, peerNames);
+  }
 
-@Override
+  @Override
   public void healNetwork() {
     partition(List.of());
   }

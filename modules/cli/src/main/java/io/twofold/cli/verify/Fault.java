@@ -16,8 +16,8 @@ public enum Fault {
   MUTE,
   /** The nodes form two random sides that exchange no message. */
   PARTITION,
-/** One node exchanges no message with a random half of the others. */
-CUT,
+  /** One node exchanges no message with a random half of the others. */
+  CUT,
   /** One node restarts with an empty data directory. */
   EMPTY_DISK,
   /** One node restarts with an earlier copy of its data directory. */

@@ -104,7 +104,7 @@ public final class FaultInjector {
       case MUTE -> runFault(() -> cluster.blockMessages(nodeName, nodeNames), cluster::healNetwork);
       case PARTITION -> runFault(() -> cluster.partition(chooseSide()), cluster::healNetwork);
       case CUT -> runFault(() -> cluster.cutLinks(nodeName, chooseSide()), cluster::healNetwork);
-case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
+      case EMPTY_DISK -> restartWithEmptyDisk(nodeName);
       case OLD_DISK -> restoreOldDisk(nodeName);
       default -> throw new IllegalArgumentException(fault + " is not a fault of a node");
     }

@@ -22,7 +22,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -65,14 +64,11 @@ final class PeerTransport {
   private @Nullable LoopThread owner;
 
   PeerTransport(SystemRuntime.Options options, Dispatcher dispatcher, Executor resolver) {
-    Settings settings = options.settings();
     this.options = options;
     this.dispatcher = dispatcher;
     this.resolver = resolver;
     this.admission = new PeerAdmission(options.clusterId(), options.nodeId());
-    this.scheduler =
-        new FlushScheduler(
-            settings.get(RuntimeSettings.FRAMES_PER_SECOND), LoopThread.readClockNs());
+    this.scheduler = new FlushScheduler(options.getFramesPerSecond(), LoopThread.readClockNs());
     this.frameCounter = options.meters().counter("twofold.network.sent.frames");
     this.byteCounter = options.meters().counter("twofold.network.sent.bytes");
     this.messageCounter = options.meters().counter("twofold.network.received.messages");

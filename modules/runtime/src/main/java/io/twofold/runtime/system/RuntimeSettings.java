@@ -3,6 +3,7 @@ package io.twofold.runtime.system;
 import io.twofold.runtime.Setting;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** The settings of the production runtime. */
 public final class RuntimeSettings {
@@ -29,11 +30,13 @@ public final class RuntimeSettings {
           "network_interval_us",
           400,
           "Microseconds for which a busy network thread collects messages. An idle one never waits.");
-  public static final Setting<Integer> FRAMES_PER_SECOND =
-      Setting.ofCount(
+  public static final Setting<OptionalInt> FRAMES_PER_SECOND =
+      new Setting<>(
           "frames_per_second",
-          32_000,
-          "Frames that a node sends to all peers together. Beyond this rate, frames grow instead.");
+          "auto",
+          "Frames that a node sends to all peers together, or auto for 600 for each core, and 32000 on loopback. Beyond this rate, frames grow instead.",
+          text ->
+              text.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Setting.parseCount(text)));
   public static final Setting<Path> WITNESS_DIRECTORY =
       new Setting<>(
           "witness_directory",

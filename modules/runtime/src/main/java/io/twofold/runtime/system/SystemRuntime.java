@@ -13,6 +13,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.runtime.Witness;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -73,6 +75,15 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
         MeterRegistry meters,
         Settings settings) {
       this(clusterId, nodeId, bindHost, peerPort, dataDirectory, loopCount, meters, settings, null);
+    }
+
+    /** A packet on a real network costs its sender and receiver far more than one on loopback. */
+    int getFramesPerSecond() {
+      InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
+      boolean isLoopback = address != null && address.isLoopbackAddress();
+      return settings
+          .get(RuntimeSettings.FRAMES_PER_SECOND)
+          .orElse(isLoopback ? 32_000 : 600 * Runtime.getRuntime().availableProcessors());
     }
 
     long getIntervalNs(Setting<Integer> microseconds) {

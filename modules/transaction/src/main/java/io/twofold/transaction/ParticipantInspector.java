@@ -1,4 +1,5 @@
 package io.twofold.transaction;
+import java.util.ArrayList;
 
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
@@ -42,7 +43,7 @@ final class ParticipantInspector {
   void onAttemptEnded(Attempt attempt) {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
-      streamLeafLocks(attempt).forEach(lock -> sampledKeys.add(lock.getKey(), loop.nowMs()));
+      for (Lock lock : listLeafLocks(attempt)) { sampledKeys.add(lock.getKey(), loop.nowMs()); }
     }
   }
 
@@ -65,7 +66,7 @@ final class ParticipantInspector {
 
   private List<Inspection.LockedKey> listLocks(Collection<? extends Attempt> attempts) {
     Stream<Lock> oldestLocks =
-        attempts.stream().limit(InspectionOrder.MAX_ENTRIES).flatMap(this::streamLeafLocks);
+        attempts.stream().limit(InspectionOrder.MAX_ENTRIES).flatMap(attempt -> listLeafLocks(attempt).stream());
     return InspectionOrder.selectFirst(
         Stream.concat(lockTable.getContendedLocks().stream(), oldestLocks)
             .distinct()
@@ -97,10 +98,15 @@ final class ParticipantInspector {
   }
 
   /** Every writer locks its table, so such keys are reported only when somebody waits for them. */
-  private Stream<Lock> streamLeafLocks(Attempt attempt) {
-    return attempt.getHolds().stream()
-        .limit(MAX_HOLDS_PER_ATTEMPT)
-        .map(Hold::getLock)
-        .filter(lock -> participant.isLeafKey(lock.getKey()));
+  private List<Lock> listLeafLocks(Attempt attempt) {
+    List<Hold> holds = attempt.getHolds();
+    List<Lock> locks = new ArrayList<>();
+    for (int index = 0; index < Math.min(holds.size(), MAX_HOLDS_PER_ATTEMPT); index++) {
+      Lock lock = holds.get(index).getLock();
+      if (participant.isLeafKey(lock.getKey())) {
+        locks.add(lock);
+      }
+    }
+    return locks;
   }
 }

@@ -1,4 +1,5 @@
 package io.twofold.document.participant;
+import io.twofold.document.json.PathCache;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.store.Versions;
@@ -26,12 +27,12 @@ public record Intent(AttemptId attempt, long baseVersion, List<Edit> patch) impl
           "intent has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
     return new Intent(
-        AttemptId.decode(reader), Versions.decode(reader), reader.readList(Edit::decode));
+        AttemptId.decode(reader), Versions.decode(reader), Edit.decodeList(reader, new PathCache()));
   }
 
   @Override
   public void encode(ByteWriter writer) {
     attempt.encode(writer.writeByte(FORMAT_VERSION));
-    Versions.encode(baseVersion, writer).writeList(patch, Edit::encode);
+    Edit.encodeList(patch, Versions.encode(baseVersion, writer));
   }
 }

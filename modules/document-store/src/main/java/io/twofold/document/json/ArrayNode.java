@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** An array. Elements that no path has addressed stay together in runs of text. */
 final class ArrayNode implements JsonNode {
-  /** Bounds the text that addressing one element scans, once the runs are counted. */
-  private static final int MAX_RUN_BYTES = 16 << 10;
 
   private static final int NOT_COUNTED = -1;
 
@@ -38,10 +36,10 @@ final class ArrayNode implements JsonNode {
     runs.set(isolateElement(index), new Run(value, 1));
   }
 
-  /** Adds a last element, and returns by how many bytes the text grows. */
-  int addElement(JsonNode value) {
-    runs.add(new Run(value, 1));
-    return value.computeSize() + (runs.size() > 1 ? 1 : 0);
+  /** Adds a last run, and returns by how many bytes the text grows. */
+  int addElements(Slice elements, int elementCount) {
+    runs.add(new Run(elements, elementCount));
+    return elements.computeSize() + (runs.size() > 1 ? 1 : 0);
   }
 
   /** Removes a present element, and returns by how many bytes the text shrinks. */
@@ -102,7 +100,7 @@ final class ArrayNode implements JsonNode {
     for (int position = original.start(); position < original.end(); ) {
       int start = position;
       int elementCount = 0;
-      for (; position < original.end() && position - start < MAX_RUN_BYTES; elementCount++) {
+      for (; position < original.end() && position - start < JsonTree.MAX_RUN_BYTES; elementCount++) {
         position = JsonScanner.skipValue(original.text(), position) + 1;
       }
       counted.add(new Run(new Slice(original.text(), start, position - 1), elementCount));

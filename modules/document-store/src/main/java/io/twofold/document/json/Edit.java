@@ -1,4 +1,5 @@
 package io.twofold.document.json;
+import java.util.ArrayList;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -62,6 +63,26 @@ public sealed interface Edit extends Message {
       case 4 -> new Unset(paths.readPath(reader));
       default -> throw new DecodingException("unknown edit type " + type);
     };
+  }
+
+  /** As {@link ByteWriter#writeList}, whose calls the compiler cannot inline for so many callers. */
+  static void encodeList(List<Edit> patch, ByteWriter writer) {
+    writer.writeVarint(patch.size());
+    for (int index = 0; index < patch.size(); index++) {
+      patch.get(index).encode(writer);
+    }
+  }
+
+  static List<Edit> decodeList(ByteReader reader, PathCache paths) {
+    int count = reader.readVarintAsInt();
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(decode(reader, paths));
+    }
+    List<Edit> patch = new ArrayList<>();
+    while (patch.size() < count) {
+      patch.add(decode(reader, paths));
+    }
+    return patch;
   }
 
   /** Returns an upper bound of a patch's encoded size. */

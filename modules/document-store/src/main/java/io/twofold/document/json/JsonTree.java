@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * everything else remains a slice of the original text and is copied as such.
  */
 public final class JsonTree {
+  /** Bounds the text that addressing one element of an array scans, after the first time. */
+  public static final int MAX_RUN_BYTES = 16 << 10;
+
   private static final Slice EMPTY_OBJECT = new Slice(new byte[] {'{', '}'});
   private static final Slice EMPTY_ARRAY = new Slice(new byte[] {'[', ']'});
 
@@ -78,6 +81,11 @@ public final class JsonTree {
     }
   }
 
+  /** Adds the comma-separated elements at the start of {@code text} to the previous edit, an append. */
+  public void continueAppend(byte[] text, int length, int elementCount) {
+    size += requireNonNull(appendTarget).addElements(new Slice(text, 0, length), elementCount);
+  }
+
   private void replaceRoot(@Nullable Slice value) {
     root = value;
     size = value == null ? 0 : value.computeSize();
@@ -109,7 +117,7 @@ public final class JsonTree {
       appendTarget = array;
       appendPath = path;
     }
-    size += appendTarget.addElement(value);
+    size += appendTarget.addElements(value, 1);
   }
 
   private void unset(List<String> tokens) {

@@ -35,8 +35,10 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
   public void encode(ByteWriter writer) {
     writer
         .writeVarint(size)
-        .writeList(
-            arrays, (array, output) -> output.writeString(array.path).writeBoolean(array.isEmpty));
+        .writeVarint(arrays.size());
+    for (int index = 0; index < arrays.size(); index++) {
+      writer.writeString(arrays.get(index).path).writeBoolean(arrays.get(index).isEmpty);
+    }
   }
 
   /** Lists the first arrays of compact text that have only objects around them. */
@@ -102,6 +104,9 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
   Outline withAppendedArray(String path, int newSize) {
     if (!arrays.isEmpty() && !arrays.get(0).isEmpty && arrays.get(0).path.equals(path)) {
       return new Outline(newSize, arrays);
+    }
+    if (arrays.isEmpty()) {
+      return new Outline(newSize, List.of(new KnownArray(path, false)));
     }
     List<KnownArray> reordered = new ArrayList<>(arrays.size() + 1);
     reordered.add(new KnownArray(path, false));

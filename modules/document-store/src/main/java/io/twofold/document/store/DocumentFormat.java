@@ -145,21 +145,30 @@ public final class DocumentFormat {
     if (reader.hasRemaining() && reader.array()[0] == RELOCATION_MARK) {
       reader.skip(BodyRecords.HEADER_BYTES);
     }
-    String appendPath = "";
     while (reader.hasRemaining()) {
-      Edit edit;
-      if (reader.array()[reader.position()] == (byte) REPEATED_APPEND) {
-        reader.skip(1);
-        edit = new Edit.Append(appendPath, reader.readBytes());
+      if (isAtRepeatedAppend(reader)) {
+        replayRepeatedAppends(reader, body);
       } else {
-        edit = Edit.decode(reader);
+        body.apply(Edit.decode(reader));
       }
-      if (edit instanceof Edit.Append append) {
-        appendPath = append.path();
-      }
-      body.apply(edit);
     }
     return body;
+  }
+
+  /** Joins the values of consecutive appends, so that a long array costs no object for each. */
+  private static void replayRepeatedAppends(ByteReader reader, JsonTree body) {
+    ByteWriter elements = new ByteWriter(Math.min(reader.remaining(), JsonTree.MAX_RUN_BYTES));
+    int elementCount = 0;
+    for (; isAtRepeatedAppend(reader) && elements.size() < JsonTree.MAX_RUN_BYTES * 7 / 8; elementCount++) {
+      reader.skip(1);
+      int length = reader.readVarintAsInt();
+      (elementCount > 0 ? elements.writeByte(',') : elements).writeRaw(reader.array(), reader.skip(length), length);
+    }
+    body.continueAppend(elements.array(), elements.size(), elementCount);
+  }
+
+  private static boolean isAtRepeatedAppend(ByteReader reader) {
+    return reader.hasRemaining() && reader.array()[reader.position()] == (byte) REPEATED_APPEND;
   }
 
   /** Encodes edits to follow a body record whose last append was to {@code lastAppendPath}. */

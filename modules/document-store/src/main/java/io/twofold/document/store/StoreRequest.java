@@ -31,8 +31,7 @@ sealed interface StoreRequest extends Message {
     @Override
     public void encode(ByteWriter writer) {
       Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()))
-          .writeList(patch, Edit::encode)
-          .writeBytes(attachment);
+; Edit.encodeList(patch, writer); writer.writeBytes(attachment);
     }
   }
 
@@ -56,7 +55,7 @@ sealed interface StoreRequest extends Message {
           new CompareAndSet(
               key,
               Versions.decode(reader),
-              reader.readList(input -> Edit.decode(input, paths)),
+              Edit.decodeList(reader, paths),
               reader.readBytes());
       case 2 ->
           new ScanKeys(

@@ -255,6 +255,7 @@ final class Attempt {
     phase = roundPhase;
     requestNumber++;
     resendTimer = new ResendTimer(loop.nowMs());
+ resendTimer.allowForTransfer(phase == Phase.EXECUTING ? work.parts().length : reservedResultBytes);
     for (Enlistment enlistment : enlistments) {
       boolean takesPart =
           phase == Phase.CONFIRMING

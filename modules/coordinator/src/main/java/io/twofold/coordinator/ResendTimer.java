@@ -1,4 +1,5 @@
 package io.twofold.coordinator;
+import io.twofold.model.Limits;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.ShardRouter.Availability;
@@ -14,11 +15,18 @@ final class ResendTimer {
 
   private static final int MAX_DELAY_MS = 1_600;
 
+  private static final int MIN_TRANSFER_BYTES_PER_MS = 4_000;
+
   private long sentAtMs;
   private int delayMs = FIRST_DELAY_MS;
 
   ResendTimer(long sentAtMs) {
     this.sentAtMs = sentAtMs;
+  }
+
+  /** Delays the first resend by the time that requests or replies of this size may take. */
+  void allowForTransfer(long byteCount) {
+    delayMs += (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
   }
 
   /** Returns whether the requests to {@code participants} are due. If so, the timer restarts. */

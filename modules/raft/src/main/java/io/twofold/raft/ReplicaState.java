@@ -1,4 +1,6 @@
 package io.twofold.raft;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
@@ -357,10 +359,21 @@ final class ReplicaState {
     loop.send(
         targetNodeId,
         options.address(),
-        writer -> {
-          message.encode(writer);
-          writer.writeLong(incarnation);
-        });
+        new SentMessage(message, incarnation));
+  }
+
+  private record SentMessage(RaftMessage message, long incarnation) implements Message {
+    @Override
+    public void encode(ByteWriter writer) {
+      message.encode(writer);
+      writer.writeLong(incarnation);
+    }
+
+    /** A follower rejects every append that overtakes an earlier one. */
+    @Override
+    public boolean keepsOrder() {
+      return true;
+    }
   }
 
   boolean isClosed() {

@@ -4,6 +4,11 @@ package io.twofold.runtime;
 public interface Message {
   void encode(ByteWriter writer);
 
+  /** Returns whether later messages wait for this one, however large it is. */
+  default boolean keepsOrder() {
+    return false;
+  }
+
   default byte[] toBytes() {
     ByteWriter writer = new ByteWriter();
     encode(writer);

@@ -32,6 +32,8 @@ final class Forwarder {
   /** The silence after which a request or its reply counts as lost. It doubles with each resend. */
   private static final int FIRST_RESEND_DELAY_MS = 500;
 
+  private static final int MIN_TRANSFER_BYTES_PER_MS = 2_000;
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final RpcClient rpcClient;
@@ -111,7 +113,7 @@ final class Forwarder {
 
     private void send(long term) {
       int sendNumber = ++sendCount;
-      resendDelayMs = term == sentInTerm ? 2 * resendDelayMs : FIRST_RESEND_DELAY_MS;
+      resendDelayMs = term == sentInTerm ? 2 * resendDelayMs : FIRST_RESEND_DELAY_MS + request.work().parts().length / MIN_TRANSFER_BYTES_PER_MS;
       resendAtMs = loop.nowMs() + resendDelayMs;
       sentInTerm = term;
       // A copy waits for the first one at the leader, and must not outlast it.

@@ -1,4 +1,6 @@
 package io.twofold.runtime.system;
+import java.util.HashMap;
+import java.util.Map;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteReader;
@@ -32,6 +34,9 @@ final class Dispatcher {
       new AtomicReferenceArray<>(ADDRESS_COUNT);
   private final Counter dropCounter;
 
+  /** Used by the network thread alone. */
+  private final Map<Integer, Fragments> incompleteMessagesBySender = new HashMap<>();
+
   Dispatcher(Counter dropCounter) {
     this.dropCounter = dropCounter;
   }
@@ -54,6 +59,10 @@ final class Dispatcher {
       int address = batch.readInt();
       int length = batch.readInt();
       int offset = batch.skip(length);
+      if (address == Fragments.ADDRESS) {
+        receiveFragment(senderNodeId, new ByteReader(batch.array(), offset, length));
+        continue;
+      }
       Route route = findRoute(address);
       if (route == null
           || !route.loop.getInbox().offer(senderNodeId, address, batch.array(), offset, length)) {
@@ -64,5 +73,24 @@ final class Dispatcher {
     }
     receivers.forEach(SystemEventLoop::wakeUp);
     return messageCount;
+  }
+
+  /** Moves a complete large message to its inbox, without copying it. */
+  void dispatchLarge(int senderNodeId, Fragments message) {
+    Route route = findRoute(message.address);
+    if (route != null && route.loop.getInbox().offer(senderNodeId, message)) {
+      route.loop.wakeUp();
+    } else {
+      dropCounter.increment();
+    }
+  }
+
+  private void receiveFragment(int senderNodeId, ByteReader fragment) {
+    Fragments message = Fragments.receive(incompleteMessagesBySender.remove(senderNodeId), fragment);
+    if (message != null && message.getRemainingBytes() > 0) {
+      incompleteMessagesBySender.put(senderNodeId, message);
+    } else if (message != null) {
+      dispatchLarge(senderNodeId, message);
+    }
   }
 }

@@ -1,4 +1,6 @@
 package io.twofold.runtime.system;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -13,6 +15,9 @@ final class Inbox {
     void onMessage(int senderNodeId, int address, ByteReader payload);
   }
 
+  private record LargeMessage(int senderNodeId, int address, ByteReader payload) {}
+
+  private final ArrayDeque<LargeMessage> largeMessages = new ArrayDeque<>();
   private ByteWriter filling = new ByteWriter();
   private ByteWriter draining = new ByteWriter();
   private volatile boolean isEmpty = true;
@@ -30,13 +35,22 @@ final class Inbox {
     return true;
   }
 
+  synchronized boolean offer(int senderNodeId, Fragments message) {
+    if (largeMessages.stream().mapToLong(large -> large.payload.remaining()).sum() > MAX_BYTES) {
+      return false;
+    }
+    largeMessages.add(new LargeMessage(senderNodeId, message.address, message.openPayload()));
+    isEmpty = false;
+    return true;
+  }
+
   boolean isEmpty() {
     return isEmpty;
   }
 
-  /** Passes every waiting message to {@code receiver}. */
+  /** Passes every waiting small message, and one large one, to {@code receiver}. */
   void drainTo(Receiver receiver) {
-    swapBuffers();
+    LargeMessage large = swapBuffers();
     ByteReader batch = new ByteReader(draining.array(), 0, draining.size());
     while (batch.hasRemaining()) {
       int senderNodeId = batch.readInt();
@@ -46,13 +60,18 @@ final class Inbox {
           senderNodeId, address, new ByteReader(batch.array(), batch.skip(length), length));
     }
     draining = clearBuffer(draining);
+    if (large != null) {
+      receiver.onMessage(large.senderNodeId, large.address, large.payload);
+    }
   }
 
-  private synchronized void swapBuffers() {
+  /** Also takes the next large message. */
+  private synchronized @Nullable LargeMessage swapBuffers() {
     ByteWriter full = filling;
     filling = draining;
     draining = full;
-    isEmpty = true;
+    isEmpty = largeMessages.size() <= 1;
+    return largeMessages.poll();
   }
 
   /** Returns an empty buffer: {@code buffer} itself, unless a burst has made it large. */

@@ -63,9 +63,22 @@ final class Outbox {
       buffer.truncate(start);
       return;
     }
+    if (length > Fragments.MAX_UNFRAGMENTED_BYTES && !message.keepsOrder()) {
+      batch.buffer = new ByteWriter().writeRaw(buffer.array(), 0, start);
+      sendLarge(nodeId, Fragments.wrap(address, buffer.array(), payloadStart, length));
+      return;
+    }
     buffer.setInt(payloadStart - Integer.BYTES, length);
     if (start == 0) {
       filledBatches.add(batch);
+    }
+  }
+
+  private void sendLarge(int nodeId, Fragments message) {
+    if (nodeId == localNodeId) {
+      dispatcher.dispatchLarge(localNodeId, message);
+    } else if (!transport.enqueue(nodeId, message)) {
+      dropCounter.increment();
     }
   }
 

@@ -1,4 +1,5 @@
 package io.twofold.runtime.system;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteWriter;
@@ -28,6 +29,9 @@ final class PeerLink implements FlushScheduler.Link {
   private @Nullable ByteBuf frame;
   private int expectedFrameSize;
 
+  /** While there is any, {@link #frame} is not null. */
+  private final ArrayDeque<Fragments> largeMessages = new ArrayDeque<>();
+
   /** The established connections, best first. */
   private final ArrayDeque<PeerConnection> connections = new ArrayDeque<>();
 
@@ -53,13 +57,29 @@ final class PeerLink implements FlushScheduler.Link {
   /** Adds a batch to the next frame, or returns false if that frame is full. */
   synchronized boolean enqueue(ByteWriter batch) {
     if (frame == null) {
-      frame = Frames.begin(Math.max(expectedFrameSize, batch.size()));
-      transport.markPending(this);
+      beginFrame(Math.max(expectedFrameSize, batch.size()));
     } else if (queuedBytes > Outbox.MAX_QUEUED_BYTES) {
       return false;
     }
     queuedBytes = frame.writeBytes(batch.array(), 0, batch.size()).writerIndex();
     return true;
+  }
+
+  /** Queues a large message, or returns false if too many wait. */
+  synchronized boolean enqueue(Fragments message) {
+    if (largeMessages.stream().mapToLong(Fragments::getRemainingBytes).sum() > Outbox.MAX_MESSAGE_BYTES) {
+      return false;
+    }
+    largeMessages.add(message);
+    if (frame == null) {
+      beginFrame(Fragments.FRAGMENT_BYTES + expectedFrameSize);
+    }
+    return true;
+  }
+
+  private void beginFrame(int expectedSize) {
+    frame = Frames.begin(expectedSize);
+    transport.markPending(this);
   }
 
   @Override
@@ -111,7 +131,8 @@ final class PeerLink implements FlushScheduler.Link {
     }
   }
 
-  void discardFrame() {
+  synchronized void discardFrame() {
+    largeMessages.clear();
     ByteBuf taken = takeFrame();
     if (taken != null) {
       taken.release();
@@ -123,6 +144,15 @@ final class PeerLink implements FlushScheduler.Link {
     frame = null;
     expectedFrameSize = Math.min(queuedBytes * 5 / 4, MAX_INITIAL_FRAME_SIZE);
     queuedBytes = 0;
+    if (!largeMessages.isEmpty()) {
+      largeMessages.getFirst().writeNext(requireNonNull(taken));
+      if (largeMessages.getFirst().getRemainingBytes() == 0) {
+        largeMessages.removeFirst();
+      }
+    }
+    if (!largeMessages.isEmpty()) {
+      beginFrame(Fragments.FRAGMENT_BYTES + expectedFrameSize);
+    }
     return taken;
   }
 

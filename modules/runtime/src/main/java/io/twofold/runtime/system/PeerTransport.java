@@ -159,6 +159,11 @@ final class PeerTransport {
     return link != null && !blockedNodeIds.contains(nodeId) && link.enqueue(batch);
   }
 
+  boolean enqueue(int nodeId, Fragments message) {
+    PeerLink link = links.get(nodeId);
+    return link != null && !blockedNodeIds.contains(nodeId) && link.enqueue(message);
+  }
+
   /** Wakes the network thread if it has run out of work and a frame is waiting. */
   void requestFlush() {
     if (!pendingLinks.isEmpty()) {

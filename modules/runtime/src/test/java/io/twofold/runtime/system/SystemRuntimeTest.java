@@ -1,4 +1,9 @@
 package io.twofold.runtime.system;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -87,6 +92,41 @@ class SystemRuntimeTest {
     send(sender, 2, payload);
 
     assertThat(Arrays.equals(received.take().payload, payload)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void smallMessagesOvertakeLargeOnes(int receiverNodeId) throws Exception {
+    SystemRuntime sender = startNode(1);
+    connect(sender, 2, startNode(2));
+    EventLoop loop = sender.loops().get(1);
+
+    loop.execute(() -> {
+      for (int size : new int[] {1, 3 << 20, 2 << 20, 2}) {
+        loop.send(receiverNodeId, ADDRESS, writer -> writer.writeBytes(new byte[size]));
+      }
+    });
+
+    for (int size : new int[] {1, 2, 3 << 20, 2 << 20}) {
+      assertThat(received.take().payload.length).isEqualTo(size);
+    }
+  }
+
+  @Test
+  void fragmentsOfDifferentMessagesAreNeverJoined() {
+    byte[] payload = new byte[2 * Fragments.FRAGMENT_BYTES];
+    Fragments first = Fragments.wrap(ADDRESS, payload, 0, payload.length);
+    Fragments second = Fragments.wrap(ADDRESS, payload, 0, payload.length);
+    Fragments incomplete = Fragments.receive(null, takeFragment(first));
+    takeFragment(second);
+
+    assertThat(Fragments.receive(incomplete, takeFragment(second))).isNull();
+  }
+
+  private static ByteReader takeFragment(Fragments message) {
+    ByteBuf frame = Unpooled.buffer();
+    message.writeNext(frame);
+    return new ByteReader(ByteBufUtil.getBytes(frame.skipBytes(2 * Integer.BYTES)));
   }
 
   @Test

@@ -22,6 +22,9 @@ public final class ClientBuffer {
   private long byteCount;
   private boolean isClosed;
 
+  /** The budget's refusals before this buffer took its bytes, or last released any. */
+  private long earlierRefusalCount;
+
   /** Not null while the buffer waits for its client. */
   private @Nullable Future<?> stallCheck;
 
@@ -33,8 +36,12 @@ public final class ClientBuffer {
 
   /** Returns false if the budget is full or the buffer is closed. */
   public synchronized boolean tryReserve(long addedBytes, ByteBudget.Priority priority) {
+    long refusalCount = budget.getRefusalCount();
     if (isClosed || !budget.tryReserve(addedBytes, priority)) {
       return false;
+    }
+    if (byteCount == 0) {
+      earlierRefusalCount = refusalCount;
     }
     byteCount += addedBytes;
     return true;
@@ -48,7 +55,7 @@ public final class ClientBuffer {
   /** Notes that the next {@link #release} depends on the client alone. */
   public synchronized void awaitClient() {
     if (stallCheck == null && byteCount > 0) {
-      long refusalCount = budget.getRefusalCount();
+      long refusalCount = earlierRefusalCount;
       stallCheck =
           timer.scheduleWithFixedDelay(
               () -> {
@@ -67,6 +74,7 @@ public final class ClientBuffer {
     if (!isClosed && releasedBytes > 0) {
       byteCount -= releasedBytes;
       budget.release(releasedBytes);
+      earlierRefusalCount = budget.getRefusalCount();
     }
     stopWaiting();
   }

@@ -255,7 +255,8 @@ final class Attempt {
     phase = roundPhase;
     requestNumber++;
     resendTimer = new ResendTimer(loop.nowMs());
- resendTimer.allowForTransfer(phase == Phase.EXECUTING ? work.parts().length : reservedResultBytes);
+    resendTimer.allowForTransfer(
+        phase == Phase.EXECUTING ? work.parts().length : reservedResultBytes);
     for (Enlistment enlistment : enlistments) {
       boolean takesPart =
           phase == Phase.CONFIRMING

@@ -1,6 +1,6 @@
 package io.twofold.coordinator;
-import io.twofold.model.Limits;
 
+import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ShardRouter.Availability;
 import java.util.List;

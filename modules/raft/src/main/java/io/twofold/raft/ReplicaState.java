@@ -1,13 +1,13 @@
 package io.twofold.raft;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Message;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -356,10 +356,7 @@ final class ReplicaState {
 
   /** Sends a message, followed by this replica's incarnation. */
   void send(int targetNodeId, RaftMessage message) {
-    loop.send(
-        targetNodeId,
-        options.address(),
-        new SentMessage(message, incarnation));
+    loop.send(targetNodeId, options.address(), new SentMessage(message, incarnation));
   }
 
   private record SentMessage(RaftMessage message, long incarnation) implements Message {

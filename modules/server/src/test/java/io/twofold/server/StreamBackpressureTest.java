@@ -3,6 +3,7 @@ package io.twofold.server;
 import static io.twofold.server.Waiting.waitUntil;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -141,6 +142,24 @@ class StreamBackpressureTest {
     }
 
     assertThat(log.toString(UTF_8)).isEmpty();
+  }
+
+  @Test
+  void unaryUploadIsRefusedWhileItArrivesIfTheBudgetIsFull() {
+    Request large =
+        new Request.OneShot("id", List.of(Operations.putDocument("c", "k", "1".repeat(10 << 20))));
+    Proto.TransactRequest request = RequestWire.toProto(large).getTransact();
+    ByteBudget budget = cluster.budgets.requests();
+    assertThat(budget.tryReserve(40 << 20, ByteBudget.Priority.LOW)).isTrue();
+
+    assertThatThrownBy(() -> TwofoldGrpc.newBlockingStub(channel).transact(request))
+        .hasMessageContaining("buffer_budget");
+    budget.release(40 << 20);
+
+    assertThat(TwofoldGrpc.newBlockingStub(channel).transact(request).getStatus())
+        .isEqualTo(Proto.Reply.Status.COMMITTED);
+    assertThat(cluster.received).hasSize(1);
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   /** Returns once the connection's I/O thread has handled everything that was sent before. */

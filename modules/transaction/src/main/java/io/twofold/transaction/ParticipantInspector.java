@@ -1,5 +1,4 @@
 package io.twofold.transaction;
-import java.util.ArrayList;
 
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
@@ -11,6 +10,7 @@ import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.Lock;
 import io.twofold.transaction.lock.LockReports;
 import io.twofold.transaction.lock.LockTable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +43,9 @@ final class ParticipantInspector {
   void onAttemptEnded(Attempt attempt) {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
-      for (Lock lock : listLeafLocks(attempt)) { sampledKeys.add(lock.getKey(), loop.nowMs()); }
+      for (Lock lock : listLeafLocks(attempt)) {
+        sampledKeys.add(lock.getKey(), loop.nowMs());
+      }
     }
   }
 
@@ -66,7 +68,9 @@ final class ParticipantInspector {
 
   private List<Inspection.LockedKey> listLocks(Collection<? extends Attempt> attempts) {
     Stream<Lock> oldestLocks =
-        attempts.stream().limit(InspectionOrder.MAX_ENTRIES).flatMap(attempt -> listLeafLocks(attempt).stream());
+        attempts.stream()
+            .limit(InspectionOrder.MAX_ENTRIES)
+            .flatMap(attempt -> listLeafLocks(attempt).stream());
     return InspectionOrder.selectFirst(
         Stream.concat(lockTable.getContendedLocks().stream(), oldestLocks)
             .distinct()

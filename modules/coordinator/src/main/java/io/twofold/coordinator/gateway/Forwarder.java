@@ -113,7 +113,10 @@ final class Forwarder {
 
     private void send(long term) {
       int sendNumber = ++sendCount;
-      resendDelayMs = term == sentInTerm ? 2 * resendDelayMs : FIRST_RESEND_DELAY_MS + request.work().parts().length / MIN_TRANSFER_BYTES_PER_MS;
+      resendDelayMs =
+          term == sentInTerm
+              ? 2 * resendDelayMs
+              : FIRST_RESEND_DELAY_MS + request.work().parts().length / MIN_TRANSFER_BYTES_PER_MS;
       resendAtMs = loop.nowMs() + resendDelayMs;
       sentInTerm = term;
       // A copy waits for the first one at the leader, and must not outlast it.

@@ -1,7 +1,7 @@
 package io.twofold.document.participant;
-import io.twofold.document.json.PathCache;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.PathCache;
 import io.twofold.document.store.Versions;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -27,7 +27,9 @@ public record Intent(AttemptId attempt, long baseVersion, List<Edit> patch) impl
           "intent has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
     return new Intent(
-        AttemptId.decode(reader), Versions.decode(reader), Edit.decodeList(reader, new PathCache()));
+        AttemptId.decode(reader),
+        Versions.decode(reader),
+        Edit.decodeList(reader, new PathCache()));
   }
 
   @Override

@@ -100,7 +100,9 @@ final class ArrayNode implements JsonNode {
     for (int position = original.start(); position < original.end(); ) {
       int start = position;
       int elementCount = 0;
-      for (; position < original.end() && position - start < JsonTree.MAX_RUN_BYTES; elementCount++) {
+      for (;
+          position < original.end() && position - start < JsonTree.MAX_RUN_BYTES;
+          elementCount++) {
         position = JsonScanner.skipValue(original.text(), position) + 1;
       }
       counted.add(new Run(new Slice(original.text(), start, position - 1), elementCount));

@@ -1,10 +1,10 @@
 package io.twofold.document.json;
-import java.util.ArrayList;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.ArrayList;
 import java.util.List;
 
 /** One change to a document's body. Values are compact text, and paths are valid pointers. */
@@ -65,7 +65,9 @@ public sealed interface Edit extends Message {
     };
   }
 
-  /** As {@link ByteWriter#writeList}, whose calls the compiler cannot inline for so many callers. */
+  /**
+   * As {@link ByteWriter#writeList}, whose calls the compiler cannot inline for so many callers.
+   */
   static void encodeList(List<Edit> patch, ByteWriter writer) {
     writer.writeVarint(patch.size());
     for (int index = 0; index < patch.size(); index++) {

@@ -81,7 +81,9 @@ public final class JsonTree {
     }
   }
 
-  /** Adds the comma-separated elements at the start of {@code text} to the previous edit, an append. */
+  /**
+   * Adds the comma-separated elements at the start of {@code text} to the previous edit, an append.
+   */
   public void continueAppend(byte[] text, int length, int elementCount) {
     size += requireNonNull(appendTarget).addElements(new Slice(text, 0, length), elementCount);
   }

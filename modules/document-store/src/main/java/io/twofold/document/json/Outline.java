@@ -33,9 +33,7 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
 
   @Override
   public void encode(ByteWriter writer) {
-    writer
-        .writeVarint(size)
-        .writeVarint(arrays.size());
+    writer.writeVarint(size).writeVarint(arrays.size());
     for (int index = 0; index < arrays.size(); index++) {
       writer.writeString(arrays.get(index).path).writeBoolean(arrays.get(index).isEmpty);
     }

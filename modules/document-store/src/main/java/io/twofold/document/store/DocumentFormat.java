@@ -159,10 +159,13 @@ public final class DocumentFormat {
   private static void replayRepeatedAppends(ByteReader reader, JsonTree body) {
     ByteWriter elements = new ByteWriter(Math.min(reader.remaining(), JsonTree.MAX_RUN_BYTES));
     int elementCount = 0;
-    for (; isAtRepeatedAppend(reader) && elements.size() < JsonTree.MAX_RUN_BYTES * 7 / 8; elementCount++) {
+    for (;
+        isAtRepeatedAppend(reader) && elements.size() < JsonTree.MAX_RUN_BYTES * 7 / 8;
+        elementCount++) {
       reader.skip(1);
       int length = reader.readVarintAsInt();
-      (elementCount > 0 ? elements.writeByte(',') : elements).writeRaw(reader.array(), reader.skip(length), length);
+      (elementCount > 0 ? elements.writeByte(',') : elements)
+          .writeRaw(reader.array(), reader.skip(length), length);
     }
     body.continueAppend(elements.array(), elements.size(), elementCount);
   }

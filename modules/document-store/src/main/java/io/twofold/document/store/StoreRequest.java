@@ -30,8 +30,9 @@ sealed interface StoreRequest extends Message {
       implements StoreRequest {
     @Override
     public void encode(ByteWriter writer) {
-      Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()))
-; Edit.encodeList(patch, writer); writer.writeBytes(attachment);
+      Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()));
+      Edit.encodeList(patch, writer);
+      writer.writeBytes(attachment);
     }
   }
 
@@ -53,10 +54,7 @@ sealed interface StoreRequest extends Message {
               reader.readEnum(DocumentStore.Consistency.values()));
       case 1 ->
           new CompareAndSet(
-              key,
-              Versions.decode(reader),
-              Edit.decodeList(reader, paths),
-              reader.readBytes());
+              key, Versions.decode(reader), Edit.decodeList(reader, paths), reader.readBytes());
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());

@@ -1,13 +1,13 @@
 package io.twofold.runtime.system;
-import java.util.HashMap;
-import java.util.Map;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.MessageHandler;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +86,8 @@ final class Dispatcher {
   }
 
   private void receiveFragment(int senderNodeId, ByteReader fragment) {
-    Fragments message = Fragments.receive(incompleteMessagesBySender.remove(senderNodeId), fragment);
+    Fragments message =
+        Fragments.receive(incompleteMessagesBySender.remove(senderNodeId), fragment);
     if (message != null && message.getRemainingBytes() > 0) {
       incompleteMessagesBySender.put(senderNodeId, message);
     } else if (message != null) {

@@ -1,9 +1,10 @@
 package io.twofold.runtime.system;
+
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A large message on its way, one fragment in each frame, so that it holds neither a thread nor a
@@ -48,11 +49,13 @@ final class Fragments {
     if (length < 0 || length > Outbox.MAX_MESSAGE_BYTES) {
       throw new DecodingException("a fragmented message has " + length + " bytes");
     }
-    Fragments message = offset == 0 ? new Fragments(id, address, new byte[length], 0, length) : previous;
+    Fragments message =
+        offset == 0 ? new Fragments(id, address, new byte[length], 0, length) : previous;
     if (message == null || message.id != id || message.transferredBytes != offset) {
       return null;
     }
-    System.arraycopy(fragment.array(), fragment.position(), message.array, offset, fragment.remaining());
+    System.arraycopy(
+        fragment.array(), fragment.position(), message.array, offset, fragment.remaining());
     message.transferredBytes += fragment.remaining();
     return message;
   }

@@ -1,9 +1,9 @@
 package io.twofold.runtime.system;
-import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /** The messages that await one loop. Any thread adds to it, and the loop takes them all at once. */
 final class Inbox {

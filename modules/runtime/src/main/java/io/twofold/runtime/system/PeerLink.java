@@ -1,4 +1,5 @@
 package io.twofold.runtime.system;
+
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -67,7 +68,8 @@ final class PeerLink implements FlushScheduler.Link {
 
   /** Queues a large message, or returns false if too many wait. */
   synchronized boolean enqueue(Fragments message) {
-    if (largeMessages.stream().mapToLong(Fragments::getRemainingBytes).sum() > Outbox.MAX_MESSAGE_BYTES) {
+    if (largeMessages.stream().mapToLong(Fragments::getRemainingBytes).sum()
+        > Outbox.MAX_MESSAGE_BYTES) {
       return false;
     }
     largeMessages.add(message);

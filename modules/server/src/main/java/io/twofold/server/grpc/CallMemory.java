@@ -7,17 +7,20 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import java.net.SocketAddress;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers of one call: the message that is arriving, and the replies that are not yet sent. */
 final class CallMemory extends ServerStreamTracer {
   static final Context.Key<ClientBuffer> REPLY_BUFFER = Context.key("reply buffer");
+  static final Context.Key<CallMemory> CURRENT = Context.key("call memory");
 
   private final ClientConnections connections;
   private final ClientBuffer uploadBuffer;
   private final ClientBuffer replyBuffer;
   private @Nullable SocketAddress client;
   private long uploadedBytes;
+  private LongConsumer uploadObserver = _ -> {};
 
   CallMemory(
       ClientConnections connections,
@@ -29,9 +32,14 @@ final class CallMemory extends ServerStreamTracer {
     this.replyBuffer = new ClientBuffer(replies, ioThread, this::disconnect);
   }
 
+  /** Reports the size of the partly received message as it grows, and 0 at its end. */
+  void observeUpload(LongConsumer observer) {
+    uploadObserver = observer;
+  }
+
   @Override
   public Context filterContext(Context context) {
-    return context.withValue(REPLY_BUFFER, replyBuffer);
+    return context.withValues(REPLY_BUFFER, replyBuffer, CURRENT, this);
   }
 
   @Override
@@ -42,6 +50,7 @@ final class CallMemory extends ServerStreamTracer {
   @Override
   public void inboundWireSize(long byteCount) {
     uploadedBytes += byteCount;
+    uploadObserver.accept(uploadedBytes);
     if (!uploadBuffer.tryGrowTo(uploadedBytes, ByteBudget.Priority.ofSize(uploadedBytes))) {
       uploadBuffer.close();
       disconnect();
@@ -54,12 +63,14 @@ final class CallMemory extends ServerStreamTracer {
   public void inboundMessageRead(int sequenceNumber, long wireSize, long uncompressedSize) {
     uploadBuffer.release(uploadedBytes);
     uploadedBytes = 0;
+    uploadObserver.accept(0);
   }
 
   @Override
   public void streamClosed(io.grpc.Status status) {
     uploadBuffer.close();
     replyBuffer.close();
+    uploadObserver.accept(0);
   }
 
   private void disconnect() {

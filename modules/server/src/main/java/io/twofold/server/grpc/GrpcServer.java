@@ -93,6 +93,7 @@ public final class GrpcServer implements AutoCloseable {
             .addService(
                 new GrpcService(ioThreads, leadership, services.budgets().requests())
                     .createDefinition())
+            .intercept(new UploadAdmission(services.budgets().requests()))
             .intercept(new SessionInterceptor(services))
             .build();
   }

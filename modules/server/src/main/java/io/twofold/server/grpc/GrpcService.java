@@ -18,13 +18,16 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
@@ -194,9 +197,12 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       return CompletableFuture.completedFuture(
           Reply.ofError(id, refusal.getStatus(), refusal.getError()));
     }
-    byte[] bytes = request.toByteArray();
-    return session
-        .submit(id, () -> RequestWire.decode(bytes, 0, bytes.length))
+    Supplier<Request> decoder =
+        () -> {
+          byte[] bytes = request.toByteArray();
+          return RequestWire.decode(bytes, 0, bytes.length);
+        };
+    return LargeRequests.start(byteCount, () -> session.submit(id, decoder))
         .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 

@@ -24,6 +24,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
+import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -185,7 +186,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     CompletableFuture<Response> response =
         exchange.refusal != null
             ? CompletableFuture.completedFuture(exchange.refusal)
-            : routes.handle(exchange.request, body, replyBuffer);
+            : LargeRequests.start(
+                body.length, () -> routes.handle(exchange.request, body, replyBuffer));
     response
         .thenAcceptAsync(
             result -> write(context, exchange, result, replyBuffer), context.executor())

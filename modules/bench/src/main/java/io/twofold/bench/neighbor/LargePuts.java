@@ -29,11 +29,7 @@ public final class LargePuts implements Neighbor {
   @Override
   public Map<String, Object> measure(NeighborRun run) {
     String json = "[" + ELEMENT.repeat(run.scale(DOCUMENT_BYTES) / ELEMENT.length()) + "0]";
-    Proto.DocumentWrite write =
-        Proto.DocumentWrite.newBuilder()
-            .setCollection(run.storeName)
-            .setJsonBytes(ByteString.copyFromUtf8(json))
-            .build();
+    ByteString body = ByteString.copyFromUtf8(json);
     List<ClusterStatus.NodeStatus> nodes = run.benchmark.listCoordinatorNodes();
     List<UnaryGrpcCaller> clients =
         IntStream.range(0, run.scale(CLIENT_COUNT))
@@ -49,7 +45,13 @@ public final class LargePuts implements Neighbor {
                 String key = Integer.toString(index);
                 Proto.TransactRequest.Builder request =
                     Proto.TransactRequest.newBuilder().setId(run.createId());
-                request.addOperationsBuilder().setDocumentPut(write.toBuilder().setKey(key));
+                request
+                    .addOperationsBuilder()
+                    .setDocumentPut(
+                        Proto.DocumentWrite.newBuilder()
+                            .setCollection(run.storeName)
+                            .setKey(key)
+                            .setJsonBytes(body));
                 Reply reply = clients.get(index).transact(request.build());
                 if (reply.isCommitted()) {
                   writtenKeys.add(key);

@@ -62,7 +62,7 @@ final class PeerLink implements FlushScheduler.Link {
     } else if (queuedBytes > Outbox.MAX_QUEUED_BYTES) {
       return false;
     }
-    queuedBytes = frame.writeBytes(batch.array(), 0, batch.size()).writerIndex();
+    queuedBytes = requireNonNull(frame).writeBytes(batch.array(), 0, batch.size()).writerIndex();
     return true;
   }
 

@@ -10,6 +10,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.twofold.client.Operations;
 import io.twofold.client.Transaction;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -25,6 +26,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZonedDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -153,6 +155,40 @@ class ColumnsTest {
         .endsWith("got the float64 0.5");
     assertThat(transact(updateRow(table, KEY, columns("at", Instant.MAX))).status())
         .isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void reverseScanPagesThroughOwnWrites() throws Exception {
+    for (int day = 1; day <= 6; day++) {
+      commit(insertRow(table, createKey(LocalDate.of(2027, 1, day)), columns("amount", day)));
+    }
+    Map<String, Value> partition = columns("account", ACCOUNT);
+    List<Integer> days = new ArrayList<>();
+    try (Transaction open = cluster.client.begin(new Request.Begin(table, 60_000, null))) {
+      open.execute(
+          insertRow(table, createKey(LocalDate.of(2027, 1, 9)), columns("amount", 9)),
+          new Operation.RowDelete(table, createKey(LocalDate.of(2027, 1, 5))),
+          insertRow(table, createKey(LocalDate.of(2026, 12, 31)), columns("amount", 0)));
+      String cursor = null;
+      do {
+        Result.Rows page =
+            (Result.Rows)
+                open.execute(Operations.scanRowsInReverse(table, partition, 2, cursor)).getFirst();
+        page.rows().forEach(row -> days.add(row.get("day").asDate().getDayOfMonth()));
+        cursor = page.cursor();
+      } while (cursor != null);
+    }
+    assertThat(days).containsExactly(9, 7, 6, 4, 3, 2, 1, 31);
+
+    String scan = "{'operations': [{'op': 'row.scan', 'table': '" + table + "', 'reverse': true";
+    String range =
+        ", 'key': {'account': '"
+            + ACCOUNT
+            + "'}, 'from': {'day': '2027-01-02'}, 'to': {'day': '2027-01-04'}}]}";
+    assertThat(cluster.post("/v1/transactions", scan + range).json().findValuesAsText("day"))
+        .containsExactly("2027-01-03", "2027-01-02");
+    assertThat(cluster.post("/v1/transactions", scan + "}]}").text())
+        .contains("needs the key of one partition");
   }
 
   @Test

@@ -100,6 +100,12 @@ public final class Operations {
     return new Operation.RowScan(table, partitionKey, Map.of(), Map.of(), limit, cursor);
   }
 
+  /** Reads a page of a partition in descending key order. */
+  public static Operation scanRowsInReverse(
+      String table, Map<String, Value> partitionKey, int limit, @Nullable String cursor) {
+    return new Operation.RowScan(table, partitionKey, Map.of(), Map.of(), limit, cursor, true);
+  }
+
   public static Operation insertRow(
       String table, Map<String, Value> key, Map<String, Value> values) {
     return new Operation.RowInsert(table, key, values);

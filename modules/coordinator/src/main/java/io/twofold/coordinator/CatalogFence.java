@@ -55,6 +55,10 @@ final class CatalogFence {
         && catalog.listIdsUnchangedSince(boundVersion).containsAll(storeIds);
   }
 
+  boolean isNewerCatalogKnown(Work work) {
+    return work.catalogVersion() < localCatalog.get().version();
+  }
+
   void raise(long version, Runnable onDurable) {
     raiseOnceKnown(version, store.loop().nowMs() + CATALOG_TIMEOUT_MS, onDurable);
   }

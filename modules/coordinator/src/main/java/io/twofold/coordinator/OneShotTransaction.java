@@ -51,6 +51,10 @@ final class OneShotTransaction extends Transaction {
       refuse(error);
       return;
     }
+    if (coordinator.catalogFence.isNewerCatalogKnown(call.request().work())) {
+      endWithoutOutcome(Coordinator.STALE_CATALOG);
+      return;
+    }
     coordinator.retryCounter.increment();
     discardAttempt();
     Attempt retry = createAttempt();

@@ -43,6 +43,7 @@ public sealed interface Operation {
    * @param to the exclusive upper bound, likewise
    * @param limit the most rows in the page, or 0 for the default
    * @param cursor the cursor of the previous page
+   * @param reverse whether to read one partition from the end of the same range
    */
   record RowScan(
       String table,
@@ -50,8 +51,19 @@ public sealed interface Operation {
       Map<String, Value> from,
       Map<String, Value> to,
       int limit,
-      @Nullable String cursor)
-      implements RowOperation {}
+      @Nullable String cursor,
+      boolean reverse)
+      implements RowOperation {
+    public RowScan(
+        String table,
+        Map<String, Value> key,
+        Map<String, Value> from,
+        Map<String, Value> to,
+        int limit,
+        @Nullable String cursor) {
+      this(table, key, from, to, limit, cursor, false);
+    }
+  }
 
   /** Writes a whole row, which must be absent. Omitted columns take their default. */
   record RowInsert(String table, Map<String, Value> key, Map<String, Value> values)

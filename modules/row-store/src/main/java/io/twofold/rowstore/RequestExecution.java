@@ -125,11 +125,11 @@ final class RequestExecution implements Runnable {
 
   private byte @Nullable [] executeCommand(RowCommand command) throws Rejection {
     TableLayout layout = participant.findLayout(command.key());
-    // An external database no longer has the values of a column that an old binding would show.
+    // Rows may have lost the values of a column that an old binding would show.
     if (layout == null || attempt.getCatalogVersion() < layout.getAlteredVersion()) {
       attempt.refuse(
           new TransactionError(
-              ErrorCode.UNAVAILABLE, "a table of the transaction was dropped or altered"));
+              ErrorCode.LOCK_LOST, "a table of the transaction was dropped or altered"));
       return null;
     }
     if (command instanceof RowCommand.Scan scan) {
@@ -237,6 +237,7 @@ final class RequestExecution implements Runnable {
     attempt.writtenBytes += measureWrite(hold, newRow);
     PendingWrite.discardWrite(hold);
     hold.setAttachment(new PendingWrite.AfterImage(newRow));
+    participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
     return NO_RESULT;
   }
 

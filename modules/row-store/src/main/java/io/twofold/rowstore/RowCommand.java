@@ -110,12 +110,20 @@ sealed interface RowCommand extends Message {
     }
   }
 
-  /** Reads one shard's first rows from {@code fromKey} up to but excluding {@code toKey}. */
+  /**
+   * Reads one shard's first or last rows from {@code fromKey} up to but excluding {@code toKey}.
+   */
   record Scan(
-      byte[] key, byte[] fromKey, byte[] toKey, int maxRowCount, int maxBytes, int columnCount)
+      byte[] key,
+      byte[] fromKey,
+      byte[] toKey,
+      int maxRowCount,
+      int maxBytes,
+      int columnCount,
+      boolean reverse)
       implements RowCommand {
     Scan withToKey(byte[] newToKey) {
-      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount);
+      return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse);
     }
 
     @Override
@@ -126,7 +134,7 @@ sealed interface RowCommand extends Message {
     @Override
     public void encode(ByteWriter writer) {
       writer
-          .writeByte(5)
+          .writeByte(reverse ? 6 : 5)
           .writeBytes(key)
           .writeBytes(fromKey)
           .writeBytes(toKey)
@@ -156,14 +164,15 @@ sealed interface RowCommand extends Message {
               reader.readList(ColumnValue::decode),
               reader.readList(ColumnValue::decode),
               reader.readList(ColumnValue::decode));
-      case 5 ->
+      case 5, 6 ->
           new Scan(
               key,
               reader.readBytes(),
               reader.readBytes(),
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
-              reader.readVarintAsInt());
+              reader.readVarintAsInt(),
+              type == 6);
       default -> throw new DecodingException("unknown row command type " + type);
     };
   }

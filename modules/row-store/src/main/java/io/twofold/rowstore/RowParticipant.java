@@ -46,6 +46,7 @@ final class RowParticipant implements Participant<RowAttempt> {
   private final TableLocks tableLocks;
   private final TransientLog prepareLog;
   private final DurabilityQueue<RowAttempt> preparing;
+  private final WrittenCatalogVersion writtenCatalogVersion;
   private long commitCount;
 
   /** The reads that recovery waits for. */
@@ -55,6 +56,7 @@ final class RowParticipant implements Participant<RowAttempt> {
     this.store = store;
     this.restrictions = restrictions;
     this.catalog = context.catalog();
+    this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);
     this.server = new ParticipantServer<>(store.loop(), store.shard(), store.term(), context, this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
     this.tableLocks = new TableLocks(server.getLockTable(), server.getAttempts());
@@ -80,6 +82,10 @@ final class RowParticipant implements Participant<RowAttempt> {
 
   LockTable getLockTable() {
     return server.getLockTable();
+  }
+
+  WrittenCatalogVersion getWrittenCatalogVersion() {
+    return writtenCatalogVersion;
   }
 
   TableLocks getTableLocks() {
@@ -109,7 +115,8 @@ final class RowParticipant implements Participant<RowAttempt> {
             onRecovered.run();
           }
         };
-    pendingRecoveryReadCount = 1;
+    pendingRecoveryReadCount = 2;
+    writtenCatalogVersion.recover(onReadDone);
     prepareLog.recover(
         (entry, handle) -> {
           RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);

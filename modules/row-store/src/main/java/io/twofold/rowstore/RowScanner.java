@@ -5,6 +5,7 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.transaction.lock.Hold;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -29,37 +30,53 @@ final class RowScanner {
     }
     // One more row tells whether the page is the last, and each own write may delete a row.
     int maxCount = scan.maxRowCount() + 1 + ownWrites.size();
-    store.scan(
-        scan.fromKey(),
-        scan.toKey(),
-        maxCount,
-        scan.maxBytes(),
+    Consumer<List<Entry>> onEntries =
         entries -> {
           if (attempt.isActive()) {
             boolean isCut = entries.size() == maxCount || countBytes(entries) >= scan.maxBytes();
-            byte[] resumeKey = isCut ? KeyCodec.getSuccessor(entries.getLast().key()) : null;
-            onRead.accept(new ScanPage(applyOwnWrites(entries, ownWrites, resumeKey), resumeKey));
+            byte[] resumeKey = isCut ? getResumeKey(entries.getLast().key(), scan.reverse()) : null;
+            ownWrites.keySet().removeIf(key -> !isExamined(key, resumeKey, scan.reverse()));
+            onRead.accept(
+                new ScanPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey));
           }
-        });
+        };
+    if (scan.reverse()) {
+      store.scanReverse(scan.fromKey(), scan.toKey(), maxCount, scan.maxBytes(), onEntries);
+    } else {
+      store.scan(scan.fromKey(), scan.toKey(), maxCount, scan.maxBytes(), onEntries);
+    }
+  }
+
+  static Comparator<byte[]> getOrder(boolean reverse) {
+    Comparator<byte[]> ascending = Arrays::compareUnsigned;
+    return reverse ? ascending.reversed() : ascending;
+  }
+
+  /** Returns the {@link ScanPage#resumeKey} of a page that ends with {@code lastKey}. */
+  static byte[] getResumeKey(byte[] lastKey, boolean reverse) {
+    return reverse ? lastKey : KeyCodec.getSuccessor(lastKey);
+  }
+
+  static boolean isExamined(byte[] key, byte @Nullable [] resumeKey, boolean reverse) {
+    return resumeKey == null || (Arrays.compareUnsigned(key, resumeKey) >= 0) == reverse;
   }
 
   private static List<Entry> applyOwnWrites(
-      List<Entry> entries, NavigableMap<byte[], Hold> ownWrites, byte @Nullable [] resumeKey) {
+      List<Entry> entries, NavigableMap<byte[], Hold> ownWrites, boolean reverse) {
     if (ownWrites.isEmpty()) {
       return entries;
     }
-    NavigableMap<byte[], Entry> rows = new TreeMap<>(Arrays::compareUnsigned);
+    NavigableMap<byte[], Entry> rows = new TreeMap<>(getOrder(reverse));
     entries.forEach(entry -> rows.put(entry.key(), entry));
-    (resumeKey == null ? ownWrites : ownWrites.headMap(resumeKey))
-        .forEach(
-            (key, hold) -> {
-              byte[] row = PendingWrite.readOwnRow(hold);
-              if (row == null) {
-                rows.remove(key);
-              } else {
-                rows.put(key, new Entry(key, row));
-              }
-            });
+    ownWrites.forEach(
+        (key, hold) -> {
+          byte[] row = PendingWrite.readOwnRow(hold);
+          if (row == null) {
+            rows.remove(key);
+          } else {
+            rows.put(key, new Entry(key, row));
+          }
+        });
     return List.copyOf(rows.values());
   }
 

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a scan to its partition's shard or to all shards, and merges their pages in key order. A
- * cursor is the stored key at which the next page starts.
+ * cursor is the stored key at which the next page starts, or below which it does in a reverse scan.
  */
 final class ScanBinder {
   private static final int DEFAULT_LIMIT = 1000;
@@ -41,6 +41,10 @@ final class ScanBinder {
   }
 
   BoundOperation bind(Operation.RowScan scan, TableLayout layout) {
+    if (scan.reverse() && scan.key().isEmpty()) {
+      throw ColumnBinder.createError(
+          layout, ErrorCode.MALFORMED, "a reverse scan needs the key of one partition");
+    }
     int limit = getLimit(scan, layout);
     int prefixColumnCount = scan.key().isEmpty() ? 0 : layout.getPartitionColumnCount();
     byte[] prefix = ColumnBinder.bindKey(layout, scan.key(), prefixColumnCount);
@@ -52,7 +56,9 @@ final class ScanBinder {
     if (isBelow(toKey, fromKey)) {
       toKey = fromKey;
     }
-    if (scan.cursor() != null) {
+    if (scan.cursor() != null && scan.reverse()) {
+      toKey = decodeCursor(layout, scan.cursor(), fromKey, toKey);
+    } else if (scan.cursor() != null) {
       fromKey = decodeCursor(layout, scan.cursor(), fromKey, toKey);
     }
     List<ShardId> shards =
@@ -69,14 +75,16 @@ final class ScanBinder {
             toKey,
             shardLimit,
             MAX_PAGE_BYTES / shards.size(),
-            layout.getColumnCount());
-    RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0);
+            layout.getColumnCount(),
+            scan.reverse());
+    RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
     return new BoundOperation(shards, false, command.toBytes(), meaning.toBytes());
   }
 
-  /** Returns the first rows below the lowest key that some shard did not examine. */
+  /** Returns the first rows that precede the first key that some shard did not examine. */
   static Result.Rows mergePages(
       Operation.RowScan scan, TableLayout layout, List<byte[]> shardResults) {
+    Comparator<byte[]> order = RowScanner.getOrder(scan.reverse());
     List<Entry> entries = new ArrayList<>();
     byte[] resumeKey = null;
     for (byte[] result : shardResults) {
@@ -86,15 +94,15 @@ final class ScanBinder {
         resumeKey = page.resumeKey();
       }
     }
-    entries.sort(Comparator.comparing(Entry::key, Arrays::compareUnsigned));
+    entries.sort(Comparator.comparing(Entry::key, order));
     int limit = getPageRowCount(scan, layout);
     List<Map<String, Value>> rows = new ArrayList<>();
     for (Entry entry : entries) {
-      if (!isBelow(entry.key(), resumeKey)) {
+      if (!RowScanner.isExamined(entry.key(), resumeKey, scan.reverse())) {
         break;
       }
       if (rows.size() == limit) {
-        resumeKey = KeyCodec.getSuccessor(entries.get(limit - 1).key());
+        resumeKey = RowScanner.getResumeKey(entries.get(limit - 1).key(), scan.reverse());
         break;
       }
       rows.add(layout.decodeColumns(entry.key(), entry.value()));

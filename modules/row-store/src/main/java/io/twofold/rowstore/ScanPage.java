@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One shard's part of a scan.
  *
  * @param rows every row of the shard from the start of the range up to {@code resumeKey}
- * @param resumeKey the lowest key that was not examined, or null if the range was exhausted
+ * @param resumeKey the lowest key that was not examined, or null if the range was exhausted. A
+ *     reverse scan descends, and this is the lowest key that it did examine.
  */
 record ScanPage(List<Entry> rows, byte @Nullable [] resumeKey) implements Message {
   static ScanPage decode(ByteReader reader) {

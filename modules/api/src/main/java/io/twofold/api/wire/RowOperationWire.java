@@ -25,6 +25,7 @@ final class RowOperationWire {
   private static final int UPPER_BOUND = 7;
   private static final int LIMIT = 8;
   private static final int CURSOR = 9;
+  private static final int REVERSE = 10;
 
   private RowOperationWire() {}
 
@@ -50,6 +51,7 @@ final class RowOperationWire {
       ValueWire.writeColumns(writer, UPPER_BOUND, scan.to());
       writer.writeUnlessZero(LIMIT, scan.limit());
       writer.writeString(CURSOR, scan.cursor());
+      writer.writeFlag(REVERSE, scan.reverse());
     } else {
       Operation.RowCheck check = (Operation.RowCheck) operation;
       start = begin(writer, ROW_CHECK_FIELD_NUMBER, check, check.values());
@@ -80,6 +82,7 @@ final class RowOperationWire {
     Boolean exists = null;
     int limit = 0;
     String cursor = null;
+    boolean reverse = false;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case TABLE -> table = reader.readName();
@@ -91,12 +94,14 @@ final class RowOperationWire {
         case UPPER_BOUND -> upper = ValueWire.readColumn(reader, upper);
         case LIMIT -> limit = reader.readInt();
         case CURSOR -> cursor = reader.readString();
+        case REVERSE -> reverse = reader.readBoolean();
         default -> throw reader.createUnknownFieldException("the row operation");
       }
     }
     return switch (kind) {
       case ROW_GET_FIELD_NUMBER -> new Operation.RowGet(table, key, forUpdate);
-      case ROW_SCAN_FIELD_NUMBER -> new Operation.RowScan(table, key, lower, upper, limit, cursor);
+      case ROW_SCAN_FIELD_NUMBER ->
+          new Operation.RowScan(table, key, lower, upper, limit, cursor, reverse);
       case ROW_INSERT_FIELD_NUMBER -> new Operation.RowInsert(table, key, values);
       case ROW_PUT_FIELD_NUMBER -> new Operation.RowPut(table, key, values);
       case ROW_UPDATE_FIELD_NUMBER -> new Operation.RowUpdate(table, key, values);

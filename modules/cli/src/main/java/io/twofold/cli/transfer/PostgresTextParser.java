@@ -43,8 +43,7 @@ final class PostgresTextParser implements RecordParser {
     boolean mayBeSpreadsheet = false;
     boolean hasEnded = false;
     for (String line; (line = reader.readLine()) != null; lineNumber++) {
-      if (line.isEmpty()
-          && (hasEnded || columns.size() > 1 || columns.getFirst().type() != ColumnType.STRING)) {
+      if (line.isBlank() && (hasEnded || !canBeRow(line, columns))) {
         continue;
       }
       List<String> fields = splitFields(line);
@@ -79,6 +78,11 @@ final class PostgresTextParser implements RecordParser {
                 .filter(field -> names.stream().anyMatch(field.strip()::equalsIgnoreCase))
                 .count()
         > fields.size();
+  }
+
+  private boolean canBeRow(String blankLine, List<Column> columns) {
+    return splitFields(blankLine).size() == columns.size()
+        && columns.stream().allMatch(column -> column.type() == ColumnType.STRING);
   }
 
   private static void requireUnambiguous(String field) {

@@ -21,6 +21,9 @@ public final class RowKeys {
    */
   private static final byte RANGE_LOCK_KEYSPACE = 3;
 
+  /** Holds one record: the catalog version that a leader needs. */
+  public static final byte CATALOG_VERSION_KEYSPACE = 4;
+
   /** With an external database: one transient record for each row that it may lack. */
   public static final byte DIRTY_KEYSPACE = 8;
 

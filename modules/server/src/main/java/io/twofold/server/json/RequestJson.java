@@ -82,14 +82,15 @@ public final class RequestJson {
     String op = input.asObject().getString("op");
     JsonFields fields = input.asObject().withName(op);
     if (op.equals("row.scan")) {
-      fields.allowOnly("op", "table", "key", "from", "to", "limit", "cursor");
+      fields.allowOnly("op", "table", "key", "from", "to", "limit", "cursor", "reverse");
       return new Operation.RowScan(
           fields.getString("table"),
           fields.getColumnsOrEmpty("key"),
           fields.getColumnsOrEmpty("from"),
           fields.getColumnsOrEmpty("to"),
           fields.getIntOrZero("limit"),
-          fields.getStringOrNull("cursor"));
+          fields.getStringOrNull("cursor"),
+          fields.getBooleanOrFalse("reverse"));
     }
     fields.allowOnly(listFieldNames(op));
     return op.startsWith("row.") ? readRowOperation(op, fields) : readDocumentOperation(op, fields);

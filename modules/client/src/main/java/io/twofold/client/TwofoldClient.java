@@ -230,11 +230,13 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     if (token == null) {
       return sendWithNewToken(issued -> changeSchema(change, issued));
     }
-    return unaryCaller
-        .call(
-            TwofoldGrpc.getChangeSchemaMethod(),
-            SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build())
-        .thenApply(SchemaProtos::fromProto);
+    Proto.SchemaChange request =
+        SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
+    CompletableFuture<Proto.Catalog> catalog =
+        change instanceof SchemaChange.SetBounds
+            ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
+            : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
+    return catalog.thenApply(SchemaProtos::fromProto);
   }
 
   @Override

@@ -26,6 +26,9 @@ final class UnaryCaller {
   /** The timeout of a call's first try. It doubles, so that a slow call still completes. */
   private static final Duration FIRST_TRY_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration LONG_FIRST_TRY_TIMEOUT = Duration.ofMinutes(1);
+  private static final Duration TABLE_READ_TIMEOUT = Duration.ofMinutes(15);
+
   private final EventLoop loop;
   private final ClientOptions options;
   private final Set<UnaryCall<?, ?>> pendingCalls = ConcurrentHashMap.newKeySet();
@@ -48,7 +51,17 @@ final class UnaryCaller {
 
   /** Returns a future that fails only with {@link TwofoldException}. */
   <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
-    UnaryCall<Q, R> call = new UnaryCall<>(method, request);
+    return start(new UnaryCall<>(method, request, FIRST_TRY_TIMEOUT, options.timeout()));
+  }
+
+  /** Like {@link #call}, for a call that reads a whole table. */
+  <Q, R> CompletableFuture<R> callWithLongTimeout(MethodDescriptor<Q, R> method, Q request) {
+    return start(
+        new UnaryCall<>(
+            method, request, LONG_FIRST_TRY_TIMEOUT, options.timeout().plus(TABLE_READ_TIMEOUT)));
+  }
+
+  private <Q, R> CompletableFuture<R> start(UnaryCall<Q, R> call) {
     pendingCalls.add(call);
     call.result.whenComplete((result, failure) -> pendingCalls.remove(call));
     call.send();
@@ -105,14 +118,17 @@ final class UnaryCaller {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final MethodDescriptor<Q, R> method;
     private final Q request;
-    private final long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
-    private long tryTimeoutNanos = FIRST_TRY_TIMEOUT.toNanos();
+    private final long deadlineNanos;
+    private long tryTimeoutNanos;
     private int failureCount;
 
     /** It explains more than the timeout of a last try that the call's deadline cut short. */
     private @Nullable TwofoldException lastRefusal;
 
-    UnaryCall(MethodDescriptor<Q, R> method, Q request) {
+    UnaryCall(
+        MethodDescriptor<Q, R> method, Q request, Duration firstTryTimeout, Duration timeout) {
+      this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+      this.tryTimeoutNanos = firstTryTimeout.toNanos();
       this.method = method;
       this.request = request;
     }

@@ -13,6 +13,7 @@ import static io.twofold.rowstore.TestTables.readStock;
 import static io.twofold.rowstore.TestTables.toColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -145,6 +146,40 @@ class RowOperationTest {
 
     assertThat(readDepotColumn(shard, 1, "visits")).isEqualTo(Value.of(11));
     assertThat(readStock(shard, 1)).isEqualTo(6);
+  }
+
+  @Test
+  void preparedAddCommitsAfterItsColumnIsDropped() {
+    shard.commit(putDepot(1, 5));
+    RowShardFixture.Transaction earlier = shard.begin().prepare(addStock(1, 1));
+    Column column = Column.of("stock", ColumnType.INT64).withDefault(Value.of(10));
+    shard.catalog =
+        shard
+            .catalog
+            .apply(new SchemaChange.DropColumn("depots", "stock"))
+            .apply(new SchemaChange.AddColumn("depots", column));
+    shard.commit(addStock(1, 2));
+
+    shard.failOver();
+    earlier.commit();
+
+    assertThat(readStock(shard, 1)).isEqualTo(12);
+  }
+
+  @Test
+  void leaderWithAStaleCatalogDoesNotServeARowThatLostAColumn() {
+    Catalog stale = shard.catalog;
+    Operation.RowOperation put = putDepot(1, 5);
+    shard.commit(put);
+    shard.catalog = stale.apply(new SchemaChange.DropColumn("depots", "stock"));
+    shard.commit(new Operation.RowUpdate("depots", put.key(), Map.of()));
+    shard.catalog = stale;
+    shard.failOver();
+    shard.responses.clear();
+
+    shard.begin().prepare(addStock(1, 1));
+
+    assertThat(shard.responses).isEmpty();
   }
 
   @Test

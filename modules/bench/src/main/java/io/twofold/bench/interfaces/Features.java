@@ -27,6 +27,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -56,6 +57,8 @@ final class Features {
   private final BenchmarkRun run;
   private final TransactionService service;
   private final String storeName;
+  private final InvoiceTable invoices;
+  private final AtomicLong addedPriceCount = new AtomicLong();
   private final AtomicLong transactionCount = new AtomicLong();
   private final AtomicLong addedAmount = new AtomicLong();
   private final Map<String, Integer> appendCountByKey = new ConcurrentHashMap<>();
@@ -64,6 +67,7 @@ final class Features {
     this.run = run;
     service = run.getTarget().transactions();
     storeName = "items_" + run.getOptions().runName();
+    invoices = new InvoiceTable("invoices_" + run.getOptions().runName());
   }
 
   List<Feature> list() {
@@ -81,6 +85,19 @@ final class Features {
             (caller, random) ->
                 scan(caller, columns("group_id", random.nextInt(PARTITION_COUNT)), 100)),
         new Feature("scan_10000_rows", FEW_CALLERS, (caller, _) -> scan(caller, Map.of(), 10_000)),
+        new Feature(
+            "reverse_scan_10_rows",
+            MANY_CALLERS,
+            (caller, random) -> scanLastDays(caller, random, 10)),
+        new Feature(
+            "reverse_scan_10000_rows",
+            FEW_CALLERS,
+            (caller, random) -> scanLastDays(caller, random, InvoiceTable.DAY_COUNT)),
+        new Feature("add_decimal", MANY_CALLERS, (caller, random) -> addPrices(caller, random, 1)),
+        new Feature(
+            "add_1000_decimals",
+            FEW_CALLERS,
+            (caller, random) -> addPrices(caller, random, LARGE_OPERATION_COUNT)),
         new Feature("interactive", MANY_CALLERS, this::runInteractive),
         new Feature(
             "get_1000_rows",
@@ -137,6 +154,8 @@ final class Features {
         new TableSchema(storeName, List.of("group_id"), List.of("item_id"), columns);
     cluster.changeSchema(new SchemaChange.CreateTable(schema)).join();
     cluster.changeSchema(new SchemaChange.CreateCollection(storeName)).join();
+    cluster.changeSchema(new SchemaChange.CreateTable(invoices.createSchema())).join();
+    loadRanges(InvoiceTable.ROW_COUNT, PARTITION_LENGTH, invoices::putEmptyRow);
     loadRanges(
         PARTITION_COUNT * PARTITION_LENGTH,
         PARTITION_LENGTH,
@@ -168,6 +187,7 @@ final class Features {
     }
     expect(
         amount == addedAmount.get(), "the rows sum to " + amount + " after adds of " + addedAmount);
+    auditInvoices();
     appendCountByKey.forEach(
         (key, count) -> {
           Operation check = new Operation.DocumentCheck(storeName, key, "/log", null, null, count);
@@ -175,6 +195,30 @@ final class Features {
               BulkRunner.submitUntilFinal(service, new Request.OneShot(null, List.of(check)));
           expect(reply.isCommitted(), "after " + count + " appends: " + reply.error());
         });
+  }
+
+  private void auditInvoices() {
+    List<Operation> scans =
+        IntStream.range(0, InvoiceTable.CUSTOMER_COUNT)
+            .mapToObj(customer -> invoices.scanLastDays(customer, InvoiceTable.DAY_COUNT))
+            .toList();
+    BigDecimal total =
+        BulkRunner.commit(service, null, scans).stream()
+            .map(page -> InvoiceTable.sumTotals((Result.Rows) page))
+            .reduce(BigDecimal.ZERO, BigDecimal::add);
+    BigDecimal added = InvoiceTable.PRICE.multiply(BigDecimal.valueOf(addedPriceCount.get()));
+    expect(total.compareTo(added) == 0, "the invoices sum to " + total + " after adds of " + added);
+  }
+
+  private Reply scanLastDays(Caller caller, RandomGenerator random, int dayCount) {
+    Operation scan = invoices.scanLastDays(random.nextInt(InvoiceTable.CUSTOMER_COUNT), dayCount);
+    return read(caller, List.of(scan), result -> InvoiceTable.hasLastDays(result, dayCount));
+  }
+
+  private Reply addPrices(Caller caller, RandomGenerator random, int count) {
+    List<Operation> adds =
+        random.ints(count, 0, InvoiceTable.ROW_COUNT).mapToObj(invoices::addPrice).toList();
+    return write(caller, adds, isApplied -> addedPriceCount.addAndGet(isApplied ? count : 0));
   }
 
   private void loadRanges(int count, int rangeLength, IntFunction<Operation> createWrite) {

@@ -16,7 +16,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The HTTP form of the requests that this workload sends, whose columns are all integers. */
+/**
+ * The HTTP form of the requests that this workload sends, whose columns are integers or written as
+ * strings.
+ */
 final class HttpJson {
   private HttpJson() {}
 
@@ -75,7 +78,8 @@ final class HttpJson {
     }
     return switch (operation) {
       case Operation.RowGet get -> json.put("op", "row.get").put("for_update", get.forUpdate());
-      case Operation.RowScan scan -> json.put("op", "row.scan").put("limit", scan.limit());
+      case Operation.RowScan scan ->
+          json.put("op", "row.scan").put("limit", scan.limit()).put("reverse", scan.reverse());
       case Operation.RowAdd add -> addColumns(json.put("op", "row.add"), "deltas", add.deltas());
       case Operation.DocumentGet get ->
           json.put("op", "document.get").put("path", get.path()).putPOJO("slice", get.slice());
@@ -95,7 +99,14 @@ final class HttpJson {
   }
 
   private static ObjectNode addColumns(ObjectNode json, String field, Map<String, Value> columns) {
-    columns.forEach((name, value) -> json.withObjectProperty(field).put(name, value.asLong()));
+    columns.forEach(
+        (name, value) ->
+            json.withObjectProperty(field)
+                .set(
+                    name,
+                    value instanceof Value.Int64(long number)
+                        ? json.numberNode(number)
+                        : json.textNode(value.describe())));
     return json;
   }
 
@@ -112,7 +123,10 @@ final class HttpJson {
 
   private static Map<String, Value> decodeRow(JsonNode json) {
     Map<String, Value> columns = new LinkedHashMap<>();
-    json.forEachEntry((name, value) -> columns.put(name, Value.of(value.asLong())));
+    json.forEachEntry(
+        (name, value) ->
+            columns.put(
+                name, value.isTextual() ? Value.of(value.asText()) : Value.of(value.asLong())));
     return columns;
   }
 }

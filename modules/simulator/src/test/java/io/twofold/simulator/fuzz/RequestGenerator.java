@@ -155,7 +155,8 @@ final class RequestGenerator {
               createBound(schema, schema.clusteringKey()),
               createBound(schema, schema.clusteringKey()),
               random.nextInt(3),
-              createCursor());
+              createCursor(),
+              random.nextBoolean());
       default ->
           new Operation.RowScan(
               table,

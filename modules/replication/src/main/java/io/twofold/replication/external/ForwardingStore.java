@@ -78,6 +78,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public void preload(List<byte[]> keys) {
+    delegate.preload(keys);
+  }
+
+  @Override
   public ValueCache getCache() {
     return delegate.getCache();
   }

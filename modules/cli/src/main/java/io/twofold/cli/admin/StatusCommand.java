@@ -59,14 +59,13 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   private static String formatDatabases(List<ClusterStatus.DatabaseState> databases) {
-    TextTable text =
-        new TextTable("DATABASE", "STATE", "VERSION", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
+    TextTable text = new TextTable("DATABASE", "STATE", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
     for (ClusterStatus.DatabaseState database : databases) {
       text.addRow(
           database.name(),
           database.isServing() ? "up" : "UNAVAILABLE",
           database.unflushedCount(),
-          database.flushLagMs() + " ms",
+          TextTable.formatDuration(database.flushLagMs()),
           database.problem());
     }
     return text.format();

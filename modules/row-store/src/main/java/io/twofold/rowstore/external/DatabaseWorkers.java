@@ -8,7 +8,11 @@ import java.util.concurrent.Executor;
  * for neither scans nor flushes, and a server that hangs delays no other.
  */
 record DatabaseWorkers(
-    RowDatabase database, Executor readers, Executor scanners, Executor writers) {
+    RowDatabase database,
+    Executor readers,
+    Executor scanners,
+    Executor viewReaders,
+    Executor writers) {
   private static final int THREAD_COUNT = 3;
 
   static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {
@@ -16,6 +20,7 @@ record DatabaseWorkers(
         database,
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
+        runtime.createWorker("row-database-view", THREAD_COUNT),
         runtime.createWorker("row-database-writer", THREAD_COUNT));
   }
 }

@@ -170,6 +170,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return null;
   }
 
+  boolean hasDirtyRows() {
+    return dirtySet.getRowCount() > 0;
+  }
+
   private void writeRow(byte[] key, byte[] value) {
     flusher.logCatalogVersion();
     dirtySet.put(key, value);
@@ -183,32 +187,21 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     if (reads.isAvailable()) {
       flusher.startFlush();
     }
-    logProblemChange();
+    String problem = reads.isAvailable() ? flusher.getProblem() : reads.getProblem();
+    logProblemChange(problem);
     monitor.report(
         shard(),
         new ClusterStatus.DatabaseState(
             link.getDatabase().getName(),
-            findProblem(),
-            isServing(),
+            problem == null && isLoading && reads.isAvailable()
+                ? "restored rows are being loaded"
+                : problem,
+            reads.isAvailable() && !isLoading,
             dirtySet.getRowCount(),
             dirtySet.getLagMs()));
   }
 
-  private boolean isServing() {
-    return reads.isAvailable() && !isLoading;
-  }
-
-  private @Nullable String findProblem() {
-    if (!reads.isAvailable()) {
-      return reads.getProblem();
-    }
-    return isLoading && flusher.getProblem() == null
-        ? "restored rows are being loaded"
-        : flusher.getProblem();
-  }
-
-  private void logProblemChange() {
-    String problem = findProblem();
+  private void logProblemChange(@Nullable String problem) {
     if (problem != null && !problem.equals(loggedProblem)) {
       LOG.warn("{}", link.describeProblem(problem));
     } else if (problem == null && loggedProblem != null) {

@@ -40,7 +40,7 @@ final class ExternalView implements ShardView {
     long maxFence = flusher.getMaxFence();
     flusher.pause();
     link.submit(
-        link.workers().scanners(),
+        link.workers().viewReaders(),
         () ->
             link.getDatabase()
                 .openSnapshot(caller, List.copyOf(caller.catalog().tables().values())),
@@ -91,7 +91,7 @@ final class ExternalView implements ShardView {
         () -> {
           localView.close();
           if (snapshot != null) {
-            link.workers().scanners().execute(snapshot::close);
+            link.workers().viewReaders().execute(snapshot::close);
             snapshot = null;
           }
           fail("the view is closed");
@@ -112,7 +112,7 @@ final class ExternalView implements ShardView {
     }
     RowDatabase.Snapshot source = requireNonNull(snapshot);
     link.submit(
-        link.workers().scanners(),
+        link.workers().viewReaders(),
         () ->
             new MergedScan(range, Integer.MAX_VALUE, maxBytes)
                 .readPage(link, source, range.listTables(caller.catalog()), dirtyRows),

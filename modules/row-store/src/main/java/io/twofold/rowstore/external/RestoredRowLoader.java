@@ -54,8 +54,18 @@ final class RestoredRowLoader {
           if (cursor != null) {
             source.deleteRange(FIRST_KEY, END_KEY);
             source.delete(CURSOR_KEY);
+            finishWhenFlushed();
+          } else {
+            onLoaded.run();
           }
-          onLoaded.run();
         });
+  }
+
+  private void finishWhenFlushed() {
+    if (target.hasDirtyRows()) {
+      source.loop().schedule(POLL_INTERVAL_MS, this::finishWhenFlushed);
+    } else {
+      onLoaded.run();
+    }
   }
 }

@@ -4,6 +4,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Writes the status of nodes and shards. */
 public final class StatusJson {
@@ -28,16 +29,23 @@ public final class StatusJson {
   }
 
   public static JsonOutput encodeHealth(ClusterStatus status) {
-    List<String> leaderlessShards =
-        status.shards().stream()
-            .filter(shard -> shard.leader() == null)
-            .map(shard -> shard.shard().toString())
-            .toList();
     return JsonOutput.ofObject(
         json -> {
           json.writeBooleanField("healthy", status.isHealthy());
-          JsonOutput.writeStringsField(json, "shards_without_leader", leaderlessShards);
+          JsonOutput.writeStringsField(
+              json, "shards_without_leader", listShards(status, shard -> shard.leader() == null));
+          if (!status.listDatabases().isEmpty()) {
+            JsonOutput.writeStringsField(
+                json,
+                "shards_without_database",
+                listShards(status, shard -> shard.leader() != null && !shard.isServing()));
+          }
         });
+  }
+
+  private static List<String> listShards(
+      ClusterStatus status, Predicate<ClusterStatus.ShardStatus> filter) {
+    return status.shards().stream().filter(filter).map(shard -> shard.shard().toString()).toList();
   }
 
   public static JsonOutput encodeShard(ClusterStatus.ShardStatus status) {

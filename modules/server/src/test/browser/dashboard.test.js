@@ -1,7 +1,7 @@
 // Drives the dashboard of the running cluster at TWOFOLD_URL in Chromium. bin/test-release runs it.
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
-import { after, test } from "node:test";
+import { after, afterEach, test } from "node:test";
 import { chromium } from "playwright-core";
 
 const { TWOFOLD_URL: url, SCREENSHOT_DIRECTORY: screenshotDirectory } = process.env;
@@ -9,6 +9,7 @@ const HOSTILE_TEXT = `<img src=x onerror="document.title='run'">\u202e</td><scri
 
 const browser = await chromium.launch({ executablePath: execSync("command -v chromium").toString().trim() });
 after(() => browser.close());
+afterEach(() => Promise.all(browser.contexts().map((context) => context.close())));
 
 async function post(path, body) {
   const response = await fetch(url + path, { method: "POST", body: JSON.stringify(body) });
@@ -25,6 +26,19 @@ async function holdDocument(name, key) {
 }
 
 const createLock = (key) => ({ op: "document.get", collection: "browser", key, for_update: true });
+
+/** Opens the dashboard. `edits` maps a path to a function that changes its JSON response in place. */
+async function openDashboard(edits = {}) {
+  const page = await browser.newPage({ permissions: ["clipboard-read"] });
+  for (const [path, edit] of Object.entries(edits)) {
+    const json = await (await fetch(url + path)).json();
+    edit(json);
+    await page.route(`**${path}`, (route) => route.fulfill({ json }));
+  }
+  await page.goto(url);
+  await page.getByText("shards have a leader").waitFor();
+  return page;
+}
 
 test("hostile keys and ids appear as text in every list", async () => {
   await post("/v1/collections", { name: "browser" });
@@ -49,16 +63,19 @@ test("hostile keys and ids appear as text in every list", async () => {
   for (const list of ["locks", "transactions", "in-doubt", "hot-keys", "deadlocks"]) {
     await page.locator(`#${list}`).getByText("<img src=x").first().waitFor();
   }
+  await page.locator("#locks code").first().waitFor();
   await page.locator("#refusals").getByText("RETRY/DEADLOCK").waitFor();
 
   assert.equal(await page.locator("main img, main script").count(), 0);
   assert.equal(await page.title(), "Twofold");
-  assert.ok(!(await page.locator("main").innerText()).includes("\u202e"));
+  assert.equal(await page.locator("#locks .escape").first().getAttribute("data-escape"), "\\u202e");
   assert.deepEqual(errors, []);
   await page.screenshot({ path: `${screenshotDirectory}/desktop.png`, fullPage: true });
-  await page.setViewportSize({ width: 400, height: 800 });
+  await page.setViewportSize({ width: 390, height: 800 });
   await page.emulateMedia({ colorScheme: "dark" });
-  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 400);
+  assert.equal(await page.evaluate(() => document.documentElement.scrollWidth), 390);
+  const listClipped = (elements) => elements.filter((element) => element.scrollWidth > element.clientWidth).map((element) => element.textContent);
+  assert.deepEqual(await page.locator("section, .list, #shards, td").evaluateAll(listClipped), []);
   await page.screenshot({ path: `${screenshotDirectory}/phone.png`, fullPage: true });
 
   await post("/v1/transactions/rollback", { handle: holder });
@@ -85,4 +102,79 @@ test("the page asks for a token after a 401, and then sends it", async () => {
   await page.getByLabel("Access token").fill("example");
   await page.getByRole("button", { name: "Sign in" }).click();
   await page.getByText("shards have a leader").waitFor();
+});
+
+test("an id's outcome is looked up without changing it", async () => {
+  const id = `a&b=c +#%/é@${Date.now()}`;
+  const page = await openDashboard();
+  await page.getByLabel("Transaction id").fill(id);
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.locator("#outcome").getByText("UNDECIDED No attempt is running").waitFor();
+
+  await post("/v1/transactions", { id, operations: [{ op: "row.put", table: "browser", key: { id: "lookup" } }] });
+  await page.getByRole("button", { name: "Look up" }).click();
+  await page.locator("#outcome").getByText(/COMMITTED at \d{4}-/).waitFor();
+});
+
+test("one timeout at low traffic shows in the latency, the chart's scale and the header", async () => {
+  const holder = await holdDocument("slow", "slow");
+  const page = await openDashboard();
+  await page.locator("#summary.good").waitFor();
+
+  await post("/v1/transactions", { id: `timeout@${Date.now()}`, timeout_ms: 1100, operations: [{ op: "document.put", collection: "browser", key: "slow", value: {} }] });
+
+  await page.locator("#latency").getByText(/≤ \d+\ss/).waitFor();
+  await page.locator("#latency-maximum").getByText(/\d+\ss/).waitFor();
+  await page.locator("#latency-note").getByText("; 1 requests timed").waitFor();
+  await page.locator("#summary.bad").getByText("100% of the latest requests").waitFor();
+  await post("/v1/transactions/rollback", { handle: holder });
+});
+
+test("a paused page does not claim that the cluster is healthy", async () => {
+  const page = await openDashboard();
+  await page.getByLabel("Pause updates").check();
+  await page.locator("#summary.note").getByText("present state is unknown").waitFor();
+  await page.getByLabel("Pause updates").uncheck();
+  await page.locator("#summary.good").waitFor();
+});
+
+test("a stuck lock has a command, and its long id is copied whole after a refresh", async () => {
+  const name = `two  spaces-${"0123456789".repeat(4)}`;
+  const holder = await holdDocument(name, "stuck");
+  const { transactions } = await (await fetch(`${url}/v1/inspection`)).json();
+  const { id, attempt } = transactions.find((open) => open.id?.startsWith(name));
+  const page = await openDashboard();
+  await page.locator("#locks code").getByText(`twofold transaction abort ${attempt} --connect 127.0.0.1:`).waitFor();
+
+  await page.locator("#locks .id").click();
+  await page.waitForResponse("**/v1/inspection");
+  await page.locator("#locks.frozen").waitFor();
+  await page.keyboard.press("ControlOrMeta+c");
+
+  assert.equal(await page.evaluate(() => navigator.clipboard.readText()), id);
+  await post("/v1/transactions/rollback", { handle: holder });
+});
+
+test("a list that is cut says so", async () => {
+  const holders = await Promise.all(Array.from({ length: 60 }, (_, index) => holdDocument(`many-${index}`, `many-${index}`)));
+  const page = await openDashboard();
+  await page.locator("#locks").getByText("Only the first 50 are listed").waitFor();
+  await Promise.all(holders.map((handle) => post("/v1/transactions/rollback", { handle })));
+});
+
+test("an outage names the node to start, each warning once, beside a legend", async () => {
+  const page = await openDashboard({
+    "/v1/status": (status) => {
+      status.nodes.find((node) => node.name === "row-node-0").reachable = false;
+      for (const shard of status.shards.filter(({ shard }) => shard.startsWith("row"))) {
+        Object.assign(shard, { leader: null, warnings: ["too few replicas"] });
+      }
+    },
+  });
+
+  const [nodeWarning, ...shardWarnings] = await page.locator("#warnings p").allTextContents();
+  assert.match(nodeWarning, /^row-node-0 is unreachable: start it/);
+  assert.match(shardWarnings.join("\n"), /^row-0 and \d+ more: too few replicas$/);
+  await page.locator("#summary.bad").waitFor();
+  await page.locator("#legend").getByText("shard without a leader").waitFor();
 });

@@ -1,107 +1,16 @@
-// Polls /v1/status and /v1/inspection. Keys and ids are users' text, so they only ever become text
-// nodes.
+// Polls /v1/status and /v1/inspection, and looks up outcomes.
+import { createElement, formatCount, formatDuration, getElement, renderChildren, renderTable } from "./elements.js";
+import { computeFailureShare, renderTraffic } from "./traffic.js";
+
 const POLL_INTERVAL_MS = 2000;
 const REQUEST_TIMEOUT_MS = 5000;
-const HISTORY_LENGTH = 60;
 const NOTABLE_AGE_MS = 100;
-const WRAPPING_COLUMNS = new Set(["Key", "Id", "Cause", "Problem", "Awaits", "Holders", "Waiters", "Replicas (filled: leader)"]);
+const STUCK_AGE_MS = 1000;
+const NOTABLE_FAILURE_SHARE = 0.1;
+/** The length at which a node cuts each list of an inspection. */
+const MAX_LIST_LENGTH = 50;
 
-const commitRates = [];
-const tailLatencies = [];
-let previousSample = null;
 let token = "";
-
-const getElement = (id) => document.getElementById(id);
-const formatCount = (count) => Math.round(count).toLocaleString("en-US");
-const formatDuration = (ms) => (ms < 10_000 ? `${ms} ms` : `${Math.floor(ms / 1000)} s`);
-const formatRate = (rate) => (rate > 0 && rate < 10 ? rate.toFixed(1) : formatCount(rate));
-
-/** Shows control and bidirectional characters as escapes, so that they cannot disguise a key. */
-function escapeInvisible(text) {
-  return text.replace(/[\p{Cc}\p{Cf}]/gu, (character) => `\\u${character.codePointAt(0).toString(16).padStart(4, "0")}`);
-}
-
-/** Shortens a long word in the middle, so that one key cannot crowd out the other entries. */
-function shortenWords(text) {
-  return text.replace(/(\S{60})\S{10,}(\S{20})/gu, "$1…$2");
-}
-
-function createElement(tag, className, ...children) {
-  const element = document.createElement(tag);
-  element.className = className;
-  const toContent = (child) => (child instanceof Node ? child : shortenWords(escapeInvisible(String(child ?? "-"))));
-  element.append(...children.flat().map(toContent));
-  return element;
-}
-
-function renderTable(id, headings, rows) {
-  const createCell = (cell, index) => createElement("td", WRAPPING_COLUMNS.has(headings[index]) ? "wrap" : "", cell);
-  const table = createElement(
-    "table",
-    "",
-    createElement("tr", "", headings.map((heading) => createElement("th", "", heading))),
-    rows.map((row) => createElement("tr", "", row.map(createCell))),
-  );
-  getElement(id).replaceChildren(rows.length > 0 ? table : createElement("p", "note", "None"));
-}
-
-function renderChart(id, history, value) {
-  history.push(value);
-  history.splice(0, history.length - HISTORY_LENGTH);
-  const maximum = Math.max(...history, 1);
-  const computeX = (index) => 300 - ((history.length - 1 - index) * 300) / (HISTORY_LENGTH - 1);
-  const points = history.map((point, index) => `${computeX(index)},${58 - (56 * point) / maximum}`);
-  getElement(id).firstElementChild.setAttribute("points", points.join(" "));
-}
-
-/** Sums how much each node's counters grew. A node that restarted or just appeared adds nothing. */
-function sumIncreases(traffic, previousTraffic, field) {
-  const sums = new Map();
-  for (const node of traffic) {
-    const previous = previousTraffic.find((candidate) => candidate.node === node.node) ?? node;
-    for (const [name, count] of Object.entries(node[field])) {
-      sums.set(name, (sums.get(name) ?? 0) + Math.max(0, count - (previous[field][name] ?? 0)));
-    }
-  }
-  return sums;
-}
-
-/** Returns the upper bound of the bucket that holds a quantile, or null without samples. */
-function findQuantileMs(buckets, quantile) {
-  const sorted = [...buckets].sort(([left], [right]) => left - right);
-  const total = sorted.at(-1)?.[1] ?? 0;
-  return total === 0 ? null : sorted.find(([, count]) => count >= quantile * total)[0] / 1000;
-}
-
-function renderTraffic(traffic) {
-  const sample = { traffic, timeMs: performance.now() };
-  const previous = previousSample;
-  previousSample = sample;
-  if (previous === null) {
-    return;
-  }
-  const seconds = (sample.timeMs - previous.timeMs) / 1000;
-  const replies = sumIncreases(traffic, previous.traffic, "replies");
-  const commitRate = (replies.get("COMMITTED") ?? 0) / seconds;
-  getElement("commit-rate").textContent = formatRate(commitRate);
-  renderChart("commit-chart", commitRates, commitRate);
-
-  const buckets = sumIncreases(traffic, previous.traffic, "latency_buckets");
-  const tailMs = findQuantileMs(buckets, 0.99);
-  getElement("latency").textContent = tailMs === null ? "-" : `≤ ${formatDuration(tailMs)}`;
-  getElement("latency-note").textContent =
-    tailMs === null ? "No sampled request" : `Median ≤ ${formatDuration(findQuantileMs(buckets, 0.5))}, inside the cluster`;
-  renderChart("latency-chart", tailLatencies, tailMs ?? 0);
-
-  const totals = sumIncreases(traffic, traffic.map(({ node }) => ({ node, replies: {} })), "replies");
-  const refusals = [...totals].filter(([name]) => name.includes("/"));
-  refusals.sort(([leftName, left], [rightName, right]) => replies.get(rightName) - replies.get(leftName) || right - left);
-  renderTable(
-    "refusals",
-    ["Status/code", "Per second", "Total"],
-    refusals.map(([name, total]) => [name, formatRate(replies.get(name) / seconds), formatCount(total)]),
-  );
-}
 
 function createShardBadge(shard, nodeName) {
   const state = shard.leader === null ? "bad" : shard.leader === nodeName ? "leader" : "";
@@ -111,15 +20,26 @@ function createShardBadge(shard, nodeName) {
   return badge;
 }
 
+/** Shows each distinct warning once, with the shards that have it. */
+function renderWarnings(status) {
+  const shardWarnings = status.shards.flatMap(({ shard, warnings }) => warnings.map((text) => ({ shard, text })));
+  const describeShards = (entries) => entries[0].shard + (entries.length > 1 ? ` and ${entries.length - 1} more` : "");
+  const lines = [
+    ...status.nodes.filter((node) => !node.reachable).map((node) => `${node.name} is unreachable: start it on ${node.host}, or check its log and network`),
+    ...status.nodes.flatMap((node) => node.warnings.map((text) => `${node.name}: ${text}`)),
+    ...[...Map.groupBy(shardWarnings, ({ text }) => text)].map(([text, entries]) => `${describeShards(entries)}: ${text}`),
+  ];
+  renderChildren("warnings", lines.map((line) => createElement("p", "bad", line)));
+}
+
 function renderShards(status) {
-  const warnings = status.shards.flatMap(({ shard, warnings }) => warnings.map((text) => `${shard}: ${text}`));
-  getElement("warnings").replaceChildren(...warnings.map((text) => createElement("p", "bad", text)));
   renderTable(
     "shards",
-    ["Node", "State", "Replicas (filled: leader)"],
+    ["Node", "State", "Version", "Replicas"],
     status.nodes.map((node) => [
       node.name,
-      node.reachable ? "up" : createElement("span", "bad", "unreachable"),
+      [node.reachable ? "up" : createElement("span", "bad", "unreachable"), node.state === "active" ? "" : `, ${node.state}`],
+      node.version,
       status.shards.filter((shard) => shard.replicas.includes(node.name)).map((shard) => createShardBadge(shard, node.name)),
     ]),
   );
@@ -140,63 +60,100 @@ function renderDatabases(databases) {
   );
 }
 
-function renderInspection(inspection) {
+/** Says how to free a lock. `transaction` is undefined if the holder's coordinator did not list it. */
+function createAdvice(attempt, transaction, status) {
+  const gateway = status.nodes.find((node) => node.reachable && node.roles.includes("coordinator"));
+  const command = createElement("code", "", `twofold transaction abort ${attempt} --connect ${gateway?.host}:${gateway?.grpc_port}`);
+  const coordinator = `coordinator-${attempt.split(".")[0]}`;
+  const awaitedShards = transaction?.awaited_shards.join(", ");
+  const adviceByState = {
+    IDLE: ["Its client is silent. Wait for its lease to end, or run", command],
+    RUNNING: [`It waits for ${awaitedShards || "a shard"}. To end it, run`, command],
+    DECIDING: [`Its commit is being logged. Check the replicas of ${coordinator}.`],
+    COMMITTING: [`It has committed, and ends once ${awaitedShards || "every shard"} answers.`],
+  };
+  return createElement("p", "advice", adviceByState[transaction?.state] ?? `It ends once ${coordinator} answers.`);
+}
+
+const isStuck = (lock) => lock.waiter_count > 0 && lock.longest_hold_ms > STUCK_AGE_MS;
+
+function renderInspection(inspection, status) {
   const transactions = new Map(inspection.transactions.map((open) => [open.attempt, open]));
   const isNotable = (entry) => entry.age_ms > NOTABLE_AGE_MS;
-  const describeRequest = ({ attempt, mode, duration_ms }) =>
-    `${transactions.get(attempt)?.id ?? "attempt"} (${attempt}), ${mode.toLowerCase()}, ${formatDuration(duration_ms)}`;
-  const listRequests = (requests, totalCount) =>
-    requests
-      .map(describeRequest)
-      .concat(totalCount > requests.length ? [`and ${totalCount - requests.length} more`] : [])
-      .map((line) => createElement("div", "", line));
+  const createId = (id) => createElement("span", id ? "id" : "", id);
+  const createRequest = ({ attempt, mode, duration_ms }, isHolder) =>
+    createElement(
+      "div",
+      "request",
+      createElement("p", "", createId(transactions.get(attempt)?.id)),
+      createElement("p", "note", `attempt ${attempt}, ${mode.toLowerCase()}, ${formatDuration(duration_ms)}`),
+      isHolder && duration_ms > STUCK_AGE_MS ? createAdvice(attempt, transactions.get(attempt), status) : [],
+    );
+  const listRequests = (requests, totalCount, areHolders) => [
+    ...requests.map((request) => createRequest(request, areHolders)),
+    totalCount > requests.length ? `and ${formatCount(totalCount - requests.length)} more` : "",
+  ];
+  const renderList = (id, headings, entries, createRow) => renderTable(id, headings, entries.map(createRow), entries.length >= MAX_LIST_LENGTH);
 
-  renderTable(
+  renderList(
     "locks",
     ["Key", "Shard", "Holders", "Waiters"],
-    inspection.locks
-      .filter((lock) => lock.waiter_count > 0 || lock.longest_hold_ms > NOTABLE_AGE_MS)
-      .map((lock) => [lock.key, lock.shard, listRequests(lock.holders, lock.holder_count), listRequests(lock.waiters, lock.waiter_count)]),
+    inspection.locks.filter((lock) => lock.waiter_count > 0 || lock.longest_hold_ms > NOTABLE_AGE_MS),
+    (lock) => [lock.key, lock.shard, listRequests(lock.holders, lock.holder_count, true), listRequests(lock.waiters, lock.waiter_count, false)],
   );
-  renderTable(
+  renderList(
     "transactions",
     ["Id", "Attempt", "State", "Age", "Awaits"],
-    inspection.transactions
-      .filter(isNotable)
-      .map((open) => [open.id, open.attempt, open.state, formatDuration(open.age_ms), open.awaited_shards.join(", ") || null]),
+    inspection.transactions.filter(isNotable),
+    (open) => [createId(open.id), open.attempt, open.state, formatDuration(open.age_ms), open.awaited_shards.join(", ") || null],
   );
-  renderTable(
+  renderList(
     "in-doubt",
     ["Id", "Attempt", "Shard", "Age"],
-    inspection.in_doubt
-      .filter(isNotable)
-      .map(({ attempt, shard, age_ms }) => [transactions.get(attempt)?.id, attempt, shard, formatDuration(age_ms)]),
+    inspection.in_doubt.filter(isNotable),
+    ({ attempt, shard, age_ms }) => [createId(transactions.get(attempt)?.id), attempt, shard, formatDuration(age_ms)],
   );
-  renderTable(
+  renderList(
     "hot-keys",
     ["Key", "Shard", "Waits", "Locks (estimate)"],
-    inspection.hot_keys.map((key) => [key.key, key.shard, formatCount(key.wait_count), formatCount(key.lock_count)]),
+    inspection.hot_keys,
+    (key) => [key.key, key.shard, formatCount(key.wait_count), formatCount(key.lock_count)],
   );
-  renderTable(
+  renderList(
     "deadlocks",
     ["Ago", "Id", "Cause"],
-    inspection.deadlocks.map((deadlock) => [formatDuration(deadlock.age_ms), deadlock.id, deadlock.message]),
+    inspection.deadlocks,
+    (deadlock) => [formatDuration(deadlock.age_ms), createId(deadlock.id), deadlock.message],
   );
 }
 
-function renderSummary(text, isBad) {
-  getElement("summary").textContent = text;
-  getElement("summary").classList.toggle("bad", isBad);
+/** Sets the header. `state` is "good", "bad" or "note". */
+function renderSummary(text, state, isStale) {
+  const summary = getElement("summary");
+  if (summary.textContent !== text) {
+    summary.textContent = text;
+  }
+  summary.className = state;
+  getElement("content").classList.toggle("stale", isStale);
 }
 
-function summarize(status, inspection) {
+function summarizeCluster(status, inspection) {
   const upCount = status.nodes.filter((node) => node.reachable).length;
   const ledCount = status.shards.filter((shard) => shard.leader !== null).length;
-  const unansweredCount = inspection.unanswered_shards.length;
+  const failureShare = computeFailureShare();
+  const problems = [
+    [failureShare < NOTABLE_FAILURE_SHARE ? 0 : Math.round(100 * failureShare), "% of the latest requests were refused or timed out"],
+    [inspection.locks.filter(isStuck).length, " stuck lock(s)"],
+    [status.databases.filter((database) => !database.serving).length, " database(s) unavailable"],
+    [status.nodes.filter((node) => node.warnings.length > 0).length, " node(s) with a warning"],
+    [inspection.unanswered_shards.length, " shard(s) did not answer and are missing from the lists"],
+  ]
+    .filter(([count]) => count > 0)
+    .map(([count, text]) => count + text);
   renderSummary(
-    `${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader` +
-      (unansweredCount > 0 ? `; the lists lack ${unansweredCount} shards that did not answer` : ""),
-    !status.healthy || upCount < status.nodes.length || unansweredCount > 0,
+    [`${upCount} of ${status.nodes.length} nodes up, ${ledCount} of ${status.shards.length} shards have a leader`, ...problems].join("; "),
+    status.healthy && upCount === status.nodes.length && problems.length === 0 ? "good" : "bad",
+    false,
   );
 }
 
@@ -211,32 +168,62 @@ async function fetchJson(path) {
   return body;
 }
 
-async function refresh() {
+async function refreshPage() {
   try {
     const status = await fetchJson("v1/status");
     const inspection = await fetchJson("v1/inspection");
-    summarize(status, inspection);
+    if (getElement("pause").checked) {
+      return;
+    }
     renderTraffic(inspection.traffic);
+    summarizeCluster(status, inspection);
+    renderWarnings(status);
     renderShards(status);
     renderDatabases(status.databases);
-    renderInspection(inspection);
+    renderInspection(inspection, status);
     getElement("content").hidden = false;
-    getElement("content").classList.remove("stale");
   } catch (error) {
-    renderSummary(`No current data from this node: ${error.message}`, true);
-    getElement("content").classList.add("stale");
+    renderSummary(`No current data from this node: ${error.message}`, "bad", true);
   }
 }
+
+function explainOutcome(reply) {
+  if (reply.status === "COMMITTED") {
+    return reply.commit_time ? `at ${reply.commit_time}` : "";
+  }
+  if (reply.status !== "UNDECIDED") {
+    return reply.error?.message ?? "";
+  }
+  return reply.running
+    ? "An attempt is running."
+    : "No attempt is running: the id has not arrived, or was refused. `twofold transaction resolve` aborts it for good.";
+}
+
+getElement("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const output = getElement("outcome");
+  const id = getElement("lookup-id").value;
+  output.replaceChildren();
+  const answer = await fetchJson(`v1/outcomes?id=${encodeURIComponent(id)}`).then(
+    (reply) => [createElement("strong", "", reply.status), ` ${explainOutcome(reply)}`],
+    (error) => createElement("span", "bad", `no answer: ${error.message}`),
+  );
+  output.replaceChildren(createElement("p", "", createElement("span", "id", id), ": ", answer));
+});
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   token = getElement("token").value.trim();
-  refresh();
+  refreshPage();
+});
+
+getElement("pause").addEventListener("change", ({ target }) => {
+  renderSummary(target.checked ? `Paused at ${new Date().toLocaleTimeString()}: the cluster's present state is unknown` : "Loading", "note", true);
 });
 
 while (true) {
   if (!getElement("pause").checked && !document.hidden && (getElement("login").hidden || token !== "")) {
-    await refresh();
+    await refreshPage();
   }
   await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
 }

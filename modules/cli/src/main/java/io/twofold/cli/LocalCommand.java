@@ -1,6 +1,8 @@
 package io.twofold.cli;
 
 import io.twofold.cli.local.DatabaseSetup;
+import io.twofold.cli.config.ConfigFile;
+import java.nio.file.Files;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
@@ -33,8 +35,17 @@ final class LocalCommand {
   void start(
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
           Path directory,
-      @Mixin LayoutOptions layout)
-      throws IOException {
+      @Mixin LayoutOptions layout) throws IOException {
+    if (!LocalCluster.exists(directory)) {
+      // Invalid options must not leave a lock file behind.
+      ConfigFile.validate(layout.createLayout(Ports::findFreeRange).createConfig());
+    }
+    try (var _ = LocalCluster.lockDirectory(Files.createDirectories(directory))) {
+      startLocked(directory, layout);
+    }
+  }
+
+  private static void startLocked(Path directory, LayoutOptions layout) throws IOException {
     LocalCluster cluster;
     DatabaseUrls urls = layout.getDatabases().getUrls();
     if (LocalCluster.exists(directory)) {
@@ -79,14 +90,17 @@ final class LocalCommand {
       @Option(names = "--row-nodes", paramLabel = "COUNT", description = ADDED_COUNT_HELP)
           int rowNodes,
       @Option(names = "--document-nodes", paramLabel = "COUNT", description = ADDED_COUNT_HELP)
-          int documentNodes) {
+          int documentNodes) throws IOException {
     if (Math.min(coordinatorNodes, Math.min(rowNodes, documentNodes)) < 0
         || (coordinatorNodes | rowNodes | documentNodes) == 0) {
       throw new CommandException(
           "give a positive --coordinator-nodes, --row-nodes or --document-nodes");
     }
-    LocalCluster cluster =
-        LocalCluster.open(directory).addNodes(coordinatorNodes, rowNodes, documentNodes);
+    LocalCluster.requireExists(directory);
+LocalCluster cluster;
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      cluster = LocalCluster.open(directory).addNodes(coordinatorNodes, rowNodes, documentNodes);
+    }
     cluster.awaitReady();
     try (TwofoldClient client = cluster.connect()) {
       ClusterCommand.awaitSettled(client, Duration.ofDays(1));
@@ -97,8 +111,11 @@ final class LocalCommand {
   @Command(name = "stop", description = "Stop the cluster's nodes. Their data stays.")
   void stop(
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
-          Path directory) {
-    LocalCluster.open(directory).stopAll();
+          Path directory) throws IOException {
+    LocalCluster.requireExists(directory);
+    try (var _ = LocalCluster.lockDirectory(directory)) {
+      LocalCluster.open(directory).stopAll();
+    }
   }
 
   @Command(name = "status", description = "List the cluster's nodes and their processes.")

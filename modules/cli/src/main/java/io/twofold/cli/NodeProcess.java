@@ -1,5 +1,7 @@
 package io.twofold.cli;
 
+import org.jspecify.annotations.Nullable;
+import io.twofold.cli.security.NodeCredentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
@@ -27,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Everything that runs in one node's process: runtime, storage, shards and API servers. */
-record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, ApiServer server)
+record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, ApiServer server, @Nullable NodeCredentials credentials)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -82,8 +84,11 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
             node.cluster(),
             node.budgets(),
             meters);
-    LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
-    return new NodeProcess(runtime, engine, node, server);
+    if (security.credentials() != null) {
+      security.credentials().watchFiles(meters, node::setCredentialWarnings);
+    }
+LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
+    return new NodeProcess(runtime, engine, node, server, security.credentials());
   }
 
   private static ExternalDatabases createDatabases(DatabaseUrls urls, ClusterConfig config) {
@@ -117,6 +122,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
   public void close() {
     handOverLeadership();
     server.close();
+ if (credentials != null) { credentials.close(); }
     runtime.close();
     node.close();
     engine.close();

@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -68,6 +69,9 @@ class LocalCommandTest {
     try (TwofoldClient client = LocalCluster.open(directory).connect()) {
       assertThat(client.getCatalog().join().collections()).isNotEmpty();
     }
+    assertThat(runSuccessfully("status")).contains("outcome_retention: 60s");
+    runSuccessfully("cluster set outcome_retention=7d");
+    assertThat(runSuccessfully("status")).contains("outcome_retention: 7d", "cluster version: 2");
   }
 
   @Test
@@ -80,7 +84,10 @@ class LocalCommandTest {
       assertThat(run("cluster remove document-node-0").errors).contains("add a node first");
 
       runSuccessfully("local add --document-nodes 1");
-      runSuccessfully("cluster remove document-node-0 --wait");
+      assertThat(run("cluster vouch row-node-0").errors).contains("Vouched for the disk of row-node-0. None of its replicas was waiting.");
+      assertThat(run("cluster drain document-node-0 --wait").errors)
+          .contains("Draining document-node-0. 1 shard(s) will move.", "Every replica is current").doesNotContain("0 shard");
+runSuccessfully("cluster remove document-node-0 --wait");
       LocalCluster.open(directory).stop("document-node-0");
 
       assertThat(runSuccessfully("status"))
@@ -93,6 +100,23 @@ class LocalCommandTest {
                   .errors)
           .contains("the removed node document-node-0");
     }
+  }
+
+  @Test
+  void concurrentStartsLeaveNoNodeThatStopMisses() throws Exception {
+    List<String> command = new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow(), "-cp", System.getProperty("java.class.path"),
+        Main.class.getName(), "local", "start", "--dir=" + directory, "--base-port=" + Ports.findRandomFreeRange()));
+    command.addAll(List.of(ONE_NODE_OF_EACH_ROLE.split(" ")));
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    for (Process process : List.of(builder.start(), builder.start())) {
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      assertThat(process.waitFor()).as(output).isZero();
+    }
+
+    runSuccessfully("local stop");
+
+    String configFile = directory.toRealPath().resolve("cluster.yaml").toString();
+    assertThat(ProcessHandle.allProcesses()).noneMatch(process -> process.info().commandLine().orElse("").contains(configFile));
   }
 
   @Test

@@ -1,5 +1,9 @@
 package io.twofold.cli;
 
+import java.util.concurrent.CompletableFuture;
+import io.twofold.topology.NodeConfig;
+import java.util.concurrent.Callable;
+import io.twofold.model.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +45,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -58,7 +63,9 @@ class SecurityTest {
   private static final Operation PUT = Operations.putDocument(COLLECTION, "key", "{\"a\":1}");
   private static final Operation GET = Operations.getDocument(COLLECTION, "key", "");
 
-  @TempDir static Path directory;
+  private static final int UNUSED_ADDRESS = (1 << 20) - 1;
+
+@TempDir static Path directory;
   private static int basePort;
   private static CredentialDirectory own;
   private static CredentialDirectory foreign;
@@ -155,6 +162,71 @@ class SecurityTest {
     assertThat(sendHttp("https", "GET", "/health", null)).isEqualTo(200);
     assertThatThrownBy(() -> sendHttp("http", "GET", "/health", null))
         .isInstanceOf(IOException.class);
+  }
+
+  @Test
+  void tokenIsAddedAndRevokedOnAnOpenStreamWithoutARestart() throws Exception {
+    Path hashFile = own.directory().resolve("token-hashes");
+    String hashesWithoutToken = Files.readString(hashFile);
+    run("issue", "token", "--config", getConfigFile(own), "--name", "temporary", "--right", "write");
+    String token = SecretFiles.read(own.getTokenFile("temporary"));
+    waitUntil(() -> sendHttp("https", "GET", "/v1/status", token) == 200);
+    try (TwofoldClient client = buildClient(own, "temporary").connect()) {
+      assertThat(client.transact("before-revocation", PUT).status()).isEqualTo(Status.COMMITTED);
+
+      Files.writeString(hashFile, hashesWithoutToken);
+      waitUntil(() -> sendHttp("https", "GET", "/v1/status", token) == 401);
+
+      assertThat(client.transact("after-revocation", PUT).error().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+    }
+  }
+
+  @Test
+  void renewedCertificateReachesBothClientPortsWithoutARestart() throws Exception {
+    Object oldCertificate = fetchCertificate(basePort + 2);
+
+    run("issue", "certificate", "--config", getConfigFile(own), "--name", HOST);
+
+    for (int port : List.of(basePort + 1, basePort + 2)) {
+      waitUntil(() -> !fetchCertificate(port).equals(oldCertificate));
+    }
+    assertThat((long) node.runtime().meters().get("twofold.certificate.expiry.timestamp.seconds").gauge().value())
+        .isEqualTo(own.loadNodeCertificate(HOST).getExpiryTime().getEpochSecond());
+  }
+
+  @Test
+  void removedNodesCertificateIsRefusedUnderAnyNodeId() throws Exception {
+    ClusterConfig config = ConfigFile.read(getConfigFile(own));
+    NodeConfig retired = new NodeConfig(1, "retired", List.of(Role.ROW), "zone", HOST, basePort + 3, basePort + 4, basePort + 5);
+    ConfigFile.write(getConfigFile(own), config.withAddedNodes(List.of(retired)));
+    run("issue", "certificate", "--config", getConfigFile(own), "--name", "retired");
+    try (TwofoldClient admin = buildClient(own, "admin").connect();
+        SystemRuntime peer = startRuntime(config.clusterId(), 20, own.loadNodeCertificate("retired"))) {
+      peer.setPeerAddress(0, HOST, basePort);
+      EventLoop loop = peer.loops().getFirst();
+      loop.execute(() -> loop.scheduleRepeating(10, () -> loop.send(0, UNUSED_ADDRESS, _ -> {})));
+      waitUntil(() -> peer.getPeerIdentities().containsKey(0));
+      peer.setIdentity(peer.getPeerIdentities().get(0));
+      BlockingQueue<Integer> senderIds = new LinkedBlockingQueue<>();
+      node.runtime().loops().getFirst().register(UNUSED_ADDRESS, (senderId, _) -> senderIds.add(senderId));
+      assertThat(senderIds.take()).isEqualTo(20);
+      Counter rejections = node.runtime().meters().counter("twofold.network.rejections");
+      double rejectionCount = rejections.count();
+
+      admin.await(admin.changeCluster(new ClusterChange.AddNodes(List.of(retired.toNewNode()))));
+      admin.await(admin.changeCluster(new ClusterChange.RemoveNodes(List.of("retired"))));
+
+      waitUntil(() -> rejections.count() >= rejectionCount + 3);
+      CompletableFuture.runAsync(senderIds::clear, node.runtime().loops().getFirst()).join();
+      waitUntil(() -> rejections.count() >= rejectionCount + 5);
+      assertThat(senderIds).isEmpty();
+    }
+  }
+
+  @Test
+  void refusalsCarryTheirRequiredHeaders() throws Exception {
+    assertThat(fetchHttp("https", "GET", "/v1/status", null).headers().firstValue("www-authenticate")).contains("Bearer realm=\"twofold\"");
+    assertThat(fetchHttp("https", "DELETE", "/v1/tables", null).headers().firstValue("allow")).contains("GET, HEAD, POST");
   }
 
   @Test
@@ -295,11 +367,24 @@ class SecurityTest {
             refusal -> assertThat(refusal.getError().code()).isEqualTo(expectedCode));
   }
 
-  private static SystemRuntime startRuntime(int nodeId, NodeCertificate certificate)
-      throws IOException {
-    return SystemRuntime.start(
-        new SystemRuntime.Options(
-            "peers",
+  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(50);
+    }
+  }
+
+  private static Object fetchCertificate(int port) throws Exception {
+    try (SSLSocket socket = (SSLSocket) createSslContext().getSocketFactory().createSocket(HOST, port)) {
+      return socket.getSession().getPeerCertificates()[0];
+    }
+  }
+
+  private static SystemRuntime startRuntime(int nodeId, NodeCertificate certificate) throws IOException {
+    return startRuntime("peers", nodeId, certificate);
+  }
+
+  private static SystemRuntime startRuntime(String clusterId, int nodeId, NodeCertificate certificate) throws IOException {
+    return SystemRuntime.start(new SystemRuntime.Options(clusterId,
             nodeId,
             HOST,
             0,
@@ -312,6 +397,10 @@ class SecurityTest {
 
   private static int sendHttp(String scheme, String method, String path, String token)
       throws Exception {
+    return fetchHttp(scheme, method, path, token).statusCode();
+  }
+
+  private static HttpResponse<Void> fetchHttp(String scheme, String method, String path, String token) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(scheme + "://" + HOST + ":" + (basePort + 2) + path))
             .method(method, HttpRequest.BodyPublishers.noBody());
@@ -319,7 +408,7 @@ class SecurityTest {
       request.header("Authorization", "Bearer " + token);
     }
     try (HttpClient client = HttpClient.newBuilder().sslContext(createSslContext()).build()) {
-      return client.send(request.build(), HttpResponse.BodyHandlers.discarding()).statusCode();
+      return client.send(request.build(), HttpResponse.BodyHandlers.discarding());
     }
   }
 

@@ -270,6 +270,18 @@ class SelfHealingTest {
   }
 
   @Test
+  void statusNamesTheNodesToStart() {
+    start(3);
+    getMachine(2).crash(POWER_LOSS);
+    world.runFor(2_000);
+    assertThat(getStatus(0).shards().getLast().warnings()).containsExactly("the replicas on node-2 are behind or unreachable");
+
+    getMachine(1).crash(POWER_LOSS);
+    world.runFor(2_000);
+    assertThat(getStatus(0).shards().getLast().warnings().getFirst()).contains("too few replicas are reachable", "start", "node-1", "node-2");
+  }
+
+  @Test
   void statusExplainsAStallAndVouchingEndsIt() {
     start(3);
     getMachine(2).crash(POWER_LOSS);

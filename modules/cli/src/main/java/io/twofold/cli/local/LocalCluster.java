@@ -1,5 +1,7 @@
 package io.twofold.cli.local;
 
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import io.twofold.bench.NodeProcesses;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.config.ConfigFile;
@@ -12,6 +14,7 @@ import io.twofold.runtime.process.Waiting;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -67,12 +70,26 @@ public final class LocalCluster implements NodeProcesses {
     return open(directory);
   }
 
-  public static LocalCluster open(Path directory) {
+  /** Waits until no other command changes the cluster, and excludes them until the result is closed. */
+  public static Closeable lockDirectory(Path directory) throws IOException {
+    FileChannel file = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (file.tryLock() == null) {
+      System.err.println("Waiting for another `twofold local` command in " + directory + ".");
+      file.lock();
+    }
+    return file;
+  }
+
+  public static void requireExists(Path directory) {
     if (!exists(directory)) {
       throw new CommandException(
           "%s holds no cluster; create one with `twofold local start --dir %s`"
               .formatted(directory, directory));
     }
+}
+
+public static LocalCluster open(Path directory) {
+requireExists(directory);
     try {
       Path configFile = directory.toRealPath().resolve(CONFIG_FILE_NAME);
       return new LocalCluster(configFile, ConfigFile.read(configFile), false);
@@ -178,7 +195,7 @@ public final class LocalCluster implements NodeProcesses {
           };
       if (!Waiting.waitUntil(START_TIMEOUT, isReady)) {
         throw new CommandException(
-            "some shards have no leader after %d s; see the logs in %s"
+            "some shards have no leader after %d s; see `twofold status` and the logs in %s"
                 .formatted(START_TIMEOUT.toSeconds(), configFile.resolveSibling("logs")));
       }
     }

@@ -120,7 +120,7 @@ public record CredentialDirectory(Path directory) {
         SecretFiles.requirePresent(getCaFile()), SecretFiles.requirePrivate(getNodeFile(nodeName)));
   }
 
-  public Authenticator loadAuthenticator() throws IOException {
+  Map<String, Right> readRightsByTokenHash() throws IOException {
     Map<String, Right> rightsByTokenHash = new HashMap<>();
     List<String> lines = Files.readAllLines(SecretFiles.requirePrivate(getTokenHashFile()));
     for (int index = 0; index < lines.size(); index++) {
@@ -133,7 +133,7 @@ public record CredentialDirectory(Path directory) {
             "line %d of %s is not 'RIGHT SHA256 NAME'".formatted(index + 1, getTokenHashFile()));
       }
     }
-    return new TokenAuthenticator(rightsByTokenHash);
+    return rightsByTokenHash;
   }
 
   private static String formatRight(Right right) {

@@ -15,10 +15,10 @@ import org.slf4j.LoggerFactory;
 /**
  * How a node protects its ports, and logs in to its databases.
  *
- * @param certificate the node's TLS identity, or null for plain text
+ * @param credentials null for plain text
  */
 public record NodeSecurity(
-    @Nullable NodeCertificate certificate, Authenticator authenticator, DatabaseUrls databaseUrls) {
+    @Nullable NodeCredentials credentials, DatabaseUrls databaseUrls) {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
 
   /** Reads a node's credentials, if the configuration or {@code bindHost} calls for them. */
@@ -26,14 +26,20 @@ public record NodeSecurity(
       Path configFile, ClusterConfig config, String nodeName, String bindHost) throws IOException {
     DatabaseUrls databaseUrls = DatabaseUrls.readBeside(configFile, config.settings());
     if (isEnabled(config, bindHost)) {
-      CredentialDirectory credentials = CredentialDirectory.locateBeside(configFile);
-      return new NodeSecurity(
-          credentials.loadNodeCertificate(nodeName), credentials.loadAuthenticator(), databaseUrls);
+      return new NodeSecurity(new NodeCredentials(CredentialDirectory.locateBeside(configFile), nodeName), databaseUrls);
     }
     if (!isLoopback(bindHost)) {
       LOG.warn("security is none: whoever reaches {} can read and change all data", bindHost);
     }
-    return new NodeSecurity(null, Authenticator.TRUST_ALL, databaseUrls);
+    return new NodeSecurity(null, databaseUrls);
+  }
+
+  public @Nullable NodeCertificate certificate() {
+    return credentials == null ? null : credentials.getCertificate();
+  }
+
+  public Authenticator authenticator() {
+    return credentials == null ? Authenticator.TRUST_ALL : credentials.getAuthenticator();
   }
 
   /** Returns whether the nodes of a cluster use TLS and tokens when they bind their own hosts. */

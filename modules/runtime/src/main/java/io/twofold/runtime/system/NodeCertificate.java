@@ -1,5 +1,9 @@
 package io.twofold.runtime.system;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.List;
+import java.security.GeneralSecurityException;
+
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -21,12 +25,18 @@ import javax.net.ssl.SSLSession;
 
 /** A node's TLS identity. Its contexts use BoringSSL and TLS 1.3. Thread-safe. */
 public final class NodeCertificate {
-  private record Contents(
-      SslContext apiServer, SslContext peerServer, SslContext peerClient, Instant expiryTime) {}
+  /** A server that keeps its own copy of the certificate and key. */
+  public interface Listener {
+    void onLoaded(X509Certificate certificate) throws IOException;
+  }
+
+private record Contents(
+      SslContext httpServer,  SslContext peerServer, SslContext peerClient, X509Certificate certificate) {}
 
   private final Path caFile;
   private final Path nodeFile;
-  private volatile Contents contents;
+  private final List<Listener> listeners = new CopyOnWriteArrayList<>();
+private volatile Contents contents;
 
   /**
    * Reads a node's certificate.
@@ -44,7 +54,21 @@ public final class NodeCertificate {
    * Reads the files again, for new connections. After an exception the old contents stay in use.
    */
   public void reload() throws IOException {
-    contents = readFiles();
+    Contents next = readFiles();
+    try (InputStream input = Files.newInputStream(caFile)) {
+      next.certificate.verify(CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey());
+      next.certificate.checkValidity();
+    } catch (GeneralSecurityException e) {
+      throw new IOException("%s is not a valid certificate from %s: %s".formatted(nodeFile, caFile, e.getMessage()), e);
+    }
+    contents = next;
+    for (Listener listener : listeners) { listener.onLoaded(next.certificate); }
+  }
+
+  /** Calls {@code listener} now and after each reload. */
+  public void addListener(Listener listener) throws IOException {
+    listeners.add(listener);
+    listener.onLoaded(contents.certificate);
   }
 
   public Path nodeFile() {
@@ -52,13 +76,11 @@ public final class NodeCertificate {
   }
 
   public Instant getExpiryTime() {
-    return contents.expiryTime;
+    return contents.certificate.getNotAfter().toInstant();
   }
 
-  /** Returns the context of a port for clients, which prove themselves with tokens. */
-  public SslContext createApiServerContext() {
-    return contents.apiServer;
-  }
+  /** Returns the context of the HTTP port, whose clients prove themselves with tokens. */
+  public SslContext getHttpContext() { return contents.httpServer; }
 
   SslContext getPeerServerContext() {
     return contents.peerServer;
@@ -88,14 +110,14 @@ public final class NodeCertificate {
       X509Certificate certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
       return new Contents(
-          build(SslContextBuilder.forServer(pem, pem)),
+          build(SslContextBuilder.forServer(pem, pem)), 
           build(SslContextBuilder.forServer(pem, pem).clientAuth(ClientAuth.REQUIRE)),
           // All members are trusted alike, and the handshake names the node, not its host.
           build(
               SslContextBuilder.forClient()
                   .keyManager(pem, pem)
                   .endpointIdentificationAlgorithm(null)),
-          certificate.getNotAfter().toInstant());
+          certificate);
     } catch (CertificateException | IllegalArgumentException e) {
       throw new IOException("cannot load " + nodeFile + ": " + e.getMessage(), e);
     }

@@ -52,13 +52,12 @@ final class PeerAdmission {
     }
   }
 
-  /**
-   * Returns whether a connection may carry messages.
-   *
-   * @param certifiedNodeName the subject of the peer's certificate, or null without TLS
-   */
-  boolean admits(Handshake handshake, @Nullable String certifiedNodeName) {
-    return identity.matches(handshake.identity())
-        && (certifiedNodeName == null || !revokedNodeNames.contains(certifiedNodeName));
+  boolean isRevoked(String certifiedNodeName) {
+    return revokedNodeNames.contains(certifiedNodeName);
+  }
+
+  /** Returns whether a connection may carry messages. */
+  boolean admits(Handshake handshake) {
+    return identity.matches(handshake.identity());
   }
 }

@@ -82,13 +82,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       transport.onFrameReceived(link.getPeerNodeId(), frame);
       return;
     }
-    peerHandshake = transport.readHandshake(frame);
+    if (hasRevokedCertificate()) { transport.countRejection(); context.close(); return; }
+peerHandshake = transport.readHandshake(frame);
     transport.getAdmission().onHandshake(peerHandshake);
     if (dialingLink == null) {
       // A refused peer gets the answer too, from which it learns what differs.
       sendHandshake(peerHandshake.senderNodeId());
     }
-    if (isAdmitted(peerHandshake)) {
+    if (transport.getAdmission().admits(peerHandshake)) {
       link = transport.getOrCreateLink(peerHandshake.senderNodeId());
       link.addConnection(this);
     } else {
@@ -112,7 +113,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ADMISSION_CHANGED && peerHandshake != null && !isAdmitted(peerHandshake)) {
+    if (event == ADMISSION_CHANGED && peerHandshake != null && (hasRevokedCertificate() || !transport.getAdmission().admits(peerHandshake))) {
       context.close();
     } else if (event instanceof IdleStateEvent idle) {
       if (idle.state() == IdleState.READER_IDLE) {
@@ -138,10 +139,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     context.close();
   }
 
-  private boolean isAdmitted(Handshake handshake) {
+  private boolean hasRevokedCertificate() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
-    String nodeName = tls == null ? null : NodeCertificate.getPeerName(tls.engine().getSession());
-    return transport.getAdmission().admits(handshake, nodeName);
+    return tls != null && transport.getAdmission().isRevoked(NodeCertificate.getPeerName(tls.engine().getSession()));
   }
 
   private void sendHandshake(int peerNodeId) {

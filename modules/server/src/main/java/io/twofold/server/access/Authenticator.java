@@ -12,4 +12,9 @@ public interface Authenticator {
    * @throws TwofoldException INVALID with the code UNAUTHENTICATED
    */
   Right authenticate(@Nullable String authorization);
+
+  /** Returns a number that changes whenever an answer of {@link #authenticate} may have changed. */
+  default int getVersion() {
+    return 0;
+  }
 }

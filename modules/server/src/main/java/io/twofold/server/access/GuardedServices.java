@@ -17,6 +17,6 @@ public record GuardedServices(
    * @param replyBuffer is charged with the results of the session's replies
    */
   public Session openSession(@Nullable String authorization, ClientBuffer replyBuffer) {
-    return new Session(this, authenticator.authenticate(authorization), transactions, replyBuffer);
+    return new Session(this, new Grant(authenticator, authorization), transactions, replyBuffer);
   }
 }

@@ -29,16 +29,16 @@ public final class Session {
   private static final int MAX_BATCH_TRANSACTIONS = 10_000;
 
   private final GuardedServices services;
-  private final Right grantedRight;
+  private final Grant grant;
   private final BudgetedReplies transactionService;
 
   Session(
       GuardedServices services,
-      Right grantedRight,
+      Grant grant,
       TransactionService transactions,
       ClientBuffer replyBuffer) {
     this.services = services;
-    this.grantedRight = grantedRight;
+    this.grant = grant;
     this.transactionService = new BudgetedReplies(transactions, replyBuffer);
   }
 
@@ -46,7 +46,7 @@ public final class Session {
   public CompletableFuture<Reply> submit(@Nullable String id, Supplier<Request> decoder) {
     try {
       Request request = decoder.get();
-      if (grantedRight == Right.READ) {
+      if (grant.getRight() == Right.READ) {
         requireRight(Right.findRequired(request));
         if (request instanceof Request.Begin begin) {
           request = new Request.Begin(null, begin.leaseMs(), begin.fingerprint(), true);
@@ -78,7 +78,7 @@ public final class Session {
     Session batchSession =
         new Session(
             services,
-            grantedRight,
+            grant,
             new Batch(services.transactions()),
             transactionService.buffer());
     List<CompletableFuture<Reply>> replies =
@@ -141,10 +141,10 @@ public final class Session {
 
   /** Throws an INVALID {@link TwofoldException} unless the caller has {@code required}. */
   public void requireRight(Right required) {
-    if (grantedRight.compareTo(required) < 0) {
+    if (grant.getRight().compareTo(required) < 0) {
       throw TwofoldException.invalid(
           ErrorCode.PERMISSION_DENIED,
-          "the call needs the right " + required + ", and the token has " + grantedRight);
+          "the call needs the right " + required + ", and the token has " + grant.getRight());
     }
   }
 

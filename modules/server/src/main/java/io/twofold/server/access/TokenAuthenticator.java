@@ -1,5 +1,6 @@
 package io.twofold.server.access;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.model.ErrorCode;
@@ -14,11 +15,24 @@ import org.jspecify.annotations.Nullable;
  * Accepts {@code Bearer} tokens. It holds only their hashes, so a node cannot leak one, and the
  * duration of a lookup says nothing about a valid token.
  */
-public record TokenAuthenticator(Map<String, Right> rightsByTokenHash) implements Authenticator {
+public final class TokenAuthenticator implements Authenticator {
   private static final String SCHEME = "Bearer ";
 
-  public TokenAuthenticator {
-    rightsByTokenHash = Map.copyOf(rightsByTokenHash);
+  private final AtomicInteger version = new AtomicInteger();
+  private volatile Map<String, Right> rightsByTokenHash;
+
+  public TokenAuthenticator(Map<String, Right> rightsByTokenHash) {
+    this.rightsByTokenHash = Map.copyOf(rightsByTokenHash);
+  }
+
+  public void replaceTokens(Map<String, Right> newRightsByTokenHash) {
+    rightsByTokenHash = Map.copyOf(newRightsByTokenHash);
+    version.incrementAndGet();
+  }
+
+  @Override
+  public int getVersion() {
+    return version.get();
   }
 
   /** Returns a token's SHA-256 in hexadecimal. Tokens are random, so they need no salt. */

@@ -1,5 +1,11 @@
 package io.twofold.server.grpc;
 
+import java.io.InputStream;
+import java.security.cert.X509Certificate;
+import java.security.GeneralSecurityException;
+import java.nio.file.Files;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.grpc.util.CertificateUtils;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.InsecureServerCredentials;
@@ -133,13 +139,19 @@ public final class GrpcServer implements AutoCloseable {
         && (http2.error() == Http2Error.STREAM_CLOSED || http2.getCause() instanceof IOException);
   }
 
-  private static ServerCredentials createCredentials(@Nullable NodeCertificate certificate)
-      throws IOException {
+  private static ServerCredentials createCredentials(@Nullable NodeCertificate certificate) throws IOException {
     if (certificate == null) {
       return InsecureServerCredentials.create();
     }
-    File pemFile = certificate.nodeFile().toFile();
-    return TlsServerCredentials.create(pemFile, pemFile);
+    AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
+    certificate.addListener(loaded -> {
+      try (InputStream pem = Files.newInputStream(certificate.nodeFile())) {
+        keyManager.updateIdentityCredentials(new X509Certificate[] {loaded}, CertificateUtils.getPrivateKey(pem));
+      } catch (GeneralSecurityException e) {
+        throw new IOException("cannot read the key in " + certificate.nodeFile(), e);
+      }
+    });
+    return TlsServerCredentials.newBuilder().keyManager(keyManager).build();
   }
 
   private record SessionInterceptor(GuardedServices services) implements ServerInterceptor {

@@ -219,7 +219,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, exchange.keepAlive ? "keep-alive" : "close");
-    ChannelFuture write =
+    response.headers().forEach(message.headers()::set);
+ChannelFuture write =
         context
             .writeAndFlush(message)
             .addListener(

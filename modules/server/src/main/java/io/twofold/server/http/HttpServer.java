@@ -40,14 +40,13 @@ public final class HttpServer implements AutoCloseable {
   private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
   private final BufferBudgets budgets;
   private final Routes routes;
-  private final @Nullable SslContext tls;
+  private final @Nullable NodeCertificate certificate;
 
   private HttpServer(ServerOptions options, Routes routes, BufferBudgets budgets)
       throws IOException {
     this.budgets = budgets;
     this.routes = routes;
-    NodeCertificate certificate = options.certificate();
-    this.tls = certificate == null ? null : certificate.createApiServerContext();
+    this.certificate = options.certificate();
     int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, MAX_IO_THREADS);
     ioThreads =
         new MultiThreadIoEventLoopGroup(
@@ -104,8 +103,8 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     channel.closeFuture().addListener(closed -> connectionPermits.release());
-    if (tls != null) {
-      channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+    if (certificate != null) {
+      channel.pipeline().addLast(certificate.getHttpContext().newHandler(channel.alloc()));
     }
     channel
         .pipeline()

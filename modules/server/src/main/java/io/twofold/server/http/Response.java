@@ -1,5 +1,7 @@
 package io.twofold.server.http;
 
+import java.util.Set;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
@@ -13,7 +15,17 @@ import io.twofold.server.json.ReplyJson;
 import java.util.function.Supplier;
 
 /** An HTTP response whose body is not encoded yet, so that the I/O thread does that work. */
-record Response(int statusCode, String contentType, Supplier<byte[]> body) {
+record Response(int statusCode, String contentType, Supplier<byte[]> body, Map<String, String> headers) {
+  Response(int statusCode, String contentType, Supplier<byte[]> body) {
+    this(statusCode, contentType, body, statusCode == 401 ? Map.of("www-authenticate", "Bearer realm=\"twofold\"") : Map.of());
+  }
+
+  static Response ofWrongMethod(String path, Set<String> methods) {
+    String allowed = String.join(", ", methods).replace("GET", "GET, HEAD");
+    Response refusal = ofInvalid(405, path + " allows only " + allowed);
+    return new Response(405, refusal.contentType, refusal.body, Map.of("allow", allowed));
+  }
+
   static Response ofJson(int statusCode, JsonOutput json) {
     return new Response(statusCode, "application/json", json::toBytes);
   }

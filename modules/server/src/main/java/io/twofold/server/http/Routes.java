@@ -181,8 +181,7 @@ final class Routes {
         handlers.get(request.method().name().equals("HEAD") ? "GET" : request.method().name());
     if (handler == null) {
       return CompletableFuture.completedFuture(
-          Response.ofInvalid(
-              405, uri.path() + " allows only " + String.join(", ", handlers.keySet())));
+          Response.ofWrongMethod(uri.path(), handlers.keySet()));
     }
     return handler.handle(
         new HttpCall(

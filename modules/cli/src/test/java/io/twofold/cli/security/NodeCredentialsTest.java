@@ -1,0 +1,69 @@
+package io.twofold.cli.security;
+
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.time.Instant;
+import io.twofold.cli.TestClusters;
+import java.nio.file.Files;
+import io.twofold.server.access.Right;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Path;
+class NodeCredentialsTest {
+  private static final String NODE_NAME = "node-0";
+
+  @TempDir Path root;
+  private CredentialDirectory directory;
+  private NodeCredentials credentials;
+
+  @BeforeEach
+  void loadCredentials() throws Exception {
+    directory = createDirectory("own");
+    credentials = new NodeCredentials(directory, NODE_NAME);
+  }
+
+  @Test
+  void warnsInTheLast30DaysOfTheCertificate() {
+    Instant expiryTime = credentials.getCertificate().getExpiryTime();
+
+    assertThat(credentials.pollFiles(expiryTime.minus(Duration.ofDays(31)))).isEmpty();
+    assertThat(credentials.pollFiles(expiryTime.minus(Duration.ofDays(29)))).singleElement().asString().contains("valid only until " + expiryTime);
+  }
+
+  @Test
+  void keepsTheTokensWhileTheirFileIsIncompleteOrMalformed() throws IOException {
+    String header = "Bearer " + SecretFiles.read(directory.getTokenFile("read"));
+
+    Files.writeString(directory.getTokenHashFile(), "");
+    credentials.pollFiles(Instant.now());
+    Files.writeString(directory.getTokenHashFile(), "read 12");
+
+    assertThat(pollTwice()).singleElement().asString().contains("line 1 of");
+    assertThat(credentials.getAuthenticator().authenticate(header)).isEqualTo(Right.READ);
+  }
+
+  @Test
+  void refusesADamagedOrForeignCertificate() throws Exception {
+    Path file = directory.getNodeFile(NODE_NAME);
+
+    Files.writeString(file, "damaged");
+    assertThat(pollTwice()).singleElement().asString().contains("cannot load");
+
+    Files.writeString(file, Files.readString(createDirectory("foreign").getNodeFile(NODE_NAME)));
+    assertThat(pollTwice()).singleElement().asString().contains("is not a valid certificate from");
+  }
+
+  private List<String> pollTwice() {
+    credentials.pollFiles(Instant.now());
+    return credentials.pollFiles(Instant.now());
+  }
+
+  private CredentialDirectory createDirectory(String name) throws Exception {
+    CredentialDirectory created = new CredentialDirectory(root.resolve(name));
+    created.create(TestClusters.createCombinedConfig());
+    return created;
+  }
+}

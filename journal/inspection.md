@@ -21,3 +21,17 @@ The commit path gained one decrement and one stored time for each attempt on a p
 - Hot keys were first ordered by waits. Under check-ins, documents with 30 waits then pushed the depot rows off the list. A wait now weighs as 100 locks.
 - In the browser, one key of 500 characters filled a whole list. Long words are now shortened in the middle.
 - The second round comes after the first, so an attempt that ends in between has no id or state in the output.
+
+## One encoding
+
+Inspections and catalogs were each encoded twice, by hand between nodes and as protobuf for clients, so every new field was written four times.
+Protobuf must stay for clients, so nodes now use it too, and about 170 lines went. The price is that `transaction` and `topology` depend on `api`,
+and that a catalog is larger. The reader of catalog format 1 stays, for the data of 0.1.0.
+
+## The dashboard at low traffic
+
+One request in 16 was timed, and the page used the last 2 s, so its 99th percentile rested on 0 to 4 samples. A node now times every request up to
+1,000 a second, and the page widens its period, up to 30 s, until it has 1,000 samples. It prints that count.
+
+Ids were shortened and their control characters replaced by escapes, so a copied id could be another id. Now the style sheet draws the escape
+and the character stays in the text. A box of zero size did not work: Chromium leaves its text out of the clipboard, which the browser test found.

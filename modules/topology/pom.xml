@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>
+      <artifactId>twofold-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
       <artifactId>twofold-replication</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -56,7 +56,7 @@ function renderLatency() {
   const { durationMs, increases } = findRecentIncreases("latency_buckets", (buckets) => countSamples(buckets) >= ENOUGH_LATENCY_SAMPLES);
   const tailMs = findQuantileMs(increases, 0.99);
   const basis = `${formatCount(countSamples(increases))} requests timed in the last ${formatDuration(durationMs)}`;
-  renderChildren("latency", tailMs === null ? "No requests" : `≤ ${formatDuration(tailMs)}`);
+  renderChildren("latency", tailMs === null ? "No replies" : `≤ ${formatDuration(tailMs)}`);
   renderChildren("latency-note", tailMs === null ? basis : `Median ≤ ${formatDuration(findQuantileMs(increases, 0.5))}; ${basis}`);
   renderChart("latency", tailMs, formatDuration);
 }

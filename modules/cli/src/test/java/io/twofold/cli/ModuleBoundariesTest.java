@@ -35,7 +35,7 @@ class ModuleBoundariesTest {
           replication          | model runtime raft storage
           document.json        | model runtime
           document.store       | model runtime replication document.json
-          transaction          | model runtime replication
+          transaction          | model runtime replication api
           rowstore             | model runtime replication transaction
           document.participant | model runtime replication transaction document.json document.store
           postgres             | model runtime replication rowstore

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>{@code
  * try (TwofoldClient client = TwofoldClient.connect(List.of("127.0.0.1:7401"))) {
  *   Reply reply = client.transact(
- *       "vehicle-17/42@1799316000000",
+ *       "vehicle-17/42@" + checkInTimeMs,
  *       addToRow("billing", columns("vehicle_id", 17), columns("amount_cents", 25)),
  *       createOrAppendToDocument("trips", "17/9", "/route/readings", "{\"speed\": 41}"));
  * }

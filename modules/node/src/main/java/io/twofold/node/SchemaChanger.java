@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.api.SchemaProtos;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -35,13 +36,12 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
 
   /** The whole catalog travels in one message between nodes. */
   static Catalog requireWithinLimit(Catalog catalog) {
-    ByteWriter encoded = new ByteWriter();
-    CatalogCodec.encode(catalog, encoded);
-    if (encoded.size() > Limits.MAX_CATALOG_BYTES) {
+    int size = computeEncodedSize(catalog);
+ if (size > Limits.MAX_CATALOG_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
           "the schemas would have %d bytes, the limit is %d"
-              .formatted(encoded.size(), Limits.MAX_CATALOG_BYTES));
+              .formatted(size, Limits.MAX_CATALOG_BYTES));
     }
     return catalog;
   }
@@ -58,6 +58,11 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
     return request
         .applyOnce(
             metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
+        .thenCompose(
+            _ ->
+                request.applyOnce(
+                    metadata ->
+                        metadata.withCatalog(applyWithinLimit(metadata.catalog(), change))))
         .thenCompose(this::raiseFence)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
@@ -162,5 +167,15 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
       case SchemaChange.AttachCollection attach -> "collection " + attach.name();
       case SchemaChange.DropCollection drop -> "collection " + drop.name();
     };
+  }
+
+/** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
+  private static Catalog applyWithinLimit(Catalog catalog, SchemaChange change) {
+    Catalog changed = catalog.apply(change);
+    return computeEncodedSize(changed) <= computeEncodedSize(catalog) ? changed : requireWithinLimit(changed);
+  }
+
+  private static int computeEncodedSize(Catalog catalog) {
+    return SchemaProtos.toProto(catalog).getSerializedSize();
   }
 }

@@ -162,6 +162,24 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R25 | Commit when the body returns, whatever failed in it | `TransactionRunner` | `TransactionRunnerTest.invalidCommitIsNotFollowedByAnEmptyOne` |
 | R25 | A successful step clears an earlier failure | `client.Transaction` | `TransactionRunnerTest.invalidStepThatTheBodyCatchesPreventsTheImplicitCommit` |
 | R25 | A step that throws before it is sent is no failure | `client.Transaction` | `TransactionRunnerTest.stepThatThrowsBeforeItIsSentPreventsTheImplicitCommit` |
+| R20 | Do not compare the directory with the file | `LineageFile` | `OperatorMistakeTest.nodeRefusesTheDirectoryOfAnotherCluster` |
+| R20 | Do not compare the node's id | `LineageFile` | `OperatorMistakeTest.nodeRefusesACopy…` |
+| R20 | Admit a peer with other requirements | `PeerAdmission` | `SystemRuntimeTest.peersWithDifferentRequirements…` |
+| R20 | Use the cluster id as the founding id | `NodeIdentity` | `OperatorMistakeTest.peersRefuseADirectoryFromAnotherFounding…` |
+| R20 | Do not record the backup | `LineageFile` | `OperatorMistakeTest.clusterIsNotFoundedUntil…` |
+| R20 | Let a restored directory join any cluster | `Lineage` | `OperatorMistakeTest.peersRefuseAMachineThatAloneWasRestored` |
+| R20 | Take the lineage of a single peer | `NodeIdentity` | `OperatorMistakeTest.emptyDirectoryDoesNotFollow…` |
+| R20 | Treat a legacy directory as empty | `LineageFile` | `LineageTest.directoryWithALogAndNoLineageIsLegacy` |
+| R20 | Let a legacy directory join after the upgrade | `Lineage` | `LineageTest.legacyDirectoryJoinsOnly…` |
+| R20 | Do not check a legacy directory's metadata | `LineageFile` | `LineageTest.legacyDirectoryOfAnotherCluster…` |
+| R21 | Found without a request | `NodeIdentity` | `OperatorMistakeTest.clusterOfEmptyDirectories…` |
+| R21 | Keep the request after the founding | `FoundingRequest` | `OperatorMistakeTest.clusterOfEmptyDirectories…` |
+| R21 | Found without the other founders | `NodeIdentity` | `OperatorMistakeTest.clusterIsNotFoundedUntil…` |
+| R21 | Take a recorded shard for new | `Topology` | `OperatorMistakeTest.shardWithAMajorityOfEmptyReplicas…` |
+| R21 | Serve without recording the shard | `ShardCreations` | `OperatorMistakeTest.shardWithAMajorityOfEmptyReplicas…` |
+| R21 | Take the metadata shard for new despite the cluster version. This survived while the test read the status, which hides a rival with a lower term; it now counts elections. | `Topology` | `OperatorMistakeTest.evacuatedFounders…` |
+| R23 | Take the retention from the node's file | `Topology` | `OperatorMistakeTest.retentionInTheLeadersFile…` |
+| R23 | Record a minority's retention | `SharedSettings` | `OperatorMistakeTest.newClusterTakesTheRetention…` |
 | R21 | Set a floor although a majority is empty | `DiskRecovery` | `DiskRecoveryTest.groupWhoseDisksAreAllEmptyIsNotFoundedAgain` |
 | R22 | Accept an earlier incarnation | `ReplicaState` | `IncarnationTest.formerHostAndStaleReplicaElectNobody` |
 | R22 | Forget the accepted numbers at a restart | `HardState` | `IncarnationTest.acceptedIncarnationSurvivesARestartOfTheVoter` |

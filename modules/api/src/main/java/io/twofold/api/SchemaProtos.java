@@ -1,6 +1,5 @@
 package io.twofold.api;
 
-import java.util.List;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.ValueWire;
 import io.twofold.model.Catalog;
@@ -9,6 +8,7 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -53,9 +53,14 @@ public final class SchemaProtos {
   public static Proto.Catalog toProto(Catalog catalog) {
     Proto.Catalog.Builder proto =
         Proto.Catalog.newBuilder().setVersion(catalog.version()).setNextId(catalog.nextId());
- catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
+    catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
     for (Catalog.Table table : catalog.tables().values()) {
-      proto.addTablesBuilder().setId(table.id()).setSchema(toProto(table.schema())).addAllDroppedIndexes(table.droppedIndexes()).setAlteredVersion(table.alteredVersion());
+      proto
+          .addTablesBuilder()
+          .setId(table.id())
+          .setSchema(toProto(table.schema()))
+          .addAllDroppedIndexes(table.droppedIndexes())
+          .setAlteredVersion(table.alteredVersion());
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
       proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
@@ -124,7 +129,11 @@ public final class SchemaProtos {
     for (Proto.Catalog.Table table : proto.getTablesList()) {
       tables.put(
           table.getSchema().getName(),
-          new Catalog.Table(table.getId(), fromProto(table.getSchema()), List.copyOf(table.getDroppedIndexesList()), table.getAlteredVersion()));
+          new Catalog.Table(
+              table.getId(),
+              fromProto(table.getSchema()),
+              List.copyOf(table.getDroppedIndexesList()),
+              table.getAlteredVersion()));
     }
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {
@@ -132,7 +141,12 @@ public final class SchemaProtos {
           collection.getName(),
           new Catalog.DocumentCollection(collection.getId(), collection.getName()));
     }
-    return new Catalog(proto.getVersion(), proto.getNextId(), tables, collections, proto.getImportedCatalogsList().stream().map(SchemaProtos::fromProto).toList());
+    return new Catalog(
+        proto.getVersion(),
+        proto.getNextId(),
+        tables,
+        collections,
+        proto.getImportedCatalogsList().stream().map(SchemaProtos::fromProto).toList());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto) {

@@ -9,6 +9,7 @@ import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
+import java.io.PrintWriter;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -18,16 +19,21 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /** {@code twofold cluster}. */
 @Command(
     name = "cluster",
     description = "Found a cluster, and change its nodes and settings while it serves.")
+@SuppressWarnings("NullAway.Init")
 final class ClusterCommand {
   private static final long POLL_INTERVAL_MS = 250;
   private static final String NODES_HELP = "The names of the nodes.";
+
+  @Spec private CommandSpec spec;
 
   /** The option {@code --wait}. */
   static final class WaitOption {
@@ -44,11 +50,12 @@ final class ClusterCommand {
     DataDirectory directory =
         new DataDirectory(
             node.getDataDirectory(), config, ConfigFile.getNode(config, node.getName()));
-    System.err.println(
-        directory.requestFounding(FoundingRequest.NO_DEADLINE)
-            ? "%s founds the cluster once all %d founding nodes run."
-                .formatted(node.getName(), config.foundingNodeCount())
-            : "The cluster is already founded; nothing was changed.");
+    getErr()
+        .println(
+            directory.requestFounding(FoundingRequest.NO_DEADLINE)
+                ? "%s founds the cluster once all %d founding nodes run."
+                    .formatted(node.getName(), config.foundingNodeCount())
+                : "The cluster is already founded; nothing was changed.");
   }
 
   @Command(
@@ -66,7 +73,7 @@ final class ClusterCommand {
       settings.forEach(
           (key, value) -> {
             client.await(client.changeCluster(new ClusterChange.SetSetting(key, value)));
-            System.err.printf("%s is now %s.%n", key, value);
+            getErr().printf("%s is now %s.%n", key, value);
           });
     }
   }
@@ -133,14 +140,15 @@ final class ClusterCommand {
               .map(shard -> shard.shard().toString())
               .toList();
       client.await(client.changeCluster(new ClusterChange.VouchForDisk(name)));
-      System.err.printf(
-          "Vouched for the disk of %s. %s%n",
-          name,
-          waitingShards.isEmpty()
-              ? "None of its replicas was waiting."
-              : "These replicas were waiting: "
-                  + String.join(", ", waitingShards)
-                  + ". Check them with `twofold status`.");
+      getErr()
+          .printf(
+              "Vouched for the disk of %s. %s%n",
+              name,
+              waitingShards.isEmpty()
+                  ? "None of its replicas was waiting."
+                  : "These replicas were waiting: "
+                      + String.join(", ", waitingShards)
+                      + ". Check them with `twofold status`.");
     }
   }
 
@@ -156,27 +164,31 @@ final class ClusterCommand {
               description = "When to give up. Default: ${DEFAULT-VALUE}.")
           int timeoutSeconds) {
     try (TwofoldClient client = cluster.connect()) {
-      awaitSettled(client, Duration.ofSeconds(timeoutSeconds));
+      awaitSettled(client, getErr(), Duration.ofSeconds(timeoutSeconds));
     }
   }
 
-  private static void apply(
-      ClusterOption cluster, ClusterChange change, String summary, boolean wait) {
+  private void apply(ClusterOption cluster, ClusterChange change, String summary, boolean wait) {
     try (TwofoldClient client = cluster.connect()) {
       ClusterStatus status = client.await(client.changeCluster(change));
       long movingCount = countMovingShards(status);
-      System.err.printf(
-          "%s. %s%n",
-          summary,
-          movingCount == 0 ? "No replica has to move." : movingCount + " shard(s) will move.");
+      getErr()
+          .printf(
+              "%s. %s%n",
+              summary,
+              movingCount == 0 ? "No replica has to move." : movingCount + " shard(s) will move.");
       if (wait) {
-        awaitSettled(client, Duration.ofDays(1));
+        awaitSettled(client, getErr(), Duration.ofDays(1));
       }
     }
   }
 
+  private PrintWriter getErr() {
+    return spec.commandLine().getErr();
+  }
+
   /** Waits for two settled views in a row, because a node's view can trail by a heartbeat. */
-  static void awaitSettled(TwofoldClient client, Duration timeout) {
+  static void awaitSettled(TwofoldClient client, PrintWriter progress, Duration timeout) {
     Instant deadline = Instant.now().plus(timeout);
     String reportedText = "";
     int settledCount = 0;
@@ -187,7 +199,7 @@ final class ClusterCommand {
       String text = describeRemainingWork(status);
       if (!status.isSettled() && !text.equals(reportedText)) {
         reportedText = text;
-        System.err.println("Waiting for " + text + ".");
+        progress.println("Waiting for " + text + ".");
       }
       if (settledCount == 0 && Instant.now().isAfter(deadline)) {
         throw new CommandException(
@@ -195,7 +207,7 @@ final class ClusterCommand {
                 .formatted(timeout.toSeconds(), text));
       }
     }
-    System.err.println("Every replica is current and in place.");
+    progress.println("Every replica is current and in place.");
   }
 
   static String describeRemainingWork(ClusterStatus status) {

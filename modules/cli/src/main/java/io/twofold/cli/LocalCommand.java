@@ -1,8 +1,9 @@
 package io.twofold.cli;
 
-import io.twofold.cli.local.DatabaseSetup;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.cli.config.ConfigFile;
-import java.nio.file.Files;
+import io.twofold.cli.local.DatabaseSetup;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.client.TwofoldClient;
@@ -12,6 +13,8 @@ import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,7 +38,8 @@ final class LocalCommand {
   void start(
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
           Path directory,
-      @Mixin LayoutOptions layout) throws IOException {
+      @Mixin LayoutOptions layout)
+      throws IOException {
     if (!LocalCluster.exists(directory)) {
       // Invalid options must not leave a lock file behind.
       ConfigFile.validate(layout.createLayout(Ports::findFreeRange).createConfig());
@@ -90,20 +94,22 @@ final class LocalCommand {
       @Option(names = "--row-nodes", paramLabel = "COUNT", description = ADDED_COUNT_HELP)
           int rowNodes,
       @Option(names = "--document-nodes", paramLabel = "COUNT", description = ADDED_COUNT_HELP)
-          int documentNodes) throws IOException {
+          int documentNodes)
+      throws IOException {
     if (Math.min(coordinatorNodes, Math.min(rowNodes, documentNodes)) < 0
         || (coordinatorNodes | rowNodes | documentNodes) == 0) {
       throw new CommandException(
           "give a positive --coordinator-nodes, --row-nodes or --document-nodes");
     }
     LocalCluster.requireExists(directory);
-LocalCluster cluster;
+    LocalCluster cluster;
     try (var _ = LocalCluster.lockDirectory(directory)) {
       cluster = LocalCluster.open(directory).addNodes(coordinatorNodes, rowNodes, documentNodes);
     }
     cluster.awaitReady();
     try (TwofoldClient client = cluster.connect()) {
-      ClusterCommand.awaitSettled(client, Duration.ofDays(1));
+      ClusterCommand.awaitSettled(
+          client, new PrintWriter(System.err, true, UTF_8), Duration.ofDays(1));
     }
     System.err.printf("%d nodes are serving.%n", cluster.getConfig().nodes().size());
   }
@@ -111,7 +117,8 @@ LocalCluster cluster;
   @Command(name = "stop", description = "Stop the cluster's nodes. Their data stays.")
   void stop(
       @Option(names = "--dir", required = true, paramLabel = "D", description = DIRECTORY_HELP)
-          Path directory) throws IOException {
+          Path directory)
+      throws IOException {
     LocalCluster.requireExists(directory);
     try (var _ = LocalCluster.lockDirectory(directory)) {
       LocalCluster.open(directory).stopAll();

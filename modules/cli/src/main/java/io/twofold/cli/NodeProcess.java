@@ -1,10 +1,9 @@
 package io.twofold.cli;
 
-import org.jspecify.annotations.Nullable;
-import io.twofold.cli.security.NodeCredentials;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.cli.security.NodeCredentials;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.mongodb.MongoStore;
@@ -25,11 +24,17 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Everything that runs in one node's process: runtime, storage, shards and API servers. */
-record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, ApiServer server, @Nullable NodeCredentials credentials)
+record NodeProcess(
+    SystemRuntime runtime,
+    RocksStorageEngine engine,
+    Node node,
+    ApiServer server,
+    @Nullable NodeCredentials credentials)
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
@@ -87,7 +92,7 @@ record NodeProcess(SystemRuntime runtime, RocksStorageEngine engine, Node node, 
     if (security.credentials() != null) {
       security.credentials().watchFiles(meters, node::setCredentialWarnings);
     }
-LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
+    LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, dataDirectory);
     return new NodeProcess(runtime, engine, node, server, security.credentials());
   }
 
@@ -122,7 +127,9 @@ LOG.info("node {} started with {} event loops in {}", self.name(), loopCount, da
   public void close() {
     handOverLeadership();
     server.close();
- if (credentials != null) { credentials.close(); }
+    if (credentials != null) {
+      credentials.close();
+    }
     runtime.close();
     node.close();
     engine.close();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Operation;
@@ -84,10 +85,12 @@ class LocalCommandTest {
       assertThat(run("cluster remove document-node-0").errors).contains("add a node first");
 
       runSuccessfully("local add --document-nodes 1");
-      assertThat(run("cluster vouch row-node-0").errors).contains("Vouched for the disk of row-node-0. None of its replicas was waiting.");
+      assertThat(run("cluster vouch row-node-0").errors)
+          .contains("Vouched for the disk of row-node-0. None of its replicas was waiting.");
       assertThat(run("cluster drain document-node-0 --wait").errors)
-          .contains("Draining document-node-0. 1 shard(s) will move.", "Every replica is current").doesNotContain("0 shard");
-runSuccessfully("cluster remove document-node-0 --wait");
+          .contains("Draining document-node-0. 1 shard(s) will move.", "Every replica is current")
+          .doesNotContain("0 shard");
+      runSuccessfully("cluster remove document-node-0 --wait");
       LocalCluster.open(directory).stop("document-node-0");
 
       assertThat(runSuccessfully("status"))
@@ -104,8 +107,17 @@ runSuccessfully("cluster remove document-node-0 --wait");
 
   @Test
   void concurrentStartsLeaveNoNodeThatStopMisses() throws Exception {
-    List<String> command = new ArrayList<>(List.of(ProcessHandle.current().info().command().orElseThrow(), "-cp", System.getProperty("java.class.path"),
-        Main.class.getName(), "local", "start", "--dir=" + directory, "--base-port=" + Ports.findRandomFreeRange()));
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                ProcessHandle.current().info().command().orElseThrow(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                Main.class.getName(),
+                "local",
+                "start",
+                "--dir=" + directory,
+                "--base-port=" + Ports.findRandomFreeRange()));
     command.addAll(List.of(ONE_NODE_OF_EACH_ROLE.split(" ")));
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     for (Process process : List.of(builder.start(), builder.start())) {
@@ -116,7 +128,16 @@ runSuccessfully("cluster remove document-node-0 --wait");
     runSuccessfully("local stop");
 
     String configFile = directory.toRealPath().resolve("cluster.yaml").toString();
-    assertThat(ProcessHandle.allProcesses()).noneMatch(process -> process.info().commandLine().orElse("").contains(configFile));
+    assertThat(ProcessHandle.allProcesses())
+        .noneMatch(process -> process.info().commandLine().orElse("").contains(configFile));
+  }
+
+  @Test
+  void clusterWhoseDataIsMissingDoesNotStart() {
+    ConfigFile.write(
+        directory.resolve(LocalCluster.CONFIG_FILE_NAME), TestClusters.createCombinedConfig());
+
+    assertThat(run("local start").errors).contains("data is missing");
   }
 
   @Test

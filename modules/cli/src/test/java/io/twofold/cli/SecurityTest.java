@@ -1,9 +1,5 @@
 package io.twofold.cli;
 
-import java.util.concurrent.CompletableFuture;
-import io.twofold.topology.NodeConfig;
-import java.util.concurrent.Callable;
-import io.twofold.model.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +15,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
@@ -27,6 +24,7 @@ import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -43,10 +41,12 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -65,7 +65,7 @@ class SecurityTest {
 
   private static final int UNUSED_ADDRESS = (1 << 20) - 1;
 
-@TempDir static Path directory;
+  @TempDir static Path directory;
   private static int basePort;
   private static CredentialDirectory own;
   private static CredentialDirectory foreign;
@@ -168,16 +168,26 @@ class SecurityTest {
   void tokenIsAddedAndRevokedOnAnOpenStreamWithoutARestart() throws Exception {
     Path hashFile = own.directory().resolve("token-hashes");
     String hashesWithoutToken = Files.readString(hashFile);
-    run("issue", "token", "--config", getConfigFile(own), "--name", "temporary", "--right", "write");
+    run(
+        "issue",
+        "token",
+        "--config",
+        getConfigFile(own),
+        "--name",
+        "temporary",
+        "--right",
+        "write");
     String token = SecretFiles.read(own.getTokenFile("temporary"));
+    Files.delete(own.getTokenFile("temporary"));
     waitUntil(() -> sendHttp("https", "GET", "/v1/status", token) == 200);
-    try (TwofoldClient client = buildClient(own, "temporary").connect()) {
+    try (TwofoldClient client = buildClient(own, "read").token(token).connect()) {
       assertThat(client.transact("before-revocation", PUT).status()).isEqualTo(Status.COMMITTED);
 
       Files.writeString(hashFile, hashesWithoutToken);
       waitUntil(() -> sendHttp("https", "GET", "/v1/status", token) == 401);
 
-      assertThat(client.transact("after-revocation", PUT).error().code()).isEqualTo(ErrorCode.UNAUTHENTICATED);
+      assertThat(client.transact("after-revocation", PUT).error().code())
+          .isEqualTo(ErrorCode.UNAUTHENTICATED);
     }
   }
 
@@ -190,25 +200,44 @@ class SecurityTest {
     for (int port : List.of(basePort + 1, basePort + 2)) {
       waitUntil(() -> !fetchCertificate(port).equals(oldCertificate));
     }
-    assertThat((long) node.runtime().meters().get("twofold.certificate.expiry.timestamp.seconds").gauge().value())
+    assertThat(
+            (long)
+                node.runtime()
+                    .meters()
+                    .get("twofold.certificate.expiry.timestamp.seconds")
+                    .gauge()
+                    .value())
         .isEqualTo(own.loadNodeCertificate(HOST).getExpiryTime().getEpochSecond());
   }
 
   @Test
   void removedNodesCertificateIsRefusedUnderAnyNodeId() throws Exception {
     ClusterConfig config = ConfigFile.read(getConfigFile(own));
-    NodeConfig retired = new NodeConfig(1, "retired", List.of(Role.ROW), "zone", HOST, basePort + 3, basePort + 4, basePort + 5);
+    NodeConfig retired =
+        new NodeConfig(
+            1,
+            "retired",
+            List.of(Role.ROW),
+            "zone",
+            HOST,
+            basePort + 3,
+            basePort + 4,
+            basePort + 5);
     ConfigFile.write(getConfigFile(own), config.withAddedNodes(List.of(retired)));
     run("issue", "certificate", "--config", getConfigFile(own), "--name", "retired");
     try (TwofoldClient admin = buildClient(own, "admin").connect();
-        SystemRuntime peer = startRuntime(config.clusterId(), 20, own.loadNodeCertificate("retired"))) {
+        SystemRuntime peer =
+            startRuntime(config.clusterId(), 20, own.loadNodeCertificate("retired"))) {
       peer.setPeerAddress(0, HOST, basePort);
       EventLoop loop = peer.loops().getFirst();
       loop.execute(() -> loop.scheduleRepeating(10, () -> loop.send(0, UNUSED_ADDRESS, _ -> {})));
       waitUntil(() -> peer.getPeerIdentities().containsKey(0));
       peer.setIdentity(peer.getPeerIdentities().get(0));
       BlockingQueue<Integer> senderIds = new LinkedBlockingQueue<>();
-      node.runtime().loops().getFirst().register(UNUSED_ADDRESS, (senderId, _) -> senderIds.add(senderId));
+      node.runtime()
+          .loops()
+          .getFirst()
+          .register(UNUSED_ADDRESS, (senderId, _) -> senderIds.add(senderId));
       assertThat(senderIds.take()).isEqualTo(20);
       Counter rejections = node.runtime().meters().counter("twofold.network.rejections");
       double rejectionCount = rejections.count();
@@ -221,12 +250,16 @@ class SecurityTest {
       waitUntil(() -> rejections.count() >= rejectionCount + 5);
       assertThat(senderIds).isEmpty();
     }
+    Files.delete(own.directory().resolve("nodes/retired.pem"));
   }
 
   @Test
   void refusalsCarryTheirRequiredHeaders() throws Exception {
-    assertThat(fetchHttp("https", "GET", "/v1/status", null).headers().firstValue("www-authenticate")).contains("Bearer realm=\"twofold\"");
-    assertThat(fetchHttp("https", "DELETE", "/v1/tables", null).headers().firstValue("allow")).contains("GET, HEAD, POST");
+    assertThat(
+            fetchHttp("https", "GET", "/v1/status", null).headers().firstValue("www-authenticate"))
+        .contains("Bearer realm=\"twofold\"");
+    assertThat(fetchHttp("https", "DELETE", "/v1/tables", null).headers().firstValue("allow"))
+        .contains("GET, HEAD, POST");
   }
 
   @Test
@@ -374,17 +407,22 @@ class SecurityTest {
   }
 
   private static Object fetchCertificate(int port) throws Exception {
-    try (SSLSocket socket = (SSLSocket) createSslContext().getSocketFactory().createSocket(HOST, port)) {
+    try (SSLSocket socket =
+        (SSLSocket) createSslContext().getSocketFactory().createSocket(HOST, port)) {
       return socket.getSession().getPeerCertificates()[0];
     }
   }
 
-  private static SystemRuntime startRuntime(int nodeId, NodeCertificate certificate) throws IOException {
+  private static SystemRuntime startRuntime(int nodeId, NodeCertificate certificate)
+      throws IOException {
     return startRuntime("peers", nodeId, certificate);
   }
 
-  private static SystemRuntime startRuntime(String clusterId, int nodeId, NodeCertificate certificate) throws IOException {
-    return SystemRuntime.start(new SystemRuntime.Options(clusterId,
+  private static SystemRuntime startRuntime(
+      String clusterId, int nodeId, NodeCertificate certificate) throws IOException {
+    return SystemRuntime.start(
+        new SystemRuntime.Options(
+            clusterId,
             nodeId,
             HOST,
             0,
@@ -400,7 +438,8 @@ class SecurityTest {
     return fetchHttp(scheme, method, path, token).statusCode();
   }
 
-  private static HttpResponse<Void> fetchHttp(String scheme, String method, String path, String token) throws Exception {
+  private static HttpResponse<Void> fetchHttp(
+      String scheme, String method, String path, String token) throws Exception {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create(scheme + "://" + HOST + ":" + (basePort + 2) + path))
             .method(method, HttpRequest.BodyPublishers.noBody());

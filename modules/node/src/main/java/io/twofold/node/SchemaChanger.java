@@ -11,9 +11,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.topology.Administration;
-import io.twofold.topology.CatalogCodec;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
 import java.util.Objects;
@@ -37,7 +35,7 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
   /** The whole catalog travels in one message between nodes. */
   static Catalog requireWithinLimit(Catalog catalog) {
     int size = computeEncodedSize(catalog);
- if (size > Limits.MAX_CATALOG_BYTES) {
+    if (size > Limits.MAX_CATALOG_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
           "the schemas would have %d bytes, the limit is %d"
@@ -56,13 +54,7 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
   private CompletableFuture<Catalog> commitChange(
       Administration.Change request, SchemaChange change) {
     return request
-        .applyOnce(
-            metadata -> metadata.withCatalog(requireWithinLimit(metadata.catalog().apply(change))))
-        .thenCompose(
-            _ ->
-                request.applyOnce(
-                    metadata ->
-                        metadata.withCatalog(applyWithinLimit(metadata.catalog(), change))))
+        .applyOnce(metadata -> metadata.withCatalog(applyWithinLimit(metadata.catalog(), change)))
         .thenCompose(this::raiseFence)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
@@ -169,10 +161,12 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
     };
   }
 
-/** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
+  /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
   private static Catalog applyWithinLimit(Catalog catalog, SchemaChange change) {
     Catalog changed = catalog.apply(change);
-    return computeEncodedSize(changed) <= computeEncodedSize(catalog) ? changed : requireWithinLimit(changed);
+    return computeEncodedSize(changed) <= computeEncodedSize(catalog)
+        ? changed
+        : requireWithinLimit(changed);
   }
 
   private static int computeEncodedSize(Catalog catalog) {

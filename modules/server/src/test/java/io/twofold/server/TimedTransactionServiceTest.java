@@ -1,19 +1,21 @@
 package io.twofold.server;
 
-import io.twofold.model.Request;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.micrometer.core.instrument.MeterRegistry;
-import io.twofold.model.TransactionService;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.simple.SimpleConfig;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.twofold.model.Request;
+import io.twofold.model.TransactionService;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 class TimedTransactionServiceTest {
   private final MockClock clock = new MockClock();
   private final MeterRegistry meters = new SimpleMeterRegistry(SimpleConfig.DEFAULT, clock);
-  private final TransactionService service = new TimedTransactionService(_ -> CompletableFuture.completedFuture(null), meters);
+  private final TransactionService service =
+      new TimedTransactionService(_ -> CompletableFuture.completedFuture(null), meters);
 
   @Test
   void timesEveryRequestUnlessTheNodeIsBusy() {

@@ -274,11 +274,13 @@ class SelfHealingTest {
     start(3);
     getMachine(2).crash(POWER_LOSS);
     world.runFor(2_000);
-    assertThat(getStatus(0).shards().getLast().warnings()).containsExactly("the replicas on node-2 are behind or unreachable");
+    assertThat(getStatus(0).shards().getLast().warnings())
+        .containsExactly("the replicas on node-2 are behind or unreachable");
 
     getMachine(1).crash(POWER_LOSS);
     world.runFor(2_000);
-    assertThat(getStatus(0).shards().getLast().warnings().getFirst()).contains("too few replicas are reachable", "start", "node-1", "node-2");
+    assertThat(getStatus(0).shards().getLast().warnings().getFirst())
+        .contains("too few replicas are reachable", "start", "node-1", "node-2");
   }
 
   @Test

@@ -1,19 +1,21 @@
 package io.twofold.topology;
 
-import io.twofold.runtime.system.SystemDisk;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.IOException;
-import java.nio.file.Path;
+
 import io.twofold.model.Role;
-import org.junit.jupiter.api.Test;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.io.TempDir;
-import java.util.List;
 import io.twofold.model.ShardCounts;
-import java.nio.file.Files;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.system.SystemDisk;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Data directories of other releases. {@code OperatorMistakeTest} covers those of this one. */
 class LineageTest {
   private static final SharedSettings NO_SETTINGS = new SharedSettings(List.of(), List.of());
@@ -30,8 +32,10 @@ class LineageTest {
 
   @Test
   void legacyDirectoryOfAnotherClusterIsRefused() {
-    assertThatThrownBy(() -> openLegacyDirectoryOf(createConfig("db", 3))).hasMessageContaining("shards.row is 3 in the data directory");
-    assertThatThrownBy(() -> openLegacyDirectoryOf(createConfig("staging", 2))).hasMessageContaining("the address of node 1 is staging1:1");
+    assertThatThrownBy(() -> openLegacyDirectoryOf(createConfig("db", 3)))
+        .hasMessageContaining("shards.row is 3 in the data directory");
+    assertThatThrownBy(() -> openLegacyDirectoryOf(createConfig("staging", 2)))
+        .hasMessageContaining("the address of node 1 is staging1:1");
   }
 
   @Test
@@ -55,14 +59,19 @@ class LineageTest {
   private Lineage openLegacyDirectoryOf(ClusterConfig writer) throws IOException {
     Files.writeString(Files.createDirectories(directory.resolve("log")).resolve("identity"), "");
     try (SystemDisk disk = new SystemDisk(directory)) {
-      return new LineageFile(disk, CONFIG, NO_SETTINGS, 0).open(ClusterMetadata.createInitial(writer));
+      return new LineageFile(disk, CONFIG, NO_SETTINGS, 0)
+          .open(ClusterMetadata.createInitial(writer));
     }
   }
 
   private static ClusterConfig createConfig(String hostPrefix, int rowShardCount) {
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
-    List<NodeConfig> nodes = IntStream.range(0, 3)
-        .mapToObj(id -> new NodeConfig(id, "node-" + id, roles, "zone", hostPrefix + id, 1, 2, 3)).toList();
-    return new ClusterConfig("test", new ShardCounts(1, rowShardCount, 1), 3, nodes, Settings.DEFAULTS);
+    List<NodeConfig> nodes =
+        IntStream.range(0, 3)
+            .mapToObj(
+                id -> new NodeConfig(id, "node-" + id, roles, "zone", hostPrefix + id, 1, 2, 3))
+            .toList();
+    return new ClusterConfig(
+        "test", new ShardCounts(1, rowShardCount, 1), 3, nodes, Settings.DEFAULTS);
   }
 }

@@ -1,7 +1,5 @@
 package io.twofold.cli.local;
 
-import java.nio.channels.FileChannel;
-import java.nio.file.StandardOpenOption;
 import io.twofold.bench.NodeProcesses;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.config.ConfigFile;
@@ -21,8 +19,10 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -70,9 +70,13 @@ public final class LocalCluster implements NodeProcesses {
     return open(directory);
   }
 
-  /** Waits until no other command changes the cluster, and excludes them until the result is closed. */
+  /**
+   * Waits until no other command changes the cluster, and excludes them until the result is closed.
+   */
   public static Closeable lockDirectory(Path directory) throws IOException {
-    FileChannel file = FileChannel.open(directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel file =
+        FileChannel.open(
+            directory.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (file.tryLock() == null) {
       System.err.println("Waiting for another `twofold local` command in " + directory + ".");
       file.lock();
@@ -86,10 +90,10 @@ public final class LocalCluster implements NodeProcesses {
           "%s holds no cluster; create one with `twofold local start --dir %s`"
               .formatted(directory, directory));
     }
-}
+  }
 
-public static LocalCluster open(Path directory) {
-requireExists(directory);
+  public static LocalCluster open(Path directory) {
+    requireExists(directory);
     try {
       Path configFile = directory.toRealPath().resolve(CONFIG_FILE_NAME);
       return new LocalCluster(configFile, ConfigFile.read(configFile), false);
@@ -179,6 +183,11 @@ requireExists(directory);
 
   /** Ends any partition, starts each stopped node, and waits until every shard serves. */
   public void startAll() {
+    if (Files.notExists(configFile.resolveSibling("data"))) {
+      throw new CommandException(
+          "%s is missing; put it back, or delete %s to create a new cluster"
+              .formatted(configFile.resolveSibling("data"), configFile.getParent()));
+    }
     healNetwork();
     listNodeNames().forEach(this::start);
     awaitReady();

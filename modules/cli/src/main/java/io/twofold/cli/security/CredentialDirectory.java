@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.CommandException;
 import io.twofold.runtime.system.NodeCertificate;
-import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.Right;
 import io.twofold.server.access.TokenAuthenticator;
 import io.twofold.topology.ClusterConfig;

@@ -1,24 +1,25 @@
 package io.twofold.cli.security;
 
-import io.twofold.cli.CommandException;
-import java.time.Instant;
-import org.jspecify.annotations.Nullable;
-import io.twofold.server.access.Authenticator;
-import java.util.concurrent.TimeUnit;
 import io.micrometer.core.instrument.Gauge;
-import io.twofold.runtime.system.NodeCertificate;
-import java.util.function.Consumer;
-import java.io.IOException;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.util.concurrent.Executors;
-import java.time.Duration;
-import java.util.concurrent.ScheduledExecutorService;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import io.twofold.cli.CommandException;
+import io.twofold.runtime.system.NodeCertificate;
+import io.twofold.server.access.Authenticator;
 import io.twofold.server.access.TokenAuthenticator;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /** A running node's certificate and tokens, which follow their files. */
 public final class NodeCredentials implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeCredentials.class);
@@ -29,7 +30,8 @@ public final class NodeCredentials implements AutoCloseable {
   private final TokenAuthenticator authenticator;
   private final List<WatchedFile> files;
   private final ScheduledExecutorService poller =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("credentials").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("credentials").daemon().factory());
 
   private interface Loader {
     void load() throws IOException;
@@ -38,9 +40,12 @@ public final class NodeCredentials implements AutoCloseable {
   NodeCredentials(CredentialDirectory directory, String nodeName) throws IOException {
     certificate = directory.loadNodeCertificate(nodeName);
     authenticator = new TokenAuthenticator(directory.readRightsByTokenHash());
-    files = List.of(
-        new WatchedFile(directory.getNodeFile(nodeName), certificate::reload),
-        new WatchedFile(directory.getTokenHashFile(), () -> authenticator.replaceTokens(directory.readRightsByTokenHash())));
+    files =
+        List.of(
+            new WatchedFile(directory.getNodeFile(nodeName), certificate::reload),
+            new WatchedFile(
+                directory.getTokenHashFile(),
+                () -> authenticator.replaceTokens(directory.readRightsByTokenHash())));
   }
 
   NodeCertificate getCertificate() {
@@ -51,10 +56,20 @@ public final class NodeCredentials implements AutoCloseable {
     return authenticator;
   }
 
-  /** Reloads changed files until closed, and keeps passing the present warnings to {@code listener}. */
+  /**
+   * Reloads changed files until closed, and keeps passing the present warnings to {@code listener}.
+   */
   public void watchFiles(MeterRegistry meters, Consumer<List<String>> listener) {
-    Gauge.builder("twofold.certificate.expiry.timestamp.seconds", () -> certificate.getExpiryTime().getEpochSecond()).register(meters);
-    var _ = poller.scheduleWithFixedDelay(() -> listener.accept(pollFiles(Instant.now())), 0, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    Gauge.builder(
+            "twofold.certificate.expiry.timestamp.seconds",
+            () -> certificate.getExpiryTime().getEpochSecond())
+        .register(meters);
+    var _ =
+        poller.scheduleWithFixedDelay(
+            () -> listener.accept(pollFiles(Instant.now())),
+            0,
+            POLL_INTERVAL_MS,
+            TimeUnit.MILLISECONDS);
   }
 
   /** Reloads what has changed, and returns the warnings. */
@@ -64,11 +79,15 @@ public final class NodeCredentials implements AutoCloseable {
       try {
         file.loadIfChanged();
       } catch (IOException | CommandException e) {
-        warnings.add("the earlier contents of %s stay in use: %s".formatted(file.path.getFileName(), e.getMessage()));
+        warnings.add(
+            "the earlier contents of %s stay in use: %s"
+                .formatted(file.path.getFileName(), e.getMessage()));
       }
     }
     if (now.plus(EXPIRY_WARNING_PERIOD).isAfter(certificate.getExpiryTime())) {
-      warnings.add("its certificate is valid only until %s; renew it with `twofold issue certificate`".formatted(certificate.getExpiryTime()));
+      warnings.add(
+          "its certificate is valid only until %s; renew it with `twofold issue certificate`"
+              .formatted(certificate.getExpiryTime()));
     }
     return warnings;
   }

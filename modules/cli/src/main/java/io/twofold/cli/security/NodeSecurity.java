@@ -17,8 +17,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param credentials null for plain text
  */
-public record NodeSecurity(
-    @Nullable NodeCredentials credentials, DatabaseUrls databaseUrls) {
+public record NodeSecurity(@Nullable NodeCredentials credentials, DatabaseUrls databaseUrls) {
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
 
   /** Reads a node's credentials, if the configuration or {@code bindHost} calls for them. */
@@ -26,7 +25,9 @@ public record NodeSecurity(
       Path configFile, ClusterConfig config, String nodeName, String bindHost) throws IOException {
     DatabaseUrls databaseUrls = DatabaseUrls.readBeside(configFile, config.settings());
     if (isEnabled(config, bindHost)) {
-      return new NodeSecurity(new NodeCredentials(CredentialDirectory.locateBeside(configFile), nodeName), databaseUrls);
+      return new NodeSecurity(
+          new NodeCredentials(CredentialDirectory.locateBeside(configFile), nodeName),
+          databaseUrls);
     }
     if (!isLoopback(bindHost)) {
       LOG.warn("security is none: whoever reaches {} can read and change all data", bindHost);

@@ -1,17 +1,19 @@
 package io.twofold.cli.security;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.cli.TestClusters;
+import io.twofold.server.access.Right;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Instant;
-import io.twofold.cli.TestClusters;
-import java.nio.file.Files;
-import io.twofold.server.access.Right;
-import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
+
 class NodeCredentialsTest {
   private static final String NODE_NAME = "node-0";
 
@@ -30,7 +32,10 @@ class NodeCredentialsTest {
     Instant expiryTime = credentials.getCertificate().getExpiryTime();
 
     assertThat(credentials.pollFiles(expiryTime.minus(Duration.ofDays(31)))).isEmpty();
-    assertThat(credentials.pollFiles(expiryTime.minus(Duration.ofDays(29)))).singleElement().asString().contains("valid only until " + expiryTime);
+    assertThat(credentials.pollFiles(expiryTime.minus(Duration.ofDays(29))))
+        .singleElement()
+        .asString()
+        .contains("valid only until " + expiryTime);
   }
 
   @Test

@@ -1,9 +1,5 @@
 package io.twofold.runtime.system;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.List;
-import java.security.GeneralSecurityException;
-
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -13,10 +9,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import javax.naming.InvalidNameException;
 import javax.naming.ldap.LdapName;
 import javax.net.ssl.SSLException;
@@ -30,13 +29,16 @@ public final class NodeCertificate {
     void onLoaded(X509Certificate certificate) throws IOException;
   }
 
-private record Contents(
-      SslContext httpServer,  SslContext peerServer, SslContext peerClient, X509Certificate certificate) {}
+  private record Contents(
+      SslContext httpServer,
+      SslContext peerServer,
+      SslContext peerClient,
+      X509Certificate certificate) {}
 
   private final Path caFile;
   private final Path nodeFile;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
-private volatile Contents contents;
+  private volatile Contents contents;
 
   /**
    * Reads a node's certificate.
@@ -56,13 +58,18 @@ private volatile Contents contents;
   public void reload() throws IOException {
     Contents next = readFiles();
     try (InputStream input = Files.newInputStream(caFile)) {
-      next.certificate.verify(CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey());
+      next.certificate.verify(
+          CertificateFactory.getInstance("X.509").generateCertificate(input).getPublicKey());
       next.certificate.checkValidity();
     } catch (GeneralSecurityException e) {
-      throw new IOException("%s is not a valid certificate from %s: %s".formatted(nodeFile, caFile, e.getMessage()), e);
+      throw new IOException(
+          "%s is not a valid certificate from %s: %s".formatted(nodeFile, caFile, e.getMessage()),
+          e);
     }
     contents = next;
-    for (Listener listener : listeners) { listener.onLoaded(next.certificate); }
+    for (Listener listener : listeners) {
+      listener.onLoaded(next.certificate);
+    }
   }
 
   /** Calls {@code listener} now and after each reload. */
@@ -80,7 +87,9 @@ private volatile Contents contents;
   }
 
   /** Returns the context of the HTTP port, whose clients prove themselves with tokens. */
-  public SslContext getHttpContext() { return contents.httpServer; }
+  public SslContext getHttpContext() {
+    return contents.httpServer;
+  }
 
   SslContext getPeerServerContext() {
     return contents.peerServer;
@@ -110,7 +119,7 @@ private volatile Contents contents;
       X509Certificate certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
       return new Contents(
-          build(SslContextBuilder.forServer(pem, pem)), 
+          build(SslContextBuilder.forServer(pem, pem)),
           build(SslContextBuilder.forServer(pem, pem).clientAuth(ClientAuth.REQUIRE)),
           // All members are trusted alike, and the handshake names the node, not its host.
           build(

@@ -82,8 +82,12 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       transport.onFrameReceived(link.getPeerNodeId(), frame);
       return;
     }
-    if (hasRevokedCertificate()) { transport.countRejection(); context.close(); return; }
-peerHandshake = transport.readHandshake(frame);
+    if (hasRevokedCertificate()) {
+      transport.countRejection();
+      context.close();
+      return;
+    }
+    peerHandshake = transport.readHandshake(frame);
     transport.getAdmission().onHandshake(peerHandshake);
     if (dialingLink == null) {
       // A refused peer gets the answer too, from which it learns what differs.
@@ -113,7 +117,9 @@ peerHandshake = transport.readHandshake(frame);
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event == ADMISSION_CHANGED && peerHandshake != null && (hasRevokedCertificate() || !transport.getAdmission().admits(peerHandshake))) {
+    if (event == ADMISSION_CHANGED
+        && peerHandshake != null
+        && (hasRevokedCertificate() || !transport.getAdmission().admits(peerHandshake))) {
       context.close();
     } else if (event instanceof IdleStateEvent idle) {
       if (idle.state() == IdleState.READER_IDLE) {
@@ -141,7 +147,10 @@ peerHandshake = transport.readHandshake(frame);
 
   private boolean hasRevokedCertificate() {
     SslHandler tls = channel.pipeline().get(SslHandler.class);
-    return tls != null && transport.getAdmission().isRevoked(NodeCertificate.getPeerName(tls.engine().getSession()));
+    return tls != null
+        && transport
+            .getAdmission()
+            .isRevoked(NodeCertificate.getPeerName(tls.engine().getSession()));
   }
 
   private void sendHandshake(int peerNodeId) {

@@ -1,6 +1,7 @@
 package io.twofold.server.access;
 
 import org.jspecify.annotations.Nullable;
+
 /** A caller's right, which follows changes of the tokens for as long as its stream stays open. */
 final class Grant {
   private final Authenticator authenticator;

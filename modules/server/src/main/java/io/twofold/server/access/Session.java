@@ -77,10 +77,7 @@ public final class Session {
     }
     Session batchSession =
         new Session(
-            services,
-            grant,
-            new Batch(services.transactions()),
-            transactionService.buffer());
+            services, grant, new Batch(services.transactions()), transactionService.buffer());
     List<CompletableFuture<Reply>> replies =
         transactions.stream()
             .map(transaction -> submitter.apply(batchSession, transaction))

@@ -1,11 +1,5 @@
 package io.twofold.server.grpc;
 
-import java.io.InputStream;
-import java.security.cert.X509Certificate;
-import java.security.GeneralSecurityException;
-import java.nio.file.Files;
-import io.grpc.util.AdvancedTlsX509KeyManager;
-import io.grpc.util.CertificateUtils;
 import io.grpc.Context;
 import io.grpc.Contexts;
 import io.grpc.InsecureServerCredentials;
@@ -25,6 +19,8 @@ import io.grpc.netty.shaded.io.netty.channel.nio.NioIoHandler;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Error;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
 import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
+import io.grpc.util.AdvancedTlsX509KeyManager;
+import io.grpc.util.CertificateUtils;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.TwofoldException;
@@ -33,9 +29,12 @@ import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Session;
-import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.logging.Logger;
@@ -139,18 +138,21 @@ public final class GrpcServer implements AutoCloseable {
         && (http2.error() == Http2Error.STREAM_CLOSED || http2.getCause() instanceof IOException);
   }
 
-  private static ServerCredentials createCredentials(@Nullable NodeCertificate certificate) throws IOException {
+  private static ServerCredentials createCredentials(@Nullable NodeCertificate certificate)
+      throws IOException {
     if (certificate == null) {
       return InsecureServerCredentials.create();
     }
     AdvancedTlsX509KeyManager keyManager = new AdvancedTlsX509KeyManager();
-    certificate.addListener(loaded -> {
-      try (InputStream pem = Files.newInputStream(certificate.nodeFile())) {
-        keyManager.updateIdentityCredentials(new X509Certificate[] {loaded}, CertificateUtils.getPrivateKey(pem));
-      } catch (GeneralSecurityException e) {
-        throw new IOException("cannot read the key in " + certificate.nodeFile(), e);
-      }
-    });
+    certificate.addListener(
+        loaded -> {
+          try (InputStream pem = Files.newInputStream(certificate.nodeFile())) {
+            keyManager.updateIdentityCredentials(
+                new X509Certificate[] {loaded}, CertificateUtils.getPrivateKey(pem));
+          } catch (GeneralSecurityException e) {
+            throw new IOException("cannot read the key in " + certificate.nodeFile(), e);
+          }
+        });
     return TlsServerCredentials.newBuilder().keyManager(keyManager).build();
   }
 

@@ -19,7 +19,11 @@ final class Dashboard {
         load("dashboard.css", "text/css"),
         "/dashboard.js",
         load("dashboard.js", "text/javascript"),
-        "/elements.js", load("elements.js", "text/javascript"), "/traffic.js", load("traffic.js", "text/javascript"), "/icon.svg",
+        "/elements.js",
+        load("elements.js", "text/javascript"),
+        "/traffic.js",
+        load("traffic.js", "text/javascript"),
+        "/icon.svg",
         load("icon.svg", "image/svg+xml"));
   }
 

@@ -220,7 +220,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.CONNECTION, exchange.keepAlive ? "keep-alive" : "close");
     response.headers().forEach(message.headers()::set);
-ChannelFuture write =
+    ChannelFuture write =
         context
             .writeAndFlush(message)
             .addListener(

@@ -1,7 +1,5 @@
 package io.twofold.server.http;
 
-import java.util.Set;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
@@ -12,12 +10,19 @@ import io.twofold.model.TwofoldException;
 import io.twofold.server.access.Session;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** An HTTP response whose body is not encoded yet, so that the I/O thread does that work. */
-record Response(int statusCode, String contentType, Supplier<byte[]> body, Map<String, String> headers) {
+record Response(
+    int statusCode, String contentType, Supplier<byte[]> body, Map<String, String> headers) {
   Response(int statusCode, String contentType, Supplier<byte[]> body) {
-    this(statusCode, contentType, body, statusCode == 401 ? Map.of("www-authenticate", "Bearer realm=\"twofold\"") : Map.of());
+    this(
+        statusCode,
+        contentType,
+        body,
+        statusCode == 401 ? Map.of("www-authenticate", "Bearer realm=\"twofold\"") : Map.of());
   }
 
   static Response ofWrongMethod(String path, Set<String> methods) {

@@ -170,12 +170,22 @@ class OperatorMistakeTest extends ScriptedCluster {
     network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
     restartAfter(Host::eraseDisk, IntStream.range(0, 9).toArray());
     network.heal();
-    world.runUntil(
-        "a founder has a lineage", 5_000, () -> areRemoved || getWarnings(0, 0).isEmpty());
+    network.drop(envelope -> envelope.senderNodeId() < 9 && envelope.receiverNodeId() >= 9);
+    world.runFor(2_000);
     network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
     world.runFor(5_000);
 
-    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
+    assertThat(cluster.hosts().subList(0, 9))
+        .allMatch(
+            host ->
+                host
+                    .machine()
+                    .runtime()
+                    .meters()
+                    .find("twofold.raft.elections.won")
+                    .counters()
+                    .stream()
+                    .allMatch(counter -> counter.count() == 0));
   }
 
   @ParameterizedTest

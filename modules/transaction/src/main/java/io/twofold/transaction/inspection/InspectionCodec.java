@@ -1,12 +1,12 @@
 package io.twofold.transaction.inspection;
 
-import io.twofold.runtime.Message;
-import io.twofold.runtime.ByteReader;
-import io.twofold.model.Inspection;
-import io.twofold.runtime.DecodingException;
-import io.twofold.api.InspectionProtos;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.twofold.api.InspectionProtos;
 import io.twofold.api.v1.Proto;
+import io.twofold.model.Inspection;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
 
 /** Sends the part of an {@link Inspection} that one shard or node answers with, as protobuf. */
 public final class InspectionCodec {

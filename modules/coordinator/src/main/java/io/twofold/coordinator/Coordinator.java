@@ -52,6 +52,7 @@ public final class Coordinator {
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
   final Admission admission;
+  final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
   final CatalogFence catalogFence;
   final Counter retryCounter;
@@ -76,6 +77,7 @@ public final class Coordinator {
     loop = store.loop();
     table = new TransactionTable(store.shard().index(), store.term());
     decisionLog = new DecisionLog(store, retentionPolicy);
+    writeGroups = new WriteGroups(loop, context.meters());
     catalogFence = new CatalogFence(store, context.catalog());
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
@@ -265,7 +267,7 @@ public final class Coordinator {
           "the timeout passed in the queue of shard " + store.shard());
     } else if (call.request().kind() == CoordinatorRequest.Kind.ONE_SHOT) {
       if (admission.admit(call)) {
-        new OneShotTransaction(this, call).run();
+        writeGroups.start(new OneShotTransaction(this, call));
       }
     } else {
       AttemptId attempt = new InteractiveTransaction(this, call).attempt.id;

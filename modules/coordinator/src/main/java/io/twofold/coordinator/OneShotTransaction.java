@@ -1,8 +1,11 @@
 package io.twofold.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import java.util.ArrayList;
 import java.util.List;
 
 /** A transaction that arrives whole, so that the coordinator can retry it by itself. */
@@ -12,6 +15,12 @@ final class OneShotTransaction extends Transaction {
   private final Call call;
   private int retryCount;
 
+  /** The other transactions whose writes the attempt runs after this one's. */
+  private List<OneShotTransaction> members = List.of();
+
+  /** Whether {@link WriteGroups} holds later transactions back until this one ends. */
+  boolean isGroupLeader;
+
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call.key, call.request().fingerprint());
     this.call = call;
@@ -20,7 +29,76 @@ final class OneShotTransaction extends Transaction {
   }
 
   void run() {
-    attempt.runStep(call.request().work(), true, call.deadlineMs);
+    attempt.runStep(getWork(), true, call.deadlineMs);
+  }
+
+  Work getWork() {
+    return call.request().work();
+  }
+
+  long getDeadlineMs() {
+    return call.deadlineMs;
+  }
+
+  /** Runs a group that starts with this transaction, and leaves each member time to run alone. */
+  void runGroup(List<OneShotTransaction> group) {
+    members = group.subList(1, group.size());
+    long deadlineMs =
+        group.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
+    attempt.runStep(
+        Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
+        true,
+        (coordinator.loop.nowMs() + deadlineMs) / 2);
+  }
+
+  /** Any members continue alone, since the cause may lie with one of them. */
+  @Override
+  void discardAttempt() {
+    super.discardAttempt();
+    for (OneShotTransaction member : takeMembers()) {
+      member.runAfter(0);
+    }
+  }
+
+  @Override
+  boolean restartIfInvalidated() {
+    for (int index = 0; index < members.size(); index++) {
+      OneShotTransaction member = members.get(index);
+      if (member.hasEnded() || coordinator.decisionLog.isExpired(requireNonNull(member.key))) {
+        restart();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  void onCommitLogged(long commitTimeMs) {
+    if (!members.isEmpty()) {
+      takeMembers().forEach(member -> member.commitAsGroupMember(commitTimeMs));
+    }
+  }
+
+  @Override
+  void onEnded() {
+    if (isGroupLeader) {
+      coordinator.writeGroups.onLeaderEnded(getWork().groupKey());
+    }
+  }
+
+  /** A rejection in a group may rest on other members' writes, so its cause runs again alone. */
+  @Override
+  public void onRejected(TransactionError error) {
+    if (members.isEmpty()) {
+      super.onRejected(error);
+      return;
+    }
+    List<OneShotTransaction> others = new ArrayList<>(takeMembers());
+    if (error.operationIndex() > 0) {
+      others.remove(error.operationIndex() - 1).runAfter(0);
+    }
+    restart();
+    coordinator.loop.execute(() -> coordinator.writeGroups.runTogether(others));
   }
 
   @Override
@@ -46,6 +124,10 @@ final class OneShotTransaction extends Transaction {
   @Override
   public void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
+    if (!members.isEmpty()) {
+      restart();
+      return;
+    }
     boolean isTransient = error.code() == ErrorCode.DEADLOCK || error.code() == ErrorCode.LOCK_LOST;
     if (!isTransient || coordinator.loop.nowMs() >= call.deadlineMs) {
       refuse(error);
@@ -55,16 +137,30 @@ final class OneShotTransaction extends Transaction {
       endWithoutOutcome(Coordinator.STALE_CATALOG);
       return;
     }
+    restart();
+  }
+
+  private void restart() {
     coordinator.retryCounter.increment();
     discardAttempt();
-    Attempt retry = createAttempt();
-    attempt = retry;
+    attempt = createAttempt();
+    runAfter(Math.min(retryCount++, MAX_RETRY_DELAY_MS));
+  }
+
+  private void runAfter(int delayMs) {
+    Attempt idleAttempt = attempt;
     coordinator.loop.schedule(
-        Math.min(retryCount++, MAX_RETRY_DELAY_MS),
+        delayMs,
         () -> {
-          if (!hasEnded() && retry.equals(attempt)) {
+          if (!hasEnded() && idleAttempt.equals(attempt)) {
             run();
           }
         });
+  }
+
+  private List<OneShotTransaction> takeMembers() {
+    List<OneShotTransaction> taken = members;
+    members = List.of();
+    return taken;
   }
 }

@@ -62,6 +62,17 @@ abstract sealed class Transaction implements Attempt.Listener
     return List.of();
   }
 
+  /** Starts again if the voted attempt holds writes that must no longer commit. */
+  boolean restartIfInvalidated() {
+    return false;
+  }
+
+  /** Called in the loop callback that logs the commit, whose writes are atomic. */
+  void onCommitLogged(long commitTimeMs) {}
+
+  /** Called once the transaction is decided or refused. */
+  void onEnded() {}
+
   void onTick() {
     attempt.onTick();
   }
@@ -80,7 +91,7 @@ abstract sealed class Transaction implements Attempt.Listener
         this);
   }
 
-  final void discardAttempt() {
+  void discardAttempt() {
     attempt.abort();
     removeAttempt();
   }
@@ -158,7 +169,10 @@ abstract sealed class Transaction implements Attempt.Listener
           });
       return;
     }
-    if (endIfExpired() || endIfSchemaChanged() || endIfResultsCouldBeLost(results)) {
+    if (endIfExpired()
+        || endIfSchemaChanged()
+        || restartIfInvalidated()
+        || endIfResultsCouldBeLost(results)) {
       return;
     }
     CommitRecord commit = attempt.endForCommit();
@@ -175,7 +189,18 @@ abstract sealed class Transaction implements Attempt.Listener
       commitHandle = coordinator.decisionLog.logCommit(key, outcome, commit);
       stageStartMs = coordinator.loop.nowMs();
       coordinator.committing.add(this);
+      onCommitLogged(commitTimeMs);
     }
+  }
+
+  /** Logs the outcome of a transaction whose writes another one's attempt is committing. */
+  final void commitAsGroupMember(long commitTimeMs) {
+    discardAttempt();
+    end();
+    coordinator.decisionLog.logOutcome(
+        requireNonNull(key),
+        Outcome.ofCommit(attempt.id, fingerprint, Work.NONE, List.of(), commitTimeMs, List.of()),
+        () -> finishCall(CoordinatorReply.ofResults(Status.COMMITTED, List.of())));
   }
 
   /** Starts phase two and answers the client, once the decision is durable. */
@@ -235,7 +260,7 @@ abstract sealed class Transaction implements Attempt.Listener
   }
 
   @Override
-  public final void onRejected(TransactionError error) {
+  public void onRejected(TransactionError error) {
     if (!endIfSchemaChanged()) {
       abort(error);
     }
@@ -277,5 +302,6 @@ abstract sealed class Transaction implements Attempt.Listener
     if (key != null) {
       coordinator.table.releaseId(key.id());
     }
+    onEnded();
   }
 }

@@ -10,6 +10,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The operations of one request, bound and grouped by shard. All commands lie in one array, from
@@ -20,10 +22,17 @@ import java.util.List;
  *     its list of {@link Command}s in request order
  * @param storeIds the ids of the tables and collections that a step of an interactive transaction
  *     names
+ * @param groupKey equal for the requests that {@link WriteGroups} may join, or {@link #NO_GROUP}
  */
 public record Work(
-    long catalogVersion, byte[] fingerprint, boolean writes, byte[] parts, List<Integer> storeIds)
+    long catalogVersion,
+    byte[] fingerprint,
+    boolean writes,
+    byte[] parts,
+    List<Integer> storeIds,
+    int groupKey)
     implements Message {
+  public static final int NO_GROUP = 0;
   public static final Work NONE = createEmpty(0, new byte[0]);
 
   private static final int MAX_FRAMING_BYTES = 20;
@@ -36,11 +45,12 @@ public record Work(
   }
 
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
-    return new Work(catalogVersion, fingerprint, false, new byte[0], List.of());
+    return new Work(catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP);
   }
 
   /** Groups a request's operations by shard. */
-  public static Work create(long catalogVersion, byte[] fingerprint, BoundOperation[] operations) {
+  public static Work create(
+      long catalogVersion, byte[] fingerprint, BoundOperation[] operations, int groupKey) {
     long[] commands = sortCommands(operations);
     int capacity = 0;
     for (long command : commands) {
@@ -54,16 +64,54 @@ public record Work(
       for (; end < commands.length && commands[end] >>> Integer.SIZE == shardCode; end++) {
         partWrites |= operations[(int) commands[end]].writes();
       }
-      int offset = writer.writeVarint(shardCode).writeBoolean(partWrites).writeInt(0).size();
+      int offset = beginPart(writer, shardCode, partWrites);
       writer.writeVarint(end - start);
       for (int index = start; index < end; index++) {
         int operationIndex = (int) commands[index];
         new Command(operationIndex, operations[operationIndex].command()).encode(writer);
       }
-      writer.setInt(offset - Integer.BYTES, writer.size() - offset);
+      endPart(writer, offset);
       writes |= partWrites;
     }
-    return new Work(catalogVersion, fingerprint, writes, writer.toByteArray(), List.of());
+    return new Work(catalogVersion, fingerprint, writes, writer.toByteArray(), List.of(), groupKey);
+  }
+
+  /**
+   * Joins works of one catalog version that only write. The operation index of each command is the
+   * index of its work.
+   */
+  static Work concatenate(List<Work> works) {
+    Map<Integer, List<Command>> commandsByShardCode = new TreeMap<>();
+    for (int index = 0; index < works.size(); index++) {
+      for (Part part : works.get(index).listParts()) {
+        List<Command> commands =
+            commandsByShardCode.computeIfAbsent(part.shard.code(), _ -> new ArrayList<>());
+        for (Command command : part.decodeCommands()) {
+          commands.add(new Command(index, command.bytes()));
+        }
+      }
+    }
+    ByteWriter writer = new ByteWriter();
+    commandsByShardCode.forEach(
+        (shardCode, commands) -> {
+          int offset = beginPart(writer, shardCode, true);
+          endPart(writer.writeList(commands, Command::encode), offset);
+        });
+    return new Work(
+        works.getFirst().catalogVersion,
+        new byte[0],
+        true,
+        writer.toByteArray(),
+        List.of(),
+        NO_GROUP);
+  }
+
+  private static int beginPart(ByteWriter writer, long shardCode, boolean writes) {
+    return writer.writeVarint(shardCode).writeBoolean(writes).writeInt(0).size();
+  }
+
+  private static void endPart(ByteWriter writer, int offset) {
+    writer.setInt(offset - Integer.BYTES, writer.size() - offset);
   }
 
   /** Returns each command's shard code and operation index in one number, in ascending order. */
@@ -80,7 +128,7 @@ public record Work(
   }
 
   public Work withStoreIds(List<Integer> newStoreIds) {
-    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds);
+    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey);
   }
 
   public boolean isEmpty() {
@@ -111,7 +159,8 @@ public record Work(
         .writeBytes(fingerprint)
         .writeBoolean(writes)
         .writeBytes(parts)
-        .writeList(storeIds, (id, output) -> output.writeVarint(id));
+        .writeList(storeIds, (id, output) -> output.writeVarint(id))
+        .writeInt(groupKey);
   }
 
   static Work decode(ByteReader reader) {
@@ -120,6 +169,7 @@ public record Work(
         reader.readBytes(),
         reader.readBoolean(),
         reader.readBytes(),
-        reader.readList(ByteReader::readVarintAsInt));
+        reader.readList(ByteReader::readVarintAsInt),
+        reader.readInt());
   }
 }

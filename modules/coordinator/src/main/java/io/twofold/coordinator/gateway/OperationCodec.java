@@ -62,7 +62,25 @@ public final class OperationCodec {
       boundOperations[index] = bound;
     }
     return Work.create(
-        catalog.version(), computeFingerprint(meaning.array(), meaning.size()), boundOperations);
+        catalog.version(),
+        computeFingerprint(meaning.array(), meaning.size()),
+        boundOperations,
+        computeGroupKey(operations));
+  }
+
+  /** Returns a hash of the first document of a request that only writes. */
+  private static int computeGroupKey(List<Operation> operations) {
+    int groupKey = Work.NO_GROUP;
+    for (int index = 0; index < operations.size(); index++) {
+      Operation operation = operations.get(index);
+      if (!operation.isWrite()) {
+        return Work.NO_GROUP;
+      }
+      if (groupKey == Work.NO_GROUP && operation instanceof Operation.DocumentOperation write) {
+        groupKey = 31 * write.collection().hashCode() + write.key().hashCode();
+      }
+    }
+    return groupKey;
   }
 
   /** Returns one result for each operation, or null if they would not fit a reply. */

@@ -20,6 +20,7 @@ final class CallMemory extends ServerStreamTracer {
   private final ClientBuffer replyBuffer;
   private @Nullable SocketAddress client;
   private long uploadedBytes;
+  private int messageBytes;
   private LongConsumer uploadObserver = _ -> {};
 
   CallMemory(
@@ -30,6 +31,11 @@ final class CallMemory extends ServerStreamTracer {
     this.connections = connections;
     this.uploadBuffer = new ClientBuffer(uploads, ioThread, this::disconnect);
     this.replyBuffer = new ClientBuffer(replies, ioThread, this::disconnect);
+  }
+
+  /** Returns the size of the last complete message. */
+  int getMessageBytes() {
+    return messageBytes;
   }
 
   /** Reports the size of the partly received message as it grows, and 0 at its end. */
@@ -62,6 +68,7 @@ final class CallMemory extends ServerStreamTracer {
   @Override
   public void inboundMessageRead(int sequenceNumber, long wireSize, long uncompressedSize) {
     uploadBuffer.release(uploadedBytes);
+    messageBytes = (int) uploadedBytes;
     uploadedBytes = 0;
     uploadObserver.accept(0);
   }

@@ -107,7 +107,10 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
             session.submitBatch(
                 request.getTransactionsList(),
                 (batch, transaction) ->
-                    submit(batch, Proto.Request.newBuilder().setTransact(transaction).build())),
+                    submit(
+                        batch,
+                        Proto.Request.newBuilder().setTransact(transaction).build(),
+                        transaction.getSerializedSize())),
         replies ->
             Proto.TransactBatchReply.newBuilder()
                 .addAllReplies(replies.stream().map(ReplyWire::toProto).toList())
@@ -188,9 +191,10 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         requestBudget);
   }
 
-  private CompletableFuture<Reply> submit(Session session, Proto.Request request) {
+  private CompletableFuture<Reply> submit(
+      Session session, Proto.Request request, int encodedBytes) {
     String id = request.getTransact().hasId() ? request.getTransact().getId() : null;
-    int byteCount = request.getSerializedSize() + RequestStream.REQUEST_OVERHEAD_BYTES;
+    int byteCount = encodedBytes + RequestStream.REQUEST_OVERHEAD_BYTES;
     if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofSize(byteCount))) {
       TwofoldException refusal =
           Session.createOverloadError(!request.hasTransact() && !request.hasBegin());
@@ -207,7 +211,9 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   private void submit(Proto.Request.Builder request, StreamObserver<Proto.Reply> observer) {
-    respond(observer, session -> submit(session, request.build()), ReplyWire::toProto);
+    int encodedBytes = CallMemory.CURRENT.get().getMessageBytes();
+    respond(
+        observer, session -> submit(session, request.build(), encodedBytes), ReplyWire::toProto);
   }
 
   /** Encodes the result on the call's I/O thread, to keep that work off the node's event loops. */

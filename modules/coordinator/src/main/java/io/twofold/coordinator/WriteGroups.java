@@ -1,0 +1,114 @@
+package io.twofold.coordinator;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.EventLoop;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Lets the one-shot transactions that write one busy document share an attempt.
+ *
+ * <p>A document's lock is held for two replication rounds, whatever the attempt writes. So while
+ * one transaction runs, later ones wait here without locks, and then run their commands in order
+ * under one lock, one prepare and one commit record. Each gets its own outcome, in the same atomic
+ * write. Only a commit is shared: after anything else the members run again (journal/documents.md).
+ */
+final class WriteGroups {
+  private static final int MAX_MEMBER_BYTES = 4 << 10;
+  private static final int MAX_MEMBER_COUNT = 256;
+
+  /** The earlier transaction may be waiting for a shard or key that the later ones do not need. */
+  private static final int MAX_WAIT_MS = 100;
+
+  private static final int MIN_TIMEOUT_MS = 10 * MAX_WAIT_MS;
+
+  private final EventLoop loop;
+  private final Counter memberCounter;
+  private final Int2IntOpenHashMap leaderCountsByKey = new Int2IntOpenHashMap(512);
+  private final Int2ObjectOpenHashMap<WaitingGroup> waitingGroupsByKey =
+      new Int2ObjectOpenHashMap<>();
+
+  private record WaitingGroup(List<OneShotTransaction> members, Cancellable timeout) {}
+
+  WriteGroups(EventLoop loop, MeterRegistry meters) {
+    this.loop = loop;
+    this.memberCounter = meters.counter("twofold.coordinator.grouped.transactions");
+  }
+
+  /** Runs a new transaction now, or later in a group. */
+  void start(OneShotTransaction transaction) {
+    int key = transaction.getWork().groupKey();
+    if (key == Work.NO_GROUP
+        || transaction.getWork().parts().length > MAX_MEMBER_BYTES
+        || transaction.getDeadlineMs() - loop.nowMs() < MIN_TIMEOUT_MS) {
+      transaction.run();
+    } else if (leaderCountsByKey.putIfAbsent(key, 1) == 0) {
+      transaction.isGroupLeader = true;
+      transaction.run();
+    } else {
+      addWaiter(key, transaction);
+    }
+  }
+
+  void onLeaderEnded(int key) {
+    if (leaderCountsByKey.get(key) == 1 && waitingGroupsByKey.containsKey(key)) {
+      loop.execute(
+          () -> {
+            startWaiters(key);
+            onLeaderEnded(key);
+          });
+    } else if (leaderCountsByKey.addTo(key, -1) == 1) {
+      leaderCountsByKey.remove(key);
+    }
+  }
+
+  /** Runs idle transactions of one group key, with one attempt for each catalog version. */
+  void runTogether(List<OneShotTransaction> transactions) {
+    Map<Long, List<OneShotTransaction>> groupsByCatalogVersion = new TreeMap<>();
+    for (OneShotTransaction transaction : transactions) {
+      if (!transaction.hasEnded()) {
+        groupsByCatalogVersion
+            .computeIfAbsent(transaction.getWork().catalogVersion(), _ -> new ArrayList<>())
+            .add(transaction);
+      }
+    }
+    for (List<OneShotTransaction> group : groupsByCatalogVersion.values()) {
+      OneShotTransaction leader = group.getFirst();
+      leader.isGroupLeader = true;
+      leaderCountsByKey.addTo(leader.getWork().groupKey(), 1);
+      if (group.size() == 1) {
+        leader.run();
+      } else {
+        memberCounter.increment(group.size());
+        leader.runGroup(group);
+      }
+    }
+  }
+
+  private void addWaiter(int key, OneShotTransaction transaction) {
+    WaitingGroup group = waitingGroupsByKey.get(key);
+    if (group == null) {
+      group =
+          new WaitingGroup(new ArrayList<>(), loop.schedule(MAX_WAIT_MS, () -> startWaiters(key)));
+      waitingGroupsByKey.put(key, group);
+    }
+    group.members.add(transaction);
+    if (group.members.size() == MAX_MEMBER_COUNT) {
+      startWaiters(key);
+    }
+  }
+
+  private void startWaiters(int key) {
+    WaitingGroup group = waitingGroupsByKey.remove(key);
+    if (group != null) {
+      group.timeout.cancel();
+      runTogether(group.members);
+    }
+  }
+}

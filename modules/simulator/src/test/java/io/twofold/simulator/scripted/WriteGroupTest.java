@@ -1,0 +1,118 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionService;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions that count in a row and append to one busy document. */
+class WriteGroupTest extends ScriptedCluster {
+  private static final int COUNT = 10;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "coordinator"})
+  void burstSharesOneAttemptAndEachIdGetsItsOutcome(String placement) {
+    startCluster(StoreKind.ROWS, "document_participant_placement=" + placement);
+
+    assertThat(waitForAll(submitBurst(_ -> first))).containsOnly(Status.COMMITTED);
+
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isEqualTo(COUNT - 1);
+    restartNodes(Role.COORDINATOR);
+    assertThat(submitBurst(_ -> first)).allMatch(resend -> waitFor(resend).duplicate());
+    assertAllAppliedExcept(-1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, COUNT - 1})
+  void rejectedMemberAbortsAlone(int rejectedIndex) {
+    startCluster(StoreKind.ROWS);
+    Tally absent = findAbsentTally(first.shard());
+
+    List<Status> statuses =
+        waitForAll(submitBurst(index -> index == rejectedIndex ? absent : first));
+
+    assertThat(statuses).containsOnlyOnce(Status.ABORTED);
+    assertThat(call(new Request.GetOutcome("id-" + rejectedIndex)).error().operationIndex())
+        .isOne();
+    assertAllAppliedExcept(rejectedIndex);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,20", "5,20", "1,300", "5,300"})
+  void memberThatIsResolvedWhileItWaitsOrRunsWritesNothing(int resolvedIndex, int delayMs) {
+    startCluster(StoreKind.ROWS);
+    String blocker = beginWith(ID, first.read());
+    List<CompletableFuture<Reply>> replies = submitBurst(_ -> first);
+    world.runFor(delayMs);
+
+    assertThat(call(new Request.Resolve("id-" + resolvedIndex)).status()).isEqualTo(Status.ABORTED);
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnlyOnce(Status.ABORTED);
+    assertAllAppliedExcept(resolvedIndex);
+  }
+
+  @Test
+  void memberThatNeedsAnUnreachableShardFailsAlone() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally row = createTallyInOtherStore();
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW))
+        .forEach(host -> host.machine().pause());
+    world.runFor(5_000);
+
+    assertThat(waitForAll(submitBurst(index -> index == 5 ? row : first)))
+        .containsOnlyOnce(Status.RETRY);
+
+    assertAllAppliedExcept(5);
+  }
+
+  private List<CompletableFuture<Reply>> submitBurst(IntFunction<Tally> tallies) {
+    TransactionService gateway = getLeader(COORDINATOR).node().transactions();
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int index = 0; index < COUNT; index++) {
+      Operation append =
+          new Operation.DocumentAppend(
+              StoreKind.COLLECTION, "busy", "", Integer.toString(index), true);
+      replies.add(
+          gateway.submit(
+              createOneShot(
+                  "id-" + index, LONG_TIMEOUT_MS, append, tallies.apply(index).increment())));
+    }
+    return replies;
+  }
+
+  private List<Status> waitForAll(List<CompletableFuture<Reply>> replies) {
+    return replies.stream().map(reply -> waitFor(reply).status()).toList();
+  }
+
+  private void assertAllAppliedExcept(int missingIndex) {
+    List<String> expected =
+        IntStream.range(0, COUNT)
+            .filter(index -> index != missingIndex)
+            .mapToObj(Integer::toString)
+            .toList();
+    Result array =
+        commit(new Operation.DocumentGet(StoreKind.COLLECTION, "busy", "", false))
+            .results()
+            .getFirst();
+
+    assertThat(((Result.Document) array).json().replaceAll("[\\[\\]]", "").split(",", -1))
+        .containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(readCounts(first)).containsExactly((long) expected.size());
+  }
+}

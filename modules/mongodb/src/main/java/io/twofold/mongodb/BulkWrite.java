@@ -32,22 +32,16 @@ final class BulkWrite {
     this.databaseName = databaseName;
   }
 
-  /** Makes each later operation on {@code collection} fail if it has been dropped or replaced. */
-  void requireUuid(ManagedCollection collection) {
-    int index = namespaceIndexes.computeIfAbsent(collection.name(), this::addNamespace).getValue();
-    namespaces.get(index).asDocument().put("collectionUUID", collection.uuid());
-  }
-
-  /** Adds an operation that touches a collection and matches nothing, since no key is empty. */
-  void addProbe(String collection) {
-    addOperation("delete", collection).put("filter", RecordFormat.encodeFilter("", NO_RECORD));
-  }
-
-  void addCompareAndSet(String collection, Write write, int shardIndex) {
+  /** Adds an operation, which fails if {@code managed} has been dropped or replaced. */
+  void addCompareAndSet(ManagedCollection managed, Write write, int shardIndex) {
+    String collection = managed.name();
+    int index = namespaceIndexes.computeIfAbsent(collection, this::addNamespace).getValue();
+    namespaces.get(index).asDocument().put("collectionUUID", managed.uuid());
     String name = DocumentKeys.getName(write.key());
     BsonDocument metadata = RecordFormat.encodeMetadata(write, shardIndex);
     if (write.expectedVersion() == NO_RECORD) {
-      addOperation("insert", collection).put("document", createRecord(name, metadata));
+      addOperation("insert", collection)
+          .put("document", createRecord(name, metadata, (MongoPatch.Replacement) write.patch()));
       return;
     }
     BsonDocument filter = RecordFormat.encodeFilter(name, write.expectedVersion());
@@ -74,8 +68,7 @@ final class BulkWrite {
   private static BsonValue encodeUpdate(
       String name, BsonDocument metadata, @Nullable MongoPatch patch) {
     if (patch instanceof MongoPatch.Replacement replacement) {
-      BsonDocument record = createRecord(name, metadata);
-      record.putAll(replacement.fields());
+      BsonDocument record = createRecord(name, metadata, replacement);
       // A plain replacement may not have names that start with '$'.
       return new BsonArray(
           List.of(new BsonDocument("$replaceWith", new BsonDocument("$literal", record))));
@@ -88,9 +81,15 @@ final class BulkWrite {
     return update;
   }
 
-  private static BsonDocument createRecord(String name, BsonDocument metadata) {
-    return new BsonDocument(RecordFormat.ID, new BsonString(name))
-        .append(RecordFormat.METADATA, metadata);
+  private static BsonDocument createRecord(
+      String name, BsonDocument metadata, MongoPatch.@Nullable Replacement body) {
+    BsonDocument record =
+        new BsonDocument(RecordFormat.ID, new BsonString(name))
+            .append(RecordFormat.METADATA, metadata);
+    if (body != null) {
+      record.putAll(body.fields());
+    }
+    return record;
   }
 
   private BsonDocument addOperation(String kind, String collection) {

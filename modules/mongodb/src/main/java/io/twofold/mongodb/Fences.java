@@ -7,7 +7,9 @@ import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import java.util.List;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.conversions.Bson;
@@ -28,7 +30,22 @@ record Fences(MongoCollection<BsonDocument> collection) {
     return new BsonDocument(RecordFormat.ID, new BsonString(foundingId + "/" + shardIndex));
   }
 
-  static long decodeFence(@Nullable BsonDocument document) {
+  /** Returns the stages of an aggregation that yields the fence, in a document without an _id. */
+  static BsonArray createReadStages(BsonDocument filter) {
+    BsonDocument projection =
+        new BsonDocument(RecordFormat.ID, new BsonInt32(0)).append(FENCE, new BsonInt32(1));
+    return new BsonArray(
+        List.of(new BsonDocument("$match", filter), new BsonDocument("$project", projection)));
+  }
+
+  /** Returns the fence that {@link #createReadStages} has put at the end of {@code results}. */
+  static long decodeLast(BsonArray results) {
+    return results.isEmpty() || results.getLast().asDocument().containsKey(RecordFormat.ID)
+        ? MISSING
+        : decodeFence(results.getLast().asDocument());
+  }
+
+  private static long decodeFence(@Nullable BsonDocument document) {
     return document == null ? MISSING : document.getNumber(FENCE).longValue();
   }
 

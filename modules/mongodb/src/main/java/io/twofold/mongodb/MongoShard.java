@@ -15,13 +15,12 @@ import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -31,23 +30,10 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's documents, which share their collections with the database's other shards. */
-final class MongoShard implements DocumentDatabase {
+record MongoShard(
+    ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor)
+    implements DocumentDatabase {
   private static final int DUPLICATE_KEY = 11000;
-
-  private final ManagedDatabase database;
-  private final ShardId shard;
-  private final ShardCounts shardCounts;
-  private final Executor executor;
-
-  /** The collections read since the last fence. A read cannot require a collection's UUID. */
-  private final Set<Integer> uncheckedCollectionIds = ConcurrentHashMap.newKeySet();
-
-  MongoShard(ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor) {
-    this.database = database;
-    this.shard = shard;
-    this.shardCounts = shardCounts;
-    this.executor = executor;
-  }
 
   @Override
   public String getName() {
@@ -68,7 +54,6 @@ final class MongoShard implements DocumentDatabase {
   @Override
   public CompletableFuture<ReadResult> read(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
-    keys.forEach(key -> uncheckedCollectionIds.add(DocumentKeys.getCollectionId(key)));
     return call(
         catalog,
         collections -> createReader(collections, snapshotTime).read(getFenceFilter(), keys));
@@ -92,6 +77,10 @@ final class MongoShard implements DocumentDatabase {
               IntStream.range(0, writes.size())
                   .filter(index -> collections.containsKey(getCollectionId(writes.get(index))))
                   .boxed()
+                  // The server executes adjacent inserts together, at a fraction of the cost.
+                  .sorted(
+                      Comparator.comparing(
+                          index -> writes.get(index).expectedVersion() != NO_RECORD))
                   .toList();
           while (true) {
             BulkWrite bulk = createBulk(collections, indexes.stream().map(writes::get).toList());
@@ -100,7 +89,6 @@ final class MongoShard implements DocumentDatabase {
             BsonArray results = ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
             BsonDocument last = results.getLast().asDocument();
             if (last.getNumber("ok").intValue() == 1) {
-              uncheckedCollectionIds.clear();
               return toResult(reply, results, indexes, newFence);
             }
             // The command has stopped short of the fence, so its earlier writes remain unknown.
@@ -110,25 +98,11 @@ final class MongoShard implements DocumentDatabase {
         });
   }
 
-  /**
-   * Also makes the command check the identity of each collection that it writes or that was read.
-   */
   private BulkWrite createBulk(Map<Integer, ManagedCollection> collections, List<Write> writes) {
     BulkWrite bulk = new BulkWrite(database.getConnection().database().getName());
-    Set<Integer> writtenIds = new HashSet<>();
     for (Write write : writes) {
-      ManagedCollection collection = requireNonNull(collections.get(getCollectionId(write)));
-      if (writtenIds.add(collection.id())) {
-        bulk.requireUuid(collection);
-      }
-      bulk.addCompareAndSet(collection.name(), write, shard.index());
-    }
-    for (int id : uncheckedCollectionIds) {
-      ManagedCollection collection = collections.get(id);
-      if (collection != null && !writtenIds.contains(id)) {
-        bulk.requireUuid(collection);
-        bulk.addProbe(collection.name());
-      }
+      bulk.addCompareAndSet(
+          requireNonNull(collections.get(getCollectionId(write))), write, shard.index());
     }
     return bulk;
   }

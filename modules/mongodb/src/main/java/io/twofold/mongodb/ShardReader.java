@@ -15,9 +15,9 @@ import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -39,45 +39,82 @@ record ShardReader(
     ShardId shard,
     ShardCounts shardCounts,
     long snapshotTime) {
+  private static final int MAX_READ_BYTES = 4 << 20;
   private static final int MAX_SCANNED_KEYS = 10_000;
 
   static BsonArray getFirstBatch(BsonDocument reply) {
     return reply.getDocument("cursor").getArray("firstBatch");
   }
 
-  /** Reads the fence and then the documents, in one aggregation. */
   ReadResult read(BsonDocument fenceFilter, List<ByteKey> keys) {
-    Map<Integer, BsonArray> idsByCollection = new TreeMap<>();
+    BsonArray fenceStages = Fences.createReadStages(fenceFilter);
+    Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
+    Map<ByteKey, StoredDocument> documents = new HashMap<>();
     for (ByteKey key : keys) {
-      idsByCollection
-          .computeIfAbsent(DocumentKeys.getCollectionId(key), _ -> new BsonArray())
-          .add(new BsonString(DocumentKeys.getName(key)));
+      int id = DocumentKeys.getCollectionId(key);
+      if (collections.containsKey(id)) {
+        keysByCollection.computeIfAbsent(id, _ -> new ArrayList<>()).add(key);
+      } else {
+        documents.put(key, StoredDocument.MISSING);
+      }
     }
-    idsByCollection.keySet().retainAll(collections.keySet());
-    BsonArray pipeline = new BsonArray();
-    pipeline.add(new BsonDocument("$match", fenceFilter));
-    idsByCollection.forEach((id, ids) -> pipeline.add(createUnionStage(id, ids)));
+    if (keysByCollection.isEmpty()) {
+      BsonDocument reply = runQuery(createAggregation(Registration.COLLECTION, fenceStages, 0));
+      return new ReadResult(Fences.decodeLast(getFirstBatch(reply)), documents);
+    }
+    long fence = Long.MAX_VALUE;
+    for (List<ByteKey> group : keysByCollection.values()) {
+      Map<ByteKey, StoredDocument> found = new HashMap<>();
+      long groupFence = readCollection(group, fenceStages, found);
+      if (fence != Long.MAX_VALUE && groupFence != fence) {
+        break;
+      }
+      fence = groupFence;
+      documents.putAll(found);
+      if (documents.values().stream().mapToLong(each -> each.encodedBody().length).sum()
+          > MAX_READ_BYTES) {
+        break;
+      }
+    }
+    return new ReadResult(fence, documents);
+  }
+
+  /** Adds a prefix of one collection's {@code keys} to {@code documents}, and returns the fence. */
+  private long readCollection(
+      List<ByteKey> keys, BsonArray fenceStages, Map<ByteKey, StoredDocument> documents) {
+    ManagedCollection collection =
+        requireNonNull(collections.get(DocumentKeys.getCollectionId(keys.getFirst())));
+    BsonDocument union =
+        new BsonDocument("coll", new BsonString(Registration.COLLECTION))
+            .append("pipeline", fenceStages);
+    List<BsonDocument> stages =
+        List.of(
+            new BsonDocument("$match", createIdQuery("$in", toIds(keys))),
+            new BsonDocument("$unionWith", union));
     BsonDocument reply =
         runQuery(
-            new BsonDocument("aggregate", new BsonString(Registration.COLLECTION))
-                .append("pipeline", pipeline)
-                .append("cursor", new BsonDocument("batchSize", new BsonInt32(keys.size() + 2))));
+            createAggregation(collection.name(), new BsonArray(stages), keys.size())
+                .append("collectionUUID", collection.uuid()));
     BsonInt64 cursorId = reply.getDocument("cursor").getInt64("id");
-    if (cursorId.getValue() == 0) {
-      return decodeResults(getFirstBatch(reply), keys);
+    if (cursorId.getValue() != 0) {
+      connection.runCommand(
+          new BsonDocument("killCursors", new BsonString(collection.name()))
+              .append("cursors", new BsonArray(List.of(cursorId))));
+      if (keys.size() == 1) {
+        throw TwofoldException.unavailable(
+            "document '%s' is too large to read".formatted(DocumentKeys.getName(keys.getFirst())));
+      }
+      int count = Math.clamp(getFirstBatch(reply).size(), 1, keys.size() / 2);
+      return readCollection(keys.subList(0, count), fenceStages, documents);
     }
-    connection.runCommand(
-        new BsonDocument("killCursors", new BsonString(Registration.COLLECTION))
-            .append("cursors", new BsonArray(List.of(cursorId))));
-    ReadResult partial = decodeResults(getFirstBatch(reply), List.of());
-    if (partial.documents().containsKey(keys.getFirst())) {
-      return partial;
+    keys.forEach(key -> documents.put(key, StoredDocument.MISSING));
+    long fence = Fences.decodeLast(getFirstBatch(reply));
+    for (BsonValue result : getFirstBatch(reply)) {
+      if (result instanceof BsonDocument record && record.containsKey(RecordFormat.ID)) {
+        documents.put(toKey(collection.id(), record), RecordFormat.decodeRecord(record));
+      }
     }
-    if (keys.size() == 1) {
-      throw TwofoldException.unavailable(
-          "document '%s' is too large to read".formatted(DocumentKeys.getName(keys.getFirst())));
-    }
-    return read(fenceFilter, keys.subList(0, 1));
+    return fence;
   }
 
   List<ByteKey> scanKeys(ByteKey fromKey, KeyFilter filter, int limit) {
@@ -117,12 +154,11 @@ record ShardReader(
   }
 
   private List<ByteKey> selectOwnBodies(int collectionId, List<ByteKey> keys) {
-    BsonArray ids = new BsonArray();
-    for (ByteKey key : keys) {
-      if (DocumentKeys.locate(key, shardCounts).equals(shard)) {
-        ids.add(new BsonString(DocumentKeys.getName(key)));
-      }
-    }
+    BsonArray ids =
+        toIds(
+            keys.stream()
+                .filter(key -> DocumentKeys.locate(key, shardCounts).equals(shard))
+                .toList());
     BsonDocument query =
         createIdQuery("$in", ids)
             .append(RecordFormat.ABSENT_PATH, new BsonDocument("$exists", BsonBoolean.FALSE));
@@ -146,44 +182,24 @@ record ShardReader(
         .toList();
   }
 
-  private BsonDocument createUnionStage(int collectionId, BsonArray ids) {
-    BsonDocument wrapper =
-        new BsonDocument("collection", new BsonInt32(collectionId))
-            .append("record", new BsonString("$$ROOT"));
-    List<BsonDocument> stages =
-        List.of(
-            new BsonDocument("$match", createIdQuery("$in", ids)),
-            new BsonDocument("$replaceWith", wrapper));
-    return new BsonDocument(
-        "$unionWith",
-        new BsonDocument("coll", getCollectionName(collectionId))
-            .append("pipeline", new BsonArray(stages)));
+  /** The first batch has room for the documents, the fence, and the end of the results. */
+  private static BsonDocument createAggregation(String collection, BsonArray stages, int keyCount) {
+    return new BsonDocument("aggregate", new BsonString(collection))
+        .append("pipeline", stages)
+        .append("cursor", new BsonDocument("batchSize", new BsonInt32(keyCount + 2)));
   }
 
-  /** Each of {@code searchedKeys} that {@code results} lacks has no record. */
-  private static ReadResult decodeResults(BsonArray results, List<ByteKey> searchedKeys) {
-    Map<ByteKey, StoredDocument> documents = new HashMap<>();
-    searchedKeys.forEach(key -> documents.put(key, StoredDocument.MISSING));
-    long fence = Fences.MISSING;
-    for (BsonValue value : results) {
-      BsonDocument result = value.asDocument();
-      if (result.get("record") instanceof BsonDocument record) {
-        ByteKey key = toKey(result.getInt32("collection").getValue(), record);
-        documents.put(key, RecordFormat.decodeRecord(record));
-      } else {
-        fence = Fences.decodeFence(result);
-      }
-    }
-    return new ReadResult(fence, documents);
+  private static BsonArray toIds(List<ByteKey> keys) {
+    return new BsonArray(
+        keys.stream().map(key -> new BsonString(DocumentKeys.getName(key))).toList());
   }
 
+  /** Without a time, the server reads at its latest majority-committed one. */
   private BsonDocument runQuery(BsonDocument command) {
-    BsonDocument readConcern =
-        snapshotTime == DocumentDatabase.LATEST
-            ? ReadConcern.MAJORITY.asDocument()
-            : ReadConcern.SNAPSHOT
-                .asDocument()
-                .append("atClusterTime", new BsonTimestamp(snapshotTime));
+    BsonDocument readConcern = ReadConcern.SNAPSHOT.asDocument();
+    if (snapshotTime != DocumentDatabase.LATEST) {
+      readConcern.put("atClusterTime", new BsonTimestamp(snapshotTime));
+    }
     return connection.runCommand(command.append("readConcern", readConcern));
   }
 

@@ -4,7 +4,6 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
-import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
@@ -144,12 +143,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public @Nullable EncodedPatch encodePatch(
         List<Edit> patch, int storedSize, @Nullable StoredDocument document) {
-      if (document == null) {
-        return null;
-      }
-      JsonTree body = new JsonTree(document.text());
-      patch.forEach(body::apply);
-      return new NewBody(body.read(""));
+      return document == null ? null : new NewBody(document.editBody(patch).read(""));
     }
 
     @Override

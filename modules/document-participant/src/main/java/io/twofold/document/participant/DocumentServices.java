@@ -69,8 +69,12 @@ public final class DocumentServices {
       DocumentDatabases databases, DatabaseMonitor monitor, LeaderService views) {
     return host -> {
       ExternalDocumentStore store =
-          new ExternalDocumentStore(
-              host, databases.getDatabase(host.shard()), context.catalog(), createWorker(host));
+          ExternalDocumentStore.create(
+              context.settings().get(DocumentSettings.WRITE_MODE),
+              host,
+              databases.getDatabase(host.shard()),
+              context.catalog(),
+              createWorker(host));
       store.start(monitor, () -> startParticipant(host, host.shard(), store));
       views.start(
           new ForwardingStore(host) {

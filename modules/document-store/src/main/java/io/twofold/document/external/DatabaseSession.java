@@ -81,6 +81,7 @@ final class DatabaseSession {
   private long fence;
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
+  private long lastRoundMs;
   private boolean hasConcurrentCallers;
 
   /** Whether a call is running or scheduled. */
@@ -113,7 +114,7 @@ final class DatabaseSession {
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
         () -> {
-          if (!isBusy && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
+          if (confirmations.isEmpty() && loop.nowMs() - lastWriteMs >= HEARTBEAT_INTERVAL_MS / 2) {
             confirmReads(_ -> {});
           }
         });
@@ -173,7 +174,7 @@ final class DatabaseSession {
   private void scheduleCalls() {
     if (!isBusy && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty())) {
       isBusy = true;
-      long delayMs = hasConcurrentCallers ? lastWriteMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
+      long delayMs = hasConcurrentCallers ? lastRoundMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
       if (delayMs > 0) {
         loop.schedule(delayMs, this::sendReads);
       } else {
@@ -183,6 +184,8 @@ final class DatabaseSession {
   }
 
   private void sendReads() {
+    lastRoundMs = loop.nowMs();
+    hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
     Catalog catalog = collections.getCatalog();
     List<ByteKey> keys = reads.keySet().stream().limit(MAX_BATCH_COUNT).toList();
     if (keys.isEmpty()) {
@@ -193,8 +196,8 @@ final class DatabaseSession {
   }
 
   private void onRead(List<ByteKey> keys, ReadResult result) {
-    if (result.fence() < fence) {
-      // A replaced primary has answered, or the database has lost data. A write tells which.
+    if (result.fence() < fence || result.fence() > lastVersion) {
+      // The primary or this leader has been replaced, or data is lost. A write tells which.
       restart();
       return;
     }
@@ -225,7 +228,6 @@ final class DatabaseSession {
     int confirmationCount = confirmations.size();
     long newFence = issueVersion();
     lastWriteMs = loop.nowMs();
-    hasConcurrentCallers = sentWrites.size() + confirmationCount > 1;
     await(
         database.write(
             collections.getCatalog(),

@@ -1,10 +1,12 @@
 package io.twofold.document.external;
 
-import static java.util.Objects.requireNonNull;
+import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 
 import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.json.Edit;
 import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentFormat.Attachment;
+import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
@@ -16,16 +18,25 @@ import io.twofold.storage.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Presents a snapshot of a database as the body and attachment records of {@link DocumentFormat}.
  *
  * @param fence what the snapshot must show, or else the database has been replaced since
+ * @param unflushed the changes that the snapshot may lack
  */
 record DatabaseView(
-    EventLoop loop, DocumentDatabase database, Catalog catalog, long fence, long snapshotTime)
+    EventLoop loop,
+    DocumentDatabase database,
+    Catalog catalog,
+    long fence,
+    long snapshotTime,
+    NavigableMap<ByteKey, List<Change>> unflushed)
     implements ShardView {
   /** The snapshot time of a leader that does not serve yet. */
   static final long NOT_READY = -1;
@@ -44,48 +55,98 @@ record DatabaseView(
       onFailure.accept("its leader is still connecting or restoring to " + database.getName());
       return;
     }
-    byte keyspace = fromKey[0];
-    KeyFilter filter =
-        keyspace == DocumentFormat.BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
-    CompletableFuture<Page> page =
-        database
-            .scanKeys(
-                catalog, DocumentFormat.toDocumentKey(fromKey), filter, PAGE_KEYS, snapshotTime)
-            .thenCompose(
-                keys ->
-                    database
-                        .read(catalog, keys, snapshotTime)
-                        .thenApply(result -> toPage(keyspace, keys, result, toKey, maxBytes)));
     DatabaseCalls.await(
-        loop, page, onPage, problem -> onFailure.accept(database.getName() + ": " + problem));
+        loop,
+        readPage(fromKey[0], DocumentFormat.toDocumentKey(fromKey), toKey, maxBytes),
+        onPage,
+        problem -> onFailure.accept(database.getName() + ": " + problem));
   }
 
-  private Page toPage(
-      byte keyspace, List<ByteKey> keys, ReadResult result, byte[] toKey, int maxBytes) {
+  @Override
+  public void close() {}
+
+  private CompletableFuture<Page> readPage(
+      byte keyspace, ByteKey fromKey, byte[] toKey, int maxBytes) {
+    byte[] secondKey = DocumentFormat.toRecordKey(keyspace, DocumentKeys.getSuccessor(fromKey));
+    boolean isSingleKey = Arrays.equals(secondKey, toKey);
+    return (isSingleKey
+            ? CompletableFuture.completedFuture(List.of(fromKey))
+            : listKeys(keyspace, fromKey))
+        .thenCompose(
+            keys ->
+                database
+                    .read(catalog, keys, snapshotTime)
+                    .thenCompose(
+                        result -> {
+                          List<ReplicatedStore.Entry> entries = new ArrayList<>();
+                          ByteKey nextKey =
+                              addEntries(keyspace, keys, result, toKey, maxBytes, entries);
+                          if (nextKey == null || isSingleKey || !entries.isEmpty()) {
+                            return CompletableFuture.completedFuture(
+                                new Page(entries, nextKey != null && !isSingleKey));
+                          }
+                          return readPage(keyspace, nextKey, toKey, maxBytes);
+                        }));
+  }
+
+  /** Lists the next keys that may have a record in {@code keyspace}; none only at the end. */
+  private CompletableFuture<List<ByteKey>> listKeys(byte keyspace, ByteKey fromKey) {
+    KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
+    return database
+        .scanKeys(catalog, fromKey, filter, PAGE_KEYS, snapshotTime)
+        .thenApply(
+            stored ->
+                Stream.concat(stored.stream(), unflushed.tailMap(fromKey).keySet().stream())
+                    .sorted()
+                    .distinct()
+                    .limit(PAGE_KEYS)
+                    .toList());
+  }
+
+  /** Returns the key from which the range continues, or null at its end. */
+  private @Nullable ByteKey addEntries(
+      byte keyspace,
+      List<ByteKey> keys,
+      ReadResult result,
+      byte[] toKey,
+      int maxBytes,
+      List<ReplicatedStore.Entry> entries) {
     if (result.fence() < fence) {
       throw TwofoldException.unavailable("it has lost acknowledged writes");
     }
-    List<ReplicatedStore.Entry> entries = new ArrayList<>();
     long byteCount = 0;
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
       byte[] recordKey = DocumentFormat.toRecordKey(keyspace, key);
       if (Arrays.compareUnsigned(recordKey, toKey) >= 0) {
-        return new Page(entries, false);
+        return null;
       }
       if (document == null || byteCount > maxBytes) {
-        break;
+        return key;
       }
+      List<Change> changes = unflushed.getOrDefault(key, List.of());
       byte[] value =
-          keyspace == DocumentFormat.BODY_KEYSPACE
-              ? new Edit.Replace(requireNonNull(document.text())).toBytes()
-              : new DocumentFormat.Attachment(document.version(), document.attachment()).toBytes();
-      entries.add(new ReplicatedStore.Entry(recordKey, value));
-      byteCount += recordKey.length + value.length;
+          keyspace == BODY_KEYSPACE
+              ? encodeBody(document, changes)
+              : encodeAttachment(document, changes);
+      if (value != null) {
+        entries.add(new ReplicatedStore.Entry(recordKey, value));
+        byteCount += recordKey.length + value.length;
+      }
     }
-    return new Page(entries, !keys.isEmpty());
+    return keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast());
   }
 
-  @Override
-  public void close() {}
+  private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {
+    byte[] text = document.editBody(Change.listEditsAfter(document.version(), changes)).read("");
+    return text == null ? null : new Edit.Replace(text).toBytes();
+  }
+
+  private static byte @Nullable [] encodeAttachment(StoredDocument document, List<Change> changes) {
+    Attachment attachment =
+        changes.isEmpty()
+            ? new Attachment(document.version(), document.attachment())
+            : new Attachment(changes.getLast().version(), changes.getLast().result().attachment());
+    return attachment.bytes().length == 0 ? null : attachment.toBytes();
+  }
 }

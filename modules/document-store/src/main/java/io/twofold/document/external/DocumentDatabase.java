@@ -37,7 +37,8 @@ public interface DocumentDatabase {
   /**
    * A compare-and-set on one record.
    *
-   * @param expectedVersion {@link #NO_RECORD} to create the record
+   * @param expectedVersion {@link #NO_RECORD} to create the record, with a patch that was encoded
+   *     for {@link StoredDocument#MISSING}
    * @param version {@link #NO_RECORD} to delete the record
    * @param patch null to leave the body as it is
    * @param hasBody whether the record has a body afterwards
@@ -53,7 +54,7 @@ public interface DocumentDatabase {
   /**
    * The result of {@link #read}.
    *
-   * @param fence read before the documents, from the same server
+   * @param fence of the same moment as the documents
    * @param documents of the first key, and of as many others as fit in one reply
    */
   record ReadResult(long fence, Map<ByteKey, StoredDocument> documents) {}
@@ -88,9 +89,8 @@ public interface DocumentDatabase {
   CompletableFuture<ReadResult> read(Catalog catalog, List<ByteKey> keys, long snapshotTime);
 
   /**
-   * Tries each write in order. Then sets the fence to {@code newFence}, provided that it is at
-   * least {@code minFence} and lower than that, and that no collection of {@code catalog} was
-   * dropped.
+   * Tries each write. Then sets the fence to {@code newFence}, provided that it is at least {@code
+   * minFence} and lower than that, and that no collection of {@code catalog} was dropped.
    */
   CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence);

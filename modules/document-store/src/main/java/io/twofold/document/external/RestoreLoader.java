@@ -50,6 +50,10 @@ final class RestoreLoader {
   }
 
   private void loadPage(ByteKey fromKey) {
+    if (hasLoadedAny && store.isCongested()) {
+      log.loop().schedule(DatabaseSession.RETRY_DELAY_MS, () -> loadPage(fromKey));
+      return;
+    }
     byte[] recordKey = DocumentFormat.toRecordKey(BODY_KEYSPACE, fromKey);
     log.scan(recordKey, END_KEY, PAGE_RECORDS, PAGE_BYTES, this::onPage);
   }

@@ -1,7 +1,10 @@
 package io.twofold.document.external;
 
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
 import io.twofold.document.store.DocumentStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,5 +22,12 @@ public record StoredDocument(
   public StoredDocument(
       long version, byte[] attachment, byte @Nullable [] text, byte[] encodedBody) {
     this(version, attachment, text, encodedBody, Outline.ofText(text));
+  }
+
+  /** Returns a copy of the body with {@code edits} applied. */
+  public JsonTree editBody(List<Edit> edits) {
+    JsonTree body = new JsonTree(text);
+    edits.forEach(body::apply);
+    return body;
   }
 }

@@ -17,6 +17,7 @@ public final class Draft {
   private List<Edit> edits = List.of();
 
   private final boolean isOriginalAbsent;
+  private final int maxSize;
 
   /** The outline after the edits, or null if it must be derived from {@link #tree}. */
   private @Nullable Outline outline;
@@ -24,6 +25,12 @@ public final class Draft {
   private @Nullable JsonTree tree;
 
   public Draft(Outline outline) {
+    this(outline, Limits.MAX_DOCUMENT_BYTES);
+  }
+
+  /** Creates a draft whose text may grow to {@code maxSize}. */
+  public Draft(Outline outline, int maxSize) {
+    this.maxSize = maxSize;
     this.outline = outline;
     this.isOriginalAbsent = !outline.exists();
   }
@@ -83,11 +90,10 @@ public final class Draft {
     }
     outline = next;
     addEdit(edit);
-    if (getSize() > Limits.MAX_DOCUMENT_BYTES) {
+    if (getSize() > maxSize) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
-          "the size would be %d bytes, the limit is %d"
-              .formatted(getSize(), Limits.MAX_DOCUMENT_BYTES));
+          "the size would be %d bytes, the limit is %d".formatted(getSize(), maxSize));
     }
     return true;
   }

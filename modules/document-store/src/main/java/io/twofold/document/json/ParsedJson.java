@@ -36,10 +36,15 @@ public record ParsedJson(byte[] text, byte[] canonicalForm) {
 
   /** Returns whether two compact texts are the same value. */
   public static boolean areEqual(byte[] left, byte[] right) {
-    return Arrays.equals(left, right)
-        || Arrays.equals(
-            parse(new String(left, UTF_8), 0).canonicalForm,
-            parse(new String(right, UTF_8), 0).canonicalForm);
+    try {
+      return Arrays.equals(left, right)
+          || Arrays.equals(
+              parse(new String(left, UTF_8), 0).canonicalForm,
+              parse(new String(right, UTF_8), 0).canonicalForm);
+    } catch (TwofoldException _) {
+      // An external database can hold a value past the limits, which no request can equal.
+      return false;
+    }
   }
 
   /**

@@ -42,6 +42,9 @@ public final class DocumentFormat {
   /** Holds no records, only cache entries of an external database's. */
   public static final byte EXTERNAL_CACHE_KEYSPACE = 5;
 
+  /** With deferred writes to an external database, holds those that it may lack. */
+  public static final byte UNFLUSHED_KEYSPACE = 7;
+
   private static final int FORMAT_VERSION = 2;
 
   /** Starts the header that {@link BodyRecords} puts before some body records. */

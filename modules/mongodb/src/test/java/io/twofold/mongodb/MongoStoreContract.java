@@ -1,7 +1,6 @@
 package io.twofold.mongodb;
 
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
-import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.client.MongoClient;
@@ -11,6 +10,7 @@ import com.mongodb.client.MongoDatabase;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.store.BodyWorker;
@@ -43,15 +43,13 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs the store on a simulated loop, against a real server. */
-@EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
-final class MongoDocumentStoreTest extends DocumentStoreContract {
+abstract class MongoStoreContract extends DocumentStoreContract {
   @AutoClose private static MongoReplicaSet server;
   @AutoClose private static MongoClient client;
   private static int databaseCount;
@@ -75,9 +73,13 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
     client = MongoClients.create(server.getUrl());
   }
 
+  abstract WriteMode getWriteMode();
+
   @Override
   protected DocumentStore openStore(BodyWorker worker) {
-    external = new ExternalDocumentStore(addCache(records), awaitEachCall(), () -> catalog, worker);
+    external =
+        ExternalDocumentStore.create(
+            getWriteMode(), addCache(records), awaitEachCall(), () -> catalog, worker);
     return await(callback -> external.start((_, _) -> {}, () -> callback.accept(external)));
   }
 
@@ -98,6 +100,19 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "1e7000",
+        "1e-999999999",
+        "0.12345678901234567890123456789012345",
+        "\"\\ud800\"",
+        "{\"\\u0000\":1}"
+      })
+  void valueThatBsonLacksIsRejectedBeforeTheVote(String json) {
+    assertThat(validate(append("/a", json))).contains(ErrorCode.TYPE_MISMATCH);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
         "null",
         "\"$a\"",
         "{}",
@@ -110,9 +125,12 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
       })
   void valueComesBackAsWritten(String json) {
     write(KEY, replace(json));
+    awaitFlush();
     assertThat(read("")).isEqualTo(json);
     write(KEY, replace("{\"a\":[]}"));
+    awaitFlush();
     write(KEY, append("/a", json));
+    awaitFlush();
     assertThat(read("/a/0")).isEqualTo(json);
   }
 
@@ -121,40 +139,12 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
     ByteKey key = DocumentKeys.encode(1, "$\0".repeat(Limits.MAX_KEY_BYTES / 2));
     String path = "/a".repeat(Limits.MAX_NESTING_DEPTH - 1);
     write(key, append(path, "1"));
+    awaitFlush();
     write(key, new Edit.Assign(path + "/0", toBytes("2")));
+    awaitFlush();
     write(key, append(path, "3"));
+    awaitFlush();
     assertThat(get(key, path).value()).isEqualTo(toBytes("[2,3]"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "1e7000",
-        "1e-999999999",
-        "0.12345678901234567890123456789012345",
-        "\"\\ud800\"",
-        "{\"\\u0000\":1}"
-      })
-  void valueThatBsonLacksIsRejectedBeforeTheVote(String json) {
-    assertThat(validate(append("/a", json))).contains(ErrorCode.TYPE_MISMATCH);
-  }
-
-  @Test
-  void sizeLimitCountsBsonAndTheIntent() {
-    assertThat(validate(replace("[" + "1,".repeat(2 << 20) + "1]"))).contains(ErrorCode.TOO_LARGE);
-    Edit largest =
-        replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 28) + "\"}");
-    assertThat(validate(largest)).isEmpty();
-    write(KEY, largest);
-
-    assertThat(validate(largest)).contains(ErrorCode.TOO_LARGE);
-    assertThat(write(KEY, append("/a", "1"))).isPositive();
-    assertThat(validate(append("/a", "2"))).contains(ErrorCode.TOO_LARGE);
-    assertThat(validate(new Edit.Delete())).isEmpty();
-    byte[] intent = new byte[RecordFormat.MAX_RECORD_SIZE - RecordFormat.MAX_BODY_SIZE];
-    assertThat(compareAndSet(KEY, get(KEY, null).version(), intent)).isPositive();
-    startLeader();
-    assertThat(read("/a")).isEqualTo("[1]");
   }
 
   @Test
@@ -172,52 +162,6 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
     assertThat(findBodies())
         .containsExactly(
             BsonDocument.parse("{" + typed + ", copy: ISODate('2027-01-02T03:04:05Z')}"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "writeConcernError: {code: 64, errmsg: 'timeout'}",
-        "closeConnection: true",
-        "errorCode: 8"
-      })
-  void failedWriteIsAConflictAndIsNotRepeated(String failure) {
-    long version = write(KEY, replace("{\"a\":[]}"));
-    client
-        .getDatabase("admin")
-        .runCommand(
-            BsonDocument.parse(
-                "{configureFailPoint: 'failCommand', mode: {times: 1},"
-                    + " data: {failCommands: ['bulkWrite'], "
-                    + failure
-                    + "}}"));
-
-    assertThat(compareAndSet(KEY, version, NO_ATTACHMENT, append("/a", "1")))
-        .isEqualTo(DocumentStore.CONFLICT);
-    assertThat(store.findOutage()).isNotNull();
-    assertThat(read("/a")).isEqualTo(failure.startsWith("writeConcern") ? "[1]" : "[]");
-    assertThat(store.findOutage()).isNull();
-  }
-
-  @Test
-  void creationThatAReplacedLeaderSendsLateFailsNoLaterWriteOfTheBatch() {
-    DocumentStore replaced = store;
-    long staleVersion = get(KEY, null).version();
-    startLeader();
-    ByteKey other = DocumentKeys.encode(1, "other");
-    long version = get(KEY, null).version();
-    long otherVersion = get(other, null).version();
-    long late =
-        this.<Long>await(
-            callback ->
-                replaced.compareAndSet(KEY, staleVersion, List.of(), ATTACHMENT, callback::accept));
-    List<Long> results = new ArrayList<>(List.of(late));
-
-    store.compareAndSet(KEY, version, List.of(), new byte[] {8}, results::add);
-    assertThat(compareAndSet(other, otherVersion, ATTACHMENT)).isPositive();
-
-    assertThat(results).containsExactly(DocumentStore.CONFLICT, DocumentStore.CONFLICT);
-    assertThat(get(KEY, null).attachment()).isEqualTo(ATTACHMENT);
   }
 
   @ParameterizedTest
@@ -254,8 +198,10 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   @Test
   void collectionThatWasReplacedAloneIsNotServed() {
     write(KEY, replace("1"));
+    awaitFlush();
     BsonDocument older = trips.find().first();
     write(KEY, replace("2"));
+    awaitFlush();
     trips.drop();
     trips.insertOne(older);
 
@@ -269,6 +215,7 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
   @Test
   void leaderWithAnOlderCatalogConfirmsNothingAfterADrop() {
     write(KEY, replace("1"));
+    awaitFlush();
     Catalog recreated =
         new Catalog(3, 3, Map.of(), Map.of("trips", new Catalog.DocumentCollection(2, "trips")));
     mongo.applyCatalog(recreated).join();
@@ -332,7 +279,23 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
     return keys;
   }
 
-  private Optional<ErrorCode> validate(Edit edit) {
+  static void failNextWrite(String failure) {
+    client
+        .getDatabase("admin")
+        .runCommand(
+            BsonDocument.parse(
+                "{configureFailPoint: 'failCommand', mode: {times: 1},"
+                    + " data: {failCommands: ['bulkWrite'], "
+                    + failure
+                    + "}}"));
+  }
+
+  private void awaitFlush() {
+    world.runFor(300);
+    assertThat(store.findOutage()).isNull();
+  }
+
+  Optional<ErrorCode> validate(Edit edit) {
     long version = get(KEY, null).version();
     return await(
         callback ->
@@ -344,12 +307,14 @@ final class MongoDocumentStoreTest extends DocumentStoreContract {
                     callback.accept(Optional.ofNullable(obstacle).map(EditException::getCode))));
   }
 
-  private List<BsonDocument> findBodies() {
+  List<BsonDocument> findBodies() {
+    awaitFlush();
     return trips.find().projection(BsonDocument.parse("{_twofold: 0}")).into(new ArrayList<>());
   }
 
   /** Returns what puts the documents of every collection back to their present state. */
   private Runnable copyDatabase() {
+    awaitFlush();
     Map<String, List<BsonDocument>> copies = new HashMap<>();
     for (String name : database.listCollectionNames()) {
       copies.put(

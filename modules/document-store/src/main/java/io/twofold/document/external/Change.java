@@ -1,0 +1,50 @@
+package io.twofold.document.external;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.PathCache;
+import io.twofold.document.store.Document;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A successful compare-and-set of a {@link DeferredStore}.
+ *
+ * @param result the document afterwards, without a value
+ */
+record Change(ByteKey key, List<Edit> patch, Document result) implements Message {
+  static Change decode(ByteReader reader) {
+    return new Change(
+        new ByteKey(reader.readBytes()),
+        reader.readList(Edit::decode),
+        Document.decode(reader, new PathCache()));
+  }
+
+  /** Returns the edits that a record with {@code recordVersion} lacks. */
+  static List<Edit> listEditsAfter(long recordVersion, List<Change> changes) {
+    List<Edit> edits = new ArrayList<>();
+    for (Change change : changes) {
+      if (change.version() > recordVersion) {
+        edits.addAll(change.patch);
+      }
+    }
+    return edits;
+  }
+
+  long version() {
+    return result.version();
+  }
+
+  /** Returns whether the database must learn of this change, which it need not of an attachment. */
+  boolean needsFlush() {
+    return !patch.isEmpty() || !result.hasAttachment();
+  }
+
+  @Override
+  public void encode(ByteWriter writer) {
+    result.encode(writer.writeBytes(key.bytes()).writeList(patch, Edit::encode));
+  }
+}

@@ -1,0 +1,118 @@
+package io.twofold.document.external;
+
+import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
+import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
+
+import io.twofold.document.external.DatabaseSession.Outcome;
+import io.twofold.document.external.DocumentDatabase.EncodedPatch;
+import io.twofold.document.external.DocumentDatabase.Write;
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
+import io.twofold.document.json.Outline;
+import io.twofold.runtime.ByteKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes durable changes to the database, with one compare-and-set for each document. The record
+ * gets the version of the last change, which tells any leader exactly which changes it lacks.
+ *
+ * <p>A record is created with its body, and so is never deleted: a delayed creation must find it.
+ */
+final class ChangeFlusher {
+  private static final long FLUSH_INTERVAL_MS = 50;
+
+  private final ExternalDocumentStore store;
+  private final DatabaseSession session;
+  private final ChangeLog changes;
+  private final Set<ByteKey> flushingKeys = new HashSet<>();
+  private Set<ByteKey> dueKeys = new LinkedHashSet<>();
+  private long durableVersion;
+
+  ChangeFlusher(ExternalDocumentStore store, ChangeLog changes) {
+    this.store = store;
+    this.session = store.session;
+    this.changes = changes;
+  }
+
+  /** Schedules a change that is durable, as all with lower versions then are. */
+  void onDurable(Change change) {
+    durableVersion = Math.max(durableVersion, change.version());
+    if (change.needsFlush()) {
+      scheduleFlush(change.key());
+    }
+  }
+
+  private void scheduleFlush(ByteKey key) {
+    if (dueKeys.isEmpty()) {
+      store.loop.schedule(FLUSH_INTERVAL_MS, this::flushDueKeys);
+    }
+    dueKeys.add(key);
+  }
+
+  private void flushDueKeys() {
+    Set<ByteKey> keys = dueKeys;
+    dueKeys = new LinkedHashSet<>();
+    for (ByteKey key : keys) {
+      if (flushingKeys.add(key)) {
+        session.read(key, false, state -> flush(key, state, false));
+      } else {
+        scheduleFlush(key);
+      }
+    }
+  }
+
+  private void flush(ByteKey key, RecordState state, boolean usesBody) {
+    List<Change> due = new ArrayList<>(changes.get(key));
+    due.removeIf(change -> change.version() > durableVersion || !change.needsFlush());
+    long version = due.isEmpty() ? NO_RECORD : due.getLast().version();
+    List<Edit> edits = Change.listEditsAfter(state.version(), due);
+    if (due.isEmpty() || store.isDropped(key)) {
+      finish(key, version, Outcome.DURABLE);
+    } else if (state.version() >= version) {
+      session.confirmReads(outcome -> finish(key, version, outcome));
+    } else if (edits.isEmpty() && state.version() == NO_RECORD) {
+      store.absentVersions.raise(key, version);
+      finish(key, version, Outcome.DURABLE);
+    } else if (edits.isEmpty()) {
+      write(key, state, version, null, state.outline());
+    } else {
+      StoredDocument document =
+          state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
+      store.worker.run(
+          Edit.estimateSize(edits) + (usesBody ? state.outline().size() : 0),
+          () -> PatchPlan.compute(store.database, state, document, edits),
+          plan -> {
+            switch (plan) {
+              case PatchPlan.Ready ready ->
+                  write(key, state, version, ready.patch(), ready.outline());
+              case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
+              case PatchPlan.Invalid(EditException cause) ->
+                  throw new IllegalStateException("a validated patch must apply (R9)", cause);
+            }
+          });
+    }
+  }
+
+  private void write(
+      ByteKey key, RecordState state, long version, @Nullable EncodedPatch patch, Outline outline) {
+    int storedSize = patch == null ? state.storedSize() : patch.storedSize();
+    session.write(
+        new Write(key, state.version(), version, patch, NO_ATTACHMENT, outline.exists()),
+        new RecordState(version, NO_ATTACHMENT, outline, storedSize, null),
+        outcome -> finish(key, version, outcome));
+  }
+
+  private void finish(ByteKey key, long version, Outcome outcome) {
+    flushingKeys.remove(key);
+    if (outcome == Outcome.DURABLE) {
+      changes.removeFlushed(key, version);
+    } else {
+      scheduleFlush(key);
+    }
+  }
+}

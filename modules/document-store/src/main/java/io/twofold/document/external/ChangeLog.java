@@ -1,0 +1,106 @@
+package io.twofold.document.external;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Edit;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.Versions;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.EventLoop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Each document's changes that its database may lack, in memory and in the shard's log. */
+final class ChangeLog {
+  private static final int MAX_CHANGE_COUNT = 20_000;
+  private static final long MAX_BYTES = 32 << 20;
+
+  private record Entry(long handle, long addedAtMs) {}
+
+  private final EventLoop loop;
+  private final TransientLog records;
+  private final Map<ByteKey, List<Change>> changesByKey = new HashMap<>();
+  private final Map<Long, Entry> entriesByVersion = new HashMap<>();
+  private long patchBytes;
+
+  ChangeLog(ReplicatedStore log) {
+    this.loop = log.loop();
+    this.records = new TransientLog(log, DocumentFormat.UNFLUSHED_KEYSPACE);
+  }
+
+  void recover(Runnable onRecovered) {
+    records.recover(
+        (record, handle) -> index(Change.decode(new ByteReader(record.value())), handle),
+        () -> {
+          Comparator<Change> byVersion = Comparator.comparingLong(Change::version);
+          changesByKey.values().forEach(changes -> changes.sort(byVersion));
+          onRecovered.run();
+        });
+  }
+
+  /** Returns a document's changes, oldest first. The list is valid until the next modification. */
+  List<Change> get(ByteKey key) {
+    return changesByKey.getOrDefault(key, List.of());
+  }
+
+  /** Adds a change, in place of a preceding one that left the body as it was. */
+  void add(Change change) {
+    List<Change> changes = get(change.key());
+    if (!changes.isEmpty() && changes.getLast().patch().isEmpty()) {
+      removeRecord(changes.removeLast());
+    }
+    index(change, records.add(writer -> Versions.encode(change.version(), writer), change));
+  }
+
+  /** Removes a document's changes up to {@code version}, except one with its current attachment. */
+  void removeFlushed(ByteKey key, long version) {
+    List<Change> changes = get(key);
+    while (!changes.isEmpty()
+        && changes.getFirst().version() <= version
+        && (changes.size() > 1 || !changes.getFirst().result().hasAttachment())) {
+      removeRecord(changes.removeFirst());
+    }
+    if (changes.isEmpty()) {
+      changesByKey.remove(key);
+    }
+  }
+
+  boolean isFull() {
+    return entriesByVersion.size() > MAX_CHANGE_COUNT || patchBytes > MAX_BYTES;
+  }
+
+  NavigableMap<ByteKey, List<Change>> copy() {
+    NavigableMap<ByteKey, List<Change>> copy = new TreeMap<>();
+    changesByKey.forEach((key, changes) -> copy.put(key, List.copyOf(changes)));
+    return copy;
+  }
+
+  /** Returns when each change to a body was added. */
+  LongSummaryStatistics summarizeTimes() {
+    return changesByKey.values().stream()
+        .flatMap(List::stream)
+        .filter(change -> !change.patch().isEmpty())
+        .mapToLong(change -> requireNonNull(entriesByVersion.get(change.version())).addedAtMs)
+        .summaryStatistics();
+  }
+
+  private void index(Change change, long handle) {
+    changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>(2)).add(change);
+    entriesByVersion.put(change.version(), new Entry(handle, loop.nowMs()));
+    patchBytes += Edit.estimateSize(change.patch());
+  }
+
+  private void removeRecord(Change change) {
+    records.remove(requireNonNull(entriesByVersion.remove(change.version())).handle);
+    patchBytes -= Edit.estimateSize(change.patch());
+  }
+}

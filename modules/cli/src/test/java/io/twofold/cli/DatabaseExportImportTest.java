@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -178,6 +179,15 @@ class DatabaseExportImportTest {
     runImport("--table", writeLines(file, lines), option).assertFailure(expectedText);
 
     assertThat(scanTable()).isEmpty();
+  }
+
+  @Test
+  void exportedTimestampThatOnlyTheFirstReleaseAcceptedStillImports() throws IOException {
+    String time = "+10000-01-01T07:59:59Z";
+    runImport("--table", writeLines("a.jsonl", "{\"id\":1,\"at\":\"" + time + "\"}"))
+        .assertSuccess();
+
+    assertThat(scanTable().getFirst().get("at").asInstant()).hasToString(time);
   }
 
   private static Path writeLines(String file, String lines) throws IOException {

@@ -50,7 +50,9 @@ final class FileImport {
   /** The numbers of records written by this run, and by earlier runs of the same import. */
   record Counts(long imported, long skipped) {}
 
-  private record SentBatch(List<InputRecord> records, CompletableFuture<Reply> reply) {}
+  private record SentBatch(List<InputRecord> records, CompletableFuture<BatchOutcome> outcome) {}
+
+  private record BatchOutcome(Reply reply, boolean isFromEarlierRun) {}
 
   private FileImport(TransactionService transactions, InputFile file, String idPrefix) {
     this.transactions = transactions;
@@ -116,27 +118,33 @@ final class FileImport {
     batchCharacterCount = 0;
   }
 
-  /** An id that an earlier run left aborted stays so, and the batch moves on to a derived id. */
-  private CompletableFuture<Reply> submitBatch(List<InputRecord> records, int abortCount) {
+  /**
+   * Looks the id up first, because a duplicate may also answer this run's own resend. An id that an
+   * earlier run left aborted stays so, and the batch moves on to a derived id.
+   */
+  private CompletableFuture<BatchOutcome> submitBatch(List<InputRecord> records, int abortCount) {
     String id = idPrefix + records.getFirst().lineNumber() + "#" + abortCount;
     List<Operation> operations = records.stream().map(InputRecord::operation).toList();
     return transactions
-        .submit(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS))
+        .submit(new Request.GetOutcome(id))
         .thenCompose(
-            reply ->
-                reply.status() == Status.ABORTED && reply.duplicate()
+            earlier ->
+                earlier.status() == Status.ABORTED
                     ? submitBatch(records, abortCount + 1)
-                    : CompletableFuture.completedFuture(reply));
+                    : transactions
+                        .submit(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS))
+                        .thenApply(reply -> new BatchOutcome(reply, earlier.isCommitted())));
   }
 
   private void awaitOldestBatch() {
     SentBatch sent = sentBatches.remove();
-    Reply reply = sent.reply().join();
+    BatchOutcome outcome = sent.outcome().join();
+    Reply reply = outcome.reply();
     if (!reply.isCommitted()) {
       throw createBatchError(sent.records(), reply);
     }
     sent.records().forEach(input -> sentKeys.remove(getKey(input)));
-    if (reply.duplicate()) {
+    if (outcome.isFromEarlierRun()) {
       skippedCount += sent.records().size();
     } else {
       importedCount += sent.records().size();

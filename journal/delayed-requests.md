@@ -1,0 +1,43 @@
+# Resent and delayed requests
+
+## Problem
+
+Transactions had ids from the start, but three other things could arrive late and do harm. Each was reproduced:
+
+- A drop waited in a paused node while the client dropped the table elsewhere, created it again and wrote. The node resumed and dropped the new table.
+- An interactive transaction wrote to a table, which was dropped and created again, and then committed only its later writes.
+- An export had no outcomes, so an id that was resent after an import applied again.
+
+## Administrative changes
+
+| Option | Verdict |
+|---|---|
+| A drop names the table's id | Fixes drops only. A late creation, drain or change of bounds has no such id. |
+| A request id, remembered in the metadata | Misses the copy that its sender gave up on. It is the first with its id, so it applies. |
+| The expected metadata version | Safe, but every replica move and unrelated table makes a conflict, and a resend cannot tell that it succeeded. |
+| Both, against a log of the last 256 changes and their subjects | Chosen. One mechanism serves schemas, nodes and later kinds of change. |
+
+A plain `curl -X DELETE` has no token, and must be safe too. The node then uses the version that it knew when the request arrived.
+That alone is wrong after a pause, because the node may learn the new metadata before it reads the request from its socket. So a node that finds a gap of 100 ms
+between two of its timers keeps the older version for 3 s, or until the metadata shard shows that nothing has changed. With real processes, a `DELETE` sent to a
+stopped node now gets `STALE_CHANGE` after `SIGCONT`, and the new table keeps its row. A delay outside the node, as in a proxy, still needs a token.
+
+A vouch bypasses the metadata, so its token carries a digest of the nodes' starts instead.
+
+## Attempts
+
+Refusing every open transaction at each schema change is simplest, but then creating a table disturbs unrelated work. So a step lists its table ids, and the
+coordinator compares them with the catalog only when the fence has moved. A one-shot transaction carries no ids: below the fence it is bound again, which
+its client does not see. The check is at the decision, because a prepared one-shot write to the dropped table otherwise commits after the new one exists.
+
+## Outcomes in an export
+
+A fingerprint covers table ids, which differ in the new cluster.
+
+| Option | Verdict |
+|---|---|
+| Import outcomes that match any request | A different request under the id would hear COMMITTED. |
+| Keep the table ids | Works only if the target has no tables yet. |
+| Keep the source's catalog, and bind again under it on ID_CONFLICT | Chosen. It costs nothing until a conflict, and survives a chain of exports. |
+
+The ids of import batches must not be exported. They derive from the file's contents, so the next import of an unchanged table would be skipped as done.

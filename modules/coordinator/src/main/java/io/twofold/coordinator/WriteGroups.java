@@ -26,7 +26,7 @@ final class WriteGroups {
   /** The earlier transaction may be waiting for a shard or key that the later ones do not need. */
   private static final int MAX_WAIT_MS = 100;
 
-  private static final int MIN_TIMEOUT_MS = 10 * MAX_WAIT_MS;
+  private static final int MAX_WAIT_PERCENT_OF_TIMEOUT = 20;
 
   private final EventLoop loop;
   private final Counter memberCounter;
@@ -34,7 +34,8 @@ final class WriteGroups {
   private final Int2ObjectOpenHashMap<WaitingGroup> waitingGroupsByKey =
       new Int2ObjectOpenHashMap<>();
 
-  private record WaitingGroup(List<OneShotTransaction> members, Cancellable timeout) {}
+  private record WaitingGroup(
+      List<OneShotTransaction> members, long latestStartMs, Cancellable timeout) {}
 
   WriteGroups(EventLoop loop, MeterRegistry meters) {
     this.loop = loop;
@@ -44,9 +45,7 @@ final class WriteGroups {
   /** Runs a new transaction now, or later in a group. */
   void start(OneShotTransaction transaction) {
     int key = transaction.getWork().groupKey();
-    if (key == Work.NO_GROUP
-        || transaction.getWork().parts().length > MAX_MEMBER_BYTES
-        || transaction.getDeadlineMs() - loop.nowMs() < MIN_TIMEOUT_MS) {
+    if (key == Work.NO_GROUP || transaction.getWork().parts().length > MAX_MEMBER_BYTES) {
       transaction.run();
     } else if (leaderCountsByKey.putIfAbsent(key, 1) == 0) {
       transaction.isGroupLeader = true;
@@ -92,14 +91,21 @@ final class WriteGroups {
   }
 
   private void addWaiter(int key, OneShotTransaction transaction) {
+    long maxWaitMs =
+        Math.clamp(
+            (transaction.getDeadlineMs() - loop.nowMs()) * MAX_WAIT_PERCENT_OF_TIMEOUT / 100,
+            0,
+            MAX_WAIT_MS);
+    long latestStartMs = loop.nowMs() + maxWaitMs;
     WaitingGroup group = waitingGroupsByKey.get(key);
     if (group == null) {
       group =
-          new WaitingGroup(new ArrayList<>(), loop.schedule(MAX_WAIT_MS, () -> startWaiters(key)));
+          new WaitingGroup(
+              new ArrayList<>(), latestStartMs, loop.schedule(maxWaitMs, () -> startWaiters(key)));
       waitingGroupsByKey.put(key, group);
     }
     group.members.add(transaction);
-    if (group.members.size() == MAX_MEMBER_COUNT) {
+    if (group.members.size() == MAX_MEMBER_COUNT || latestStartMs < group.latestStartMs) {
       startWaiters(key);
     }
   }

@@ -18,6 +18,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.UrgentHandler;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -80,7 +81,8 @@ public final class RaftReplica implements RaftGroup {
     ReplicaState state = new ReplicaState(options, loop, log, meters);
     long checkpointIndex = state.restore(stateMachine.getCheckpointMetadata());
     RaftReplica replica = new RaftReplica(state, stateMachine, checkpointIndex);
-    replica.registrations.add(loop.register(options.address(), replica::onMessage));
+    replica.registrations.add(
+        loop.register(options.address(), new UrgentHandler(replica::onMessage)));
     replica.registrations.add(loop.scheduleRepeating(state.timing.tickMs(), replica::onTick));
     replica.registrations.add(loop.schedule(0, replica::beginRecovery));
     return replica;

@@ -5,6 +5,8 @@ package io.twofold.raft;
  *
  * <p>Each tick grants a share of the node's {@link CatchUpBandwidth} plus a multiple of the log's
  * growth, so the peer gains on the log at any write rate. An overdraft is repaid from later ticks.
+ * The share shrinks while commits take longer than a tick, since the node is then busy with the
+ * load of the peer.
  */
 final class Throttle {
   private static final int GROWTH_MULTIPLIER = 2;
@@ -15,8 +17,12 @@ final class Throttle {
   /** How many ticks' grants may be unacknowledged, so that a slow peer slows the sender. */
   private static final int WINDOW_TICKS = 4;
 
+  private static final int MAX_SHARE_STEPS = 16;
+
   private final ReplicaState state;
   private long appendedByteCount;
+  private long previousLastIndex;
+  private int shareSteps = MAX_SHARE_STEPS;
   private long grantBytes;
   private long budgetBytes;
   private boolean requestedInTick;
@@ -33,7 +39,9 @@ final class Throttle {
     appendedByteCount += growthBytes;
     setConsuming(requestedInTick || budgetBytes < 0);
     requestedInTick = false;
-    long totalBytes = state.timing.catchUpBytesPerTick();
+    adjustShare(growthBytes > 0);
+    long totalBytes =
+        Math.ceilDiv(state.timing.catchUpBytesPerTick() * shareSteps, MAX_SHARE_STEPS);
     grantBytes =
         consuming
             ? state.catchUpBandwidth.getShare(totalBytes) + GROWTH_MULTIPLIER * growthBytes
@@ -55,6 +63,19 @@ final class Throttle {
   /** Returns this peer's share to the others. */
   void close() {
     setConsuming(false);
+  }
+
+  /** Additive increase and multiplicative decrease, from a low start in a group under load. */
+  private void adjustShare(boolean hasLoad) {
+    boolean isCommitSlow = state.getCommitIndex() < previousLastIndex;
+    previousLastIndex = state.log.getLastIndex();
+    if (!hasLoad) {
+      shareSteps = MAX_SHARE_STEPS;
+    } else if (isCommitSlow || !consuming) {
+      shareSteps = Math.max(1, shareSteps / 2);
+    } else {
+      shareSteps = Math.min(shareSteps + 1, MAX_SHARE_STEPS);
+    }
   }
 
   private void setConsuming(boolean value) {

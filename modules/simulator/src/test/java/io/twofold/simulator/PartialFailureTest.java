@@ -12,7 +12,6 @@ import io.twofold.model.ShardCounts;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -68,6 +67,40 @@ class PartialFailureTest {
     world.network().partition(COORDINATORS, List.of(6));
     world.runFor(2_000);
     assertThatEveryShardCommitsPromptly();
+  }
+
+  @Test
+  void gatewayReachesACoordinatorBehindACutLinkThroughTheThird() {
+    List<String> leaders = listLeaders();
+    world.network().partition(List.of(GATEWAY), List.of(1));
+    world.runFor(3_000);
+    assertThatEveryShardCommitsPromptly();
+    world.network().heal();
+    world.runFor(200);
+    assertThat(listLeaders()).isEqualTo(leaders);
+  }
+
+  @Test
+  void newLeaderGetsEachWaitingRequestOnce() {
+    world.getNode(6).pause();
+    long resendCount = world.getCounter("twofold.coordinator.resends");
+    assertThat(writeEveryShard().isCommitted()).isTrue();
+    assertThat(world.getCounter("twofold.coordinator.resends") - resendCount)
+        .as("one for each of the two shards, and one if they elect at different times")
+        .isBetween(2L, 3L);
+  }
+
+  @Test
+  void stallOfALeaderThatHasAnsweredSlowlyStartsNoElection() {
+    long electionCount = world.getCounter("twofold.raft.elections");
+    for (int stallMs : List.of(220, 420, 480)) {
+      world.getNode(6).pause();
+      world.runFor(stallMs);
+      world.getNode(6).resume();
+
+      world.runFor(500);
+    }
+    assertThat(world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
   }
 
   @Test
@@ -136,19 +169,22 @@ class PartialFailureTest {
   }
 
   private void assertThatEveryShardCommitsPromptly() {
-    List<Operation> operations = new ArrayList<>();
-    IntStream.range(0, 30)
-        .forEach(key -> operations.add(new Operation.DocumentPut("items", "key-" + key, "{}")));
     for (int i = 0; i < 12; i++) {
       long startMs = world.nowMs();
-      Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
-      Reply reply =
-          cluster.waitFor(
-              "a reply arrives",
-              cluster.hosts().get(GATEWAY).node().transactions().submit(request));
+      Reply reply = writeEveryShard();
       assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
       assertThat(world.nowMs() - startMs).isLessThan(50);
     }
+  }
+
+  private Reply writeEveryShard() {
+    List<Operation> operations =
+        IntStream.range(0, 30)
+            .<Operation>mapToObj(key -> new Operation.DocumentPut("items", "key-" + key, "{}"))
+            .toList();
+    Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
+    return cluster.waitFor(
+        "a reply arrives", cluster.hosts().get(GATEWAY).node().transactions().submit(request));
   }
 
   private List<String> listLeaders() {

@@ -32,6 +32,9 @@ final class Link {
   }
 
   void onReport(LinkReport received, long nowMs) {
+    if (report != null) {
+      raisePeak(nowMs - reportArrivalMs - Heartbeat.INTERVAL_MS);
+    }
     report = received;
     reportArrivalMs = nowMs;
     intervalsSinceReport = 0;
@@ -39,7 +42,7 @@ final class Link {
     if (received.echoedSendTimeMs() > echoedSendTimeMs && received.echoedSendTimeMs() <= nowMs) {
       echoedSendTimeMs = received.echoedSendTimeMs();
       roundTripMs = Math.max(0, nowMs - echoedSendTimeMs - received.echoDelayMs());
-      peakRoundTripMs = Math.max(peakRoundTripMs, Math.min(roundTripMs, MAX_PEAK_MS));
+      raisePeak(roundTripMs);
       intervalsSinceEcho = 0;
     }
   }
@@ -66,7 +69,7 @@ final class Link {
     return intervalsSinceReport < REPORT_LIFETIME_INTERVALS ? report : null;
   }
 
-  /** Returns the longest recent round trip, which fades within seconds. */
+  /** Returns the longest recent round trip or stall, which fades within seconds. */
   long getPeakRoundTripMs() {
     return peakRoundTripMs;
   }
@@ -83,5 +86,9 @@ final class Link {
   /** Returns whether no round trip has completed for longer than overload explains. */
   boolean isCut() {
     return intervalsSinceEcho >= CUT_AFTER_INTERVALS;
+  }
+
+  private void raisePeak(long delayMs) {
+    peakRoundTripMs = Math.clamp(delayMs, peakRoundTripMs, MAX_PEAK_MS);
   }
 }

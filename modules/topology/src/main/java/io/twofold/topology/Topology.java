@@ -12,6 +12,7 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
+import io.twofold.runtime.UrgentHandler;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -129,7 +130,8 @@ public final class Topology {
           config.nodes().forEach(this::setAddress);
           loop.register(
               HEARTBEAT_ADDRESS,
-              (senderNodeId, reader) -> onHeartbeat(senderNodeId, Heartbeat.decode(reader)));
+              new UrgentHandler(
+                  (senderNodeId, reader) -> onHeartbeat(senderNodeId, Heartbeat.decode(reader))));
           loop.register(
               METADATA_REQUEST_ADDRESS,
               (senderNodeId, _) -> loop.send(senderNodeId, METADATA_COPY_ADDRESS, metadata));

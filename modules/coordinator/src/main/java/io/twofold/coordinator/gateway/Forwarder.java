@@ -9,7 +9,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
-import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
@@ -37,14 +36,14 @@ final class Forwarder {
   private final EventLoop loop;
   private final ShardRouter router;
   private final RpcClient rpcClient;
-  private final int serverAddress;
+  private final Relays relays;
   private int deliveryCount;
 
-  Forwarder(EventLoop loop, ShardRouter router, int responseAddress, int serverAddress) {
+  Forwarder(EventLoop loop, ShardRouter router, int responseAddress, Relays relays) {
     this.loop = loop;
     this.router = router;
     this.rpcClient = new RpcClient(loop, responseAddress);
-    this.serverAddress = serverAddress;
+    this.relays = relays;
   }
 
   /**
@@ -93,25 +92,26 @@ final class Forwarder {
     }
 
     void poll() {
-      ShardRouter.Availability availability = router.getAvailability(shard);
-      if (availability == ShardRouter.Availability.UNAVAILABLE || loop.nowMs() >= deadlineMs) {
+      Relays.Route route = relays.findRoute(shard);
+      boolean isUnavailable =
+          route == null && router.getAvailability(shard) == ShardRouter.Availability.UNAVAILABLE;
+      if (isUnavailable || loop.nowMs() >= deadlineMs) {
         Status status = sendCount > 0 && request.canDecide() ? Status.UNKNOWN : Status.RETRY;
         answer(
             CoordinatorReply.ofError(
                 status, ErrorCode.UNAVAILABLE, "no leader of shard " + shard + " answered"));
         return;
       }
-      long term = router.getLeaderTerm(Endpoint.COORDINATOR, shard);
-      if (availability == ShardRouter.Availability.AVAILABLE
-          && (term != sentInTerm || loop.nowMs() >= resendAtMs)) {
-        send(term);
+      if (route != null && (route.term() != sentInTerm || loop.nowMs() >= resendAtMs)) {
+        send(route);
       }
       timer =
           loop.schedule(
               POLL_INTERVAL_MS * (1L + deliveryCount / MAX_POLLS_PER_INTERVAL), this::poll);
     }
 
-    private void send(long term) {
+    private void send(Relays.Route route) {
+      long term = route.term();
       int sendNumber = ++sendCount;
       resendDelayMs =
           term == sentInTerm
@@ -125,8 +125,8 @@ final class Forwarder {
               ? request
               : request.withTimeoutMs((int) Math.max(1, deadlineMs - GRACE_MS - loop.nowMs()));
       rpcClient.call(
-          router.getLeaderNodeId(Endpoint.COORDINATOR, shard),
-          serverAddress,
+          route.nodeId(),
+          route.address(),
           writer -> copy.encode(writer.writeVarint(shard.index())),
           deadlineMs - loop.nowMs(),
           response -> {

@@ -23,10 +23,12 @@ final class Dispatcher {
   static final class Route {
     final SystemEventLoop loop;
     final MessageHandler handler;
+    final Inbox inbox;
 
     private Route(SystemEventLoop loop, MessageHandler handler) {
       this.loop = loop;
       this.handler = handler;
+      this.inbox = loop.getInbox(handler);
     }
   }
 
@@ -65,7 +67,7 @@ final class Dispatcher {
       }
       Route route = findRoute(address);
       if (route == null
-          || !route.loop.getInbox().offer(senderNodeId, address, batch.array(), offset, length)) {
+          || !route.inbox.offer(senderNodeId, address, batch.array(), offset, length)) {
         dropCounter.increment();
       } else if (!receivers.contains(route.loop)) {
         receivers.add(route.loop);
@@ -78,7 +80,7 @@ final class Dispatcher {
   /** Moves a complete large message to its inbox, without copying it. */
   void dispatchLarge(int senderNodeId, Fragments message) {
     Route route = findRoute(message.address);
-    if (route != null && route.loop.getInbox().offer(senderNodeId, message)) {
+    if (route != null && route.inbox.offer(senderNodeId, message)) {
       route.loop.wakeUp();
     } else {
       dropCounter.increment();

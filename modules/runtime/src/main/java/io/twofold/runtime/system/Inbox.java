@@ -5,10 +5,12 @@ import io.twofold.runtime.ByteWriter;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that await one loop. Any thread adds to it, and the loop takes them all at once. */
+/** The messages that await one loop. Any thread adds to it, and the loop takes them in batches. */
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
+  private static final int MESSAGES_PER_CLOCK_READ = 64;
+  private static final ByteReader EMPTY_BATCH = new ByteReader(new byte[0]);
 
   /** Receives the messages of a drain. */
   interface Receiver {
@@ -21,6 +23,11 @@ final class Inbox {
   private ByteWriter filling = new ByteWriter();
   private ByteWriter draining = new ByteWriter();
   private volatile boolean isEmpty = true;
+
+  /** The part of {@link #draining} that the loop has not handled yet. */
+  private ByteReader batch = EMPTY_BATCH;
+
+  private @Nullable LargeMessage drainingLarge;
 
   /** Adds a message, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
@@ -44,34 +51,48 @@ final class Inbox {
     return true;
   }
 
+  /** Called by the loop. */
   boolean isEmpty() {
-    return isEmpty;
+    return isEmpty && !batch.hasRemaining();
   }
 
-  /** Passes every waiting small message, and one large one, to {@code receiver}. */
-  void drainTo(Receiver receiver) {
-    LargeMessage large = swapBuffers();
-    ByteReader batch = new ByteReader(draining.array(), 0, draining.size());
-    while (batch.hasRemaining()) {
+  /**
+   * Passes the waiting small messages, and then one large one, to {@code receiver}. At {@code
+   * deadlineNs} it leaves the rest for the next call.
+   */
+  void drainTo(Receiver receiver, long deadlineNs) {
+    if (isEmpty()) {
+      return;
+    }
+    if (!batch.hasRemaining()) {
+      swapBuffers();
+    }
+    for (int count = 1; batch.hasRemaining(); count++) {
+      if (count % MESSAGES_PER_CLOCK_READ == 0 && LoopThread.readClockNs() >= deadlineNs) {
+        return;
+      }
       int senderNodeId = batch.readInt();
       int address = batch.readInt();
       int length = batch.readInt();
       receiver.onMessage(
           senderNodeId, address, new ByteReader(batch.array(), batch.skip(length), length));
     }
+    batch = EMPTY_BATCH;
     draining = clearBuffer(draining);
+    LargeMessage large = drainingLarge;
     if (large != null) {
+      drainingLarge = null;
       receiver.onMessage(large.senderNodeId, large.address, large.payload);
     }
   }
 
-  /** Also takes the next large message. */
-  private synchronized @Nullable LargeMessage swapBuffers() {
+  private synchronized void swapBuffers() {
     ByteWriter full = filling;
     filling = draining;
     draining = full;
-    isEmpty = largeMessages.size() <= 1;
-    return largeMessages.poll();
+    batch = new ByteReader(full.array(), 0, full.size());
+    drainingLarge = largeMessages.poll();
+    isEmpty = largeMessages.isEmpty();
   }
 
   /** Returns an empty buffer: {@code buffer} itself, unless a burst has made it large. */

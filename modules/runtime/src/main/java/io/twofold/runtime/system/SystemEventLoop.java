@@ -9,6 +9,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
+import io.twofold.runtime.UrgentHandler;
 import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -29,12 +30,16 @@ import org.jspecify.annotations.Nullable;
 final class SystemEventLoop implements EventLoop {
   private static final long NS_PER_MS = 1_000_000;
 
+  /** A backlog is handled in slices, so that heartbeats and the first replies leave meanwhile. */
+  private static final long MESSAGE_SLICE_NS = 10 * NS_PER_MS;
+
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private final int nodeId;
   private final Dispatcher dispatcher;
   private final Outbox outbox;
   private final Timer longIterationTimer;
+  private final Inbox urgentInbox = new Inbox();
   private final Inbox inbox = new Inbox();
   private final Inbox.Receiver receiver = this::deliver;
   // Each producer bounds its own tasks by admission control; refusing one would lose a callback.
@@ -111,8 +116,8 @@ final class SystemEventLoop implements EventLoop {
     return dispatcher.register(address, this, handler);
   }
 
-  Inbox getInbox() {
-    return inbox;
+  Inbox getInbox(MessageHandler handler) {
+    return handler instanceof UrgentHandler ? urgentInbox : inbox;
   }
 
   /** Returns the time spent in iterations. Thread-safe. */
@@ -140,7 +145,11 @@ final class SystemEventLoop implements EventLoop {
 
   /** Returns the time of the next iteration, or 0 if it is due. Called by the owner. */
   long findNextWorkNs() {
-    boolean isDue = !tasks.isEmpty() || !inbox.isEmpty() || !isOwnedBy(requireNonNull(nextOwner));
+    boolean isDue =
+        !tasks.isEmpty()
+            || !urgentInbox.isEmpty()
+            || !inbox.isEmpty()
+            || !isOwnedBy(requireNonNull(nextOwner));
     return isDue ? 0 : timers.findNextTickMs() * NS_PER_MS;
   }
 
@@ -172,7 +181,8 @@ final class SystemEventLoop implements EventLoop {
     for (int i = 0; i < taskCount; i++) {
       tasks.remove().run();
     }
-    inbox.drainTo(receiver);
+    urgentInbox.drainTo(receiver, Long.MAX_VALUE);
+    inbox.drainTo(receiver, LoopThread.readClockNs() + MESSAGE_SLICE_NS);
     timers.advanceTo(nowMs);
     for (Runnable task = iterationEndTasks.poll(); task != null; task = iterationEndTasks.poll()) {
       task.run();

@@ -225,7 +225,7 @@ class SystemRuntimeTest {
     }
 
     List<Integer> lengths = new ArrayList<>();
-    inbox.drainTo((_, _, reader) -> lengths.add(reader.remaining()));
+    inbox.drainTo((_, _, reader) -> lengths.add(reader.remaining()), Long.MAX_VALUE);
     assertThat(acceptedCount).isBetween(15, 19);
     assertThat(lengths).hasSize(acceptedCount).containsOnly(payload.length);
     assertThat(inbox.offer(1, ADDRESS, payload, 0, payload.length)).isTrue();

@@ -37,7 +37,9 @@ class ModuleBoundariesTest {
           document.store       | model runtime replication document.json
           transaction          | model runtime replication api
           rowstore             | model runtime replication transaction
-          document.participant | model runtime replication transaction document.json document.store
+          document.participant | model runtime replication transaction document.json document.store document.external
+          document.external    | model runtime replication document.json document.store
+          mongodb              | model runtime replication document.json document.store document.external
           postgres             | model runtime replication rowstore
           coordinator          | model runtime replication transaction
           api                  | model

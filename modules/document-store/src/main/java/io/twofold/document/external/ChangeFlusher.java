@@ -28,12 +28,12 @@ final class ChangeFlusher {
 
   private final ExternalDocumentStore store;
   private final DatabaseSession session;
-  private final ChangeLog changes;
+  private final UnflushedChanges changes;
   private final Set<ByteKey> flushingKeys = new HashSet<>();
   private Set<ByteKey> dueKeys = new LinkedHashSet<>();
   private long durableVersion;
 
-  ChangeFlusher(ExternalDocumentStore store, ChangeLog changes) {
+  ChangeFlusher(ExternalDocumentStore store, UnflushedChanges changes) {
     this.store = store;
     this.session = store.session;
     this.changes = changes;

@@ -40,9 +40,8 @@ import java.util.stream.Stream;
  * </ul>
  */
 final class DatabaseSession {
-  private static final int MAX_BATCH_COUNT = 1000;
+  private static final int MAX_BATCH_COUNT = 250;
   private static final int MAX_BATCH_BYTES = 4 << 20;
-  private static final int MAX_QUEUED_COUNT = 2 * MAX_BATCH_COUNT;
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
   private static final byte[] FENCE_KEY = {DocumentFormat.FENCE_KEYSPACE};
 
@@ -151,7 +150,7 @@ final class DatabaseSession {
   }
 
   boolean isCongested() {
-    return reads.size() + writes.size() > MAX_QUEUED_COUNT || log.isCongested();
+    return reads.size() + writes.size() > MAX_BATCH_COUNT || log.isCongested();
   }
 
   /** Returns when each change to a body that the database has not acknowledged was queued. */
@@ -160,6 +159,10 @@ final class DatabaseSession {
         .filter(queued -> queued.write.patch() != null)
         .mapToLong(QueuedWrite::queuedAtMs)
         .summaryStatistics();
+  }
+
+  boolean hasReadBacklog() {
+    return reads.size() > MAX_BATCH_COUNT;
   }
 
   long getFence() {

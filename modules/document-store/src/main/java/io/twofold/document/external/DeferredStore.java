@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class DeferredStore extends ExternalDocumentStore {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
 
-  private final ChangeLog changes;
+  private final UnflushedChanges changes;
   private final ChangeFlusher flusher;
 
   DeferredStore(
@@ -34,7 +34,7 @@ final class DeferredStore extends ExternalDocumentStore {
       Supplier<Catalog> catalog,
       BodyWorker worker) {
     super(log, database, catalog, worker);
-    changes = new ChangeLog(log);
+    changes = new UnflushedChanges(log);
     flusher = new ChangeFlusher(this, changes);
   }
 
@@ -144,7 +144,7 @@ final class DeferredStore extends ExternalDocumentStore {
 
   @Override
   public boolean isCongested() {
-    return changes.isFull() || log.isCongested();
+    return changes.isFull() || session.hasReadBacklog() || log.isCongested();
   }
 
   @Override

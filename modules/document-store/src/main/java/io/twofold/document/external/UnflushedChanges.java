@@ -20,11 +20,11 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /** Each document's changes that its database may lack, in memory and in the shard's log. */
-final class ChangeLog {
-  private static final int MAX_CHANGE_COUNT = 20_000;
+final class UnflushedChanges {
+  private static final int MAX_CHANGE_COUNT = 4_000;
   private static final long MAX_BYTES = 32 << 20;
 
-  private record Entry(long handle, long addedAtMs) {}
+  private record Entry(long handle, long addedAtMs, boolean hasPatch) {}
 
   private final EventLoop loop;
   private final TransientLog records;
@@ -32,7 +32,7 @@ final class ChangeLog {
   private final Map<Long, Entry> entriesByVersion = new HashMap<>();
   private long patchBytes;
 
-  ChangeLog(ReplicatedStore log) {
+  UnflushedChanges(ReplicatedStore log) {
     this.loop = log.loop();
     this.records = new TransientLog(log, DocumentFormat.UNFLUSHED_KEYSPACE);
   }
@@ -86,16 +86,16 @@ final class ChangeLog {
 
   /** Returns when each change to a body was added. */
   LongSummaryStatistics summarizeTimes() {
-    return changesByKey.values().stream()
-        .flatMap(List::stream)
-        .filter(change -> !change.patch().isEmpty())
-        .mapToLong(change -> requireNonNull(entriesByVersion.get(change.version())).addedAtMs)
+    return entriesByVersion.values().stream()
+        .filter(Entry::hasPatch)
+        .mapToLong(Entry::addedAtMs)
         .summaryStatistics();
   }
 
   private void index(Change change, long handle) {
     changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>(2)).add(change);
-    entriesByVersion.put(change.version(), new Entry(handle, loop.nowMs()));
+    entriesByVersion.put(
+        change.version(), new Entry(handle, loop.nowMs(), !change.patch().isEmpty()));
     patchBytes += Edit.estimateSize(change.patch());
   }
 

@@ -195,7 +195,8 @@ final class Attempt {
     }
     for (Enlistment enlistment : enlistments) {
       if (!enlistment.hasVoted) {
-        links.send(enlistment.participant, new ParticipantRequest.Abort(id));
+        links.send(
+            enlistment.participant, new ParticipantRequest.Release(id, enlistment.lockToken));
       }
     }
   }

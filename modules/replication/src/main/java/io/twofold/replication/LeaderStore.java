@@ -163,6 +163,7 @@ final class LeaderStore implements ReplicatedStore {
   public void preload(List<byte[]> keys) {
     if (!closed) {
       localStore.preload(keys);
+      unappliedWrites.preload(keys);
     }
   }
 

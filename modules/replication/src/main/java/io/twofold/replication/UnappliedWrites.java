@@ -2,11 +2,13 @@ package io.twofold.replication;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.runtime.Preloading;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,9 @@ final class UnappliedWrites {
   private long firstPosition = 1;
   private long nextPosition = 1;
   private long removedBatchNumber;
+
+  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the reads.
+  private long preloadChecksum;
 
   /** Hides the writes before {@code position}. */
   private record DeletedRange(long batchNumber, long position, KeyRange range) {}
@@ -111,6 +116,17 @@ final class UnappliedWrites {
     if (firstPosition == nextPosition && ring.getCapacity() > MAX_IDLE_CAPACITY) {
       ring = new Ring(MIN_CAPACITY);
     }
+  }
+
+  /** Reads the buckets of {@code keys}, for {@link Preloading}. */
+  void preload(List<byte[]> keys) {
+    int[] indexes = new int[keys.size()];
+    Arrays.setAll(indexes, i -> ring.getIndex(Key.of(keys.get(i)).hashCode()));
+    long checksum = 0;
+    for (int index : indexes) {
+      checksum += ring.newestPositions[index];
+    }
+    preloadChecksum = checksum;
   }
 
   /** Contributes this layer to a lookup, whose key must span its whole array. */

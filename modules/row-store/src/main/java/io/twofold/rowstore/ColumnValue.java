@@ -12,6 +12,14 @@ record ColumnValue(int index, Value value) implements Message {
     return new ColumnValue(reader.readVarintAsInt(), ValueCodec.decode(reader));
   }
 
+  static ColumnValue[] decodeArray(ByteReader reader) {
+    ColumnValue[] values = new ColumnValue[reader.readVarintAsInt()];
+    for (int index = 0; index < values.length; index++) {
+      values[index] = decode(reader);
+    }
+    return values;
+  }
+
   @Override
   public void encode(ByteWriter writer) {
     ValueCodec.encode(value, writer.writeVarint(index));

@@ -147,6 +147,6 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
             "cannot add to column " + column.name() + " of type " + column.type().getLabel());
       }
     }
-    return new RowCommand.Add(key, bound);
+    return new RowCommand.Add(key, bound.toArray(new ColumnValue[0]));
   }
 }

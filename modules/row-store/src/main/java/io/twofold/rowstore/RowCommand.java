@@ -56,7 +56,7 @@ sealed interface RowCommand extends Message {
     }
   }
 
-  record Add(byte[] key, List<ColumnValue> deltas) implements RowCommand {
+  record Add(byte[] key, ColumnValue[] deltas) implements RowCommand {
     /** Returns escrow unless a delta is floating-point, because those do not commute (R10). */
     @Override
     public LockMode getLockMode() {
@@ -70,7 +70,10 @@ sealed interface RowCommand extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(2).writeBytes(key).writeList(deltas, ColumnValue::encode);
+      writer.writeByte(2).writeBytes(key).writeVarint(deltas.length);
+      for (ColumnValue delta : deltas) {
+        delta.encode(writer);
+      }
     }
   }
 
@@ -155,7 +158,7 @@ sealed interface RowCommand extends Message {
       case 0 -> new Get(key, reader.readBoolean(), reader.readVarintAsInt());
       case 1 ->
           new Write(key, reader.readEnum(WriteKind.VALUES), reader.readList(ColumnValue::decode));
-      case 2 -> new Add(key, reader.readList(ColumnValue::decode));
+      case 2 -> new Add(key, ColumnValue.decodeArray(reader));
       case 3 -> new Delete(key);
       case 4 ->
           new Check(

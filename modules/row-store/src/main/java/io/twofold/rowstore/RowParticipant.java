@@ -203,17 +203,25 @@ final class RowParticipant implements Participant<RowAttempt> {
   }
 
   @Override
+  public long guessLockToken(byte[] voteToken) {
+    return LockToken.decode(new ByteReader(voteToken));
+  }
+
+  @Override
   public void preloadValues(List<Command> commands) {
     List<byte[]> keys = new ArrayList<>(commands.size());
     for (Command command : commands) {
       keys.add(RowCommand.decodeKey(command.bytes()));
     }
     store.preload(keys);
+    getLockTable().preload(keys);
   }
 
   @Override
   public int preload(RowAttempt attempt) {
-    return attempt.getHolds().isEmpty() ? 0 : PendingWrite.preload(attempt.getHolds().getLast());
+    return attempt.getHolds().isEmpty()
+        ? 0
+        : PendingWrite.preload(attempt.getHolds().getLast()) + (int) attempt.prepareHandle;
   }
 
   @Override

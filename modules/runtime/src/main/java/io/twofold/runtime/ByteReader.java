@@ -3,7 +3,6 @@ package io.twofold.runtime;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -46,16 +45,23 @@ public final class ByteReader {
   /** Consumes {@code byteCount} bytes and returns the offset of the first. */
   public int skip(int byteCount) {
     if (byteCount < 0 || byteCount > limit - position) {
-      throw new DecodingException("expected " + byteCount + " bytes, found " + remaining());
+      throw createUnderflowException(byteCount);
     }
     int start = position;
     position += byteCount;
     return start;
   }
 
+  private DecodingException createUnderflowException(int byteCount) {
+    return new DecodingException("expected " + byteCount + " bytes, found " + remaining());
+  }
+
   /** Reads an unsigned byte. */
   public int readByte() {
-    return buffer[skip(1)] & 0xFF;
+    if (position >= limit) {
+      throw createUnderflowException(1);
+    }
+    return buffer[position++] & 0xFF;
   }
 
   public boolean readBoolean() {
@@ -79,8 +85,13 @@ public final class ByteReader {
   }
 
   public long readVarint() {
-    long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+    int first = readByte();
+    return first < 0x80 ? first : readLongVarint(first);
+  }
+
+  private long readLongVarint(int firstByte) {
+    long value = firstByte & 0x7F;
+    for (int shift = 7; shift < Long.SIZE; shift += 7) {
       int next = readByte();
       value |= (next & 0x7FL) << shift;
       if (next < 0x80) {
@@ -106,7 +117,9 @@ public final class ByteReader {
 
   public byte[] readRaw(int length) {
     int start = skip(length);
-    return Arrays.copyOfRange(buffer, start, start + length);
+    byte[] bytes = new byte[length];
+    System.arraycopy(buffer, start, bytes, 0, length);
+    return bytes;
   }
 
   public byte[] readBytes() {

@@ -86,12 +86,14 @@ public final class ByteWriter {
   /** Writes an unsigned LEB128 integer. */
   public ByteWriter writeVarint(long value) {
     reserve(10);
+    byte[] bytes = buffer;
+    int end = size;
     long rest = value;
-    while ((rest & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (rest | 0x80);
-      rest >>>= 7;
+    for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
+      bytes[end++] = (byte) (rest | 0x80);
     }
-    buffer[size++] = (byte) rest;
+    bytes[end] = (byte) rest;
+    size = end + 1;
     return this;
   }
 
@@ -146,7 +148,11 @@ public final class ByteWriter {
 
   private void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
-      buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+      grow(byteCount);
     }
+  }
+
+  private void grow(int byteCount) {
+    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
   }
 }

@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * loop that only reads the items lets the processor overlap them (journal/data-path.md).
  */
 public final class Preloading<T> {
-  /** The items of a group fit the first-level cache, with what handling them allocates. */
-  public static final int GROUP_SIZE = 32;
+  /** The items of a group fit the CPU cache, with what handling them allocates. */
+  public static final int GROUP_SIZE = 64;
 
   private final ToIntFunction<List<T>> preloader;
   private final Consumer<T> handler;

@@ -31,6 +31,10 @@ public final class SequenceRing<T> {
     this.nextNumber = firstNumber;
   }
 
+  public int size() {
+    return size;
+  }
+
   public boolean isEmpty() {
     return firstNumber == nextNumber;
   }

@@ -29,8 +29,8 @@ public abstract class Attempt extends LockOwner {
   long nextInquiryTimeMs;
   long lockToken;
 
-  /** Its number in the queue of inquiries. */
-  long inquiryNumber;
+  /** Its number in the {@link AttemptTable}. */
+  long number;
 
   /** The number of the latest request, or -1 before the first. */
   int requestNumber = -1;

@@ -27,18 +27,27 @@ final class AttemptTable<A extends Attempt> {
   private static final long SWEEP_INTERVAL_MS = 25;
   private static final long INQUIRY_INTERVAL_MS = 250;
 
-  /** Sparse, because following a collision chain costs a cache miss for each attempt in it. */
-  private static final float LOAD_FACTOR = 0.25f;
-
   private final EventLoop loop;
   private final ShardId shard;
   private final ShardRouter router;
   private final Counter inquiryCounter;
 
-  private final Map<AttemptId, A> attempts = new HashMap<>(16, LOAD_FACTOR);
+  /** In the order of their next inquiries. An attempt's first number is its lock token. */
+  private final SequenceRing<A> attempts;
 
-  /** The same attempts, in the order of their next inquiries. */
-  private final SequenceRing<A> inquiryQueue = new SequenceRing<>(0);
+  /**
+   * The attempts with numbers below {@link #firstUnindexedNumber}. Most requests name a new attempt
+   * or carry its lock token, so most attempts end before anything looks for an id.
+   */
+  private final Map<AttemptId, A> attemptsById = new HashMap<>();
+
+  private long firstUnindexedNumber;
+
+  /**
+   * For each coordinator shard, the highest sequence number that was added of its highest known
+   * term.
+   */
+  private final long[] highestSequences;
 
   /** Prepared attempts of replaced coordinators. They block others, so every sweep inquires. */
   private final Set<A> inDoubtAttempts = new LinkedHashSet<>();
@@ -49,16 +58,47 @@ final class AttemptTable<A extends Attempt> {
   private boolean hasNewCoordinatorTerm;
   private boolean isSweepScheduled;
 
-  AttemptTable(EventLoop loop, ShardId shard, ClusterContext context) {
+  AttemptTable(EventLoop loop, ShardId shard, long hostTerm, ClusterContext context) {
     this.loop = loop;
     this.shard = shard;
     this.router = context.router();
     this.inquiryCounter = context.meters().counter("twofold.participant.inquiries");
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
+    this.highestSequences = new long[coordinatorTerms.length];
+    this.firstUnindexedNumber = LockToken.getFirst(hostTerm);
+    this.attempts = new SequenceRing<>(firstUnindexedNumber);
   }
 
   @Nullable A find(AttemptId id) {
-    return attempts.get(id);
+    int coordinator = id.coordinatorShard();
+    if (id.term() == coordinatorTerms[coordinator]
+        && id.sequence() > highestSequences[coordinator]) {
+      return null;
+    }
+    indexAttempts();
+    return attemptsById.get(id);
+  }
+
+  /** Like {@link #find(AttemptId)}, but faster if the attempt has {@code lockToken}. */
+  @Nullable A find(AttemptId id, long lockToken) {
+    A attempt = guess(lockToken);
+    return attempt != null && attempt.getId().equals(id) ? attempt : find(id);
+  }
+
+  /** Returns the attempt that probably has {@code lockToken}, or null. */
+  @Nullable A guess(long lockToken) {
+    return attempts.find(lockToken);
+  }
+
+  private void indexAttempts() {
+    firstUnindexedNumber += Math.max(0, attempts.getFirstNumber() - firstUnindexedNumber);
+    for (; firstUnindexedNumber != attempts.getNextNumber(); firstUnindexedNumber++) {
+      A attempt = attempts.find(firstUnindexedNumber);
+      if (attempt != null) {
+        A previous = attemptsById.put(attempt.getId(), attempt);
+        Invariants.check(previous == null || previous.equals(attempt), "an attempt is added once");
+      }
+    }
   }
 
   int size() {
@@ -66,25 +106,29 @@ final class AttemptTable<A extends Attempt> {
   }
 
   Collection<A> getAll() {
-    return inquiryQueue.asCollection();
+    return attempts.asCollection();
   }
 
+  /** Adds an attempt and gives it its lock token. */
   void add(A attempt) {
     attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    Invariants.check(attempts.put(attempt.getId(), attempt) == null, "an attempt is added once");
-    attempt.inquiryNumber = inquiryQueue.add(attempt);
+    observeSequence(attempt.getId());
+    attempt.number = attempts.add(attempt);
+    attempt.lockToken = attempt.number;
     scheduleSweep();
   }
 
   void remove(Attempt attempt) {
-    Invariants.check(attempts.remove(attempt.getId(), attempt), "an attempt is removed once");
-    inquiryQueue.remove(attempt.inquiryNumber);
+    Invariants.check(attempt.equals(attempts.remove(attempt.number)), "an attempt is removed once");
+    if (attempt.number - firstUnindexedNumber < 0) {
+      attemptsById.remove(attempt.getId());
+    }
   }
 
   void postponeInquiry(A attempt) {
     attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    inquiryQueue.remove(attempt.inquiryNumber);
-    attempt.inquiryNumber = inquiryQueue.add(attempt);
+    remove(attempt);
+    attempt.number = attempts.add(attempt);
   }
 
   /** Asks at once about an attempt that another instance prepared. */
@@ -110,9 +154,18 @@ final class AttemptTable<A extends Attempt> {
     }
   }
 
+  private void observeSequence(AttemptId id) {
+    int coordinator = id.coordinatorShard();
+    if (id.term() == coordinatorTerms[coordinator]) {
+      highestSequences[coordinator] = Math.max(highestSequences[coordinator], id.sequence());
+    }
+  }
+
   private void observeTerm(int coordinatorShard, long term) {
     if (term > coordinatorTerms[coordinatorShard]) {
       coordinatorTerms[coordinatorShard] = term;
+      highestSequences[coordinatorShard] = 0;
+      getAll().forEach(attempt -> observeSequence(attempt.getId()));
       hasNewCoordinatorTerm = true;
     }
   }
@@ -145,8 +198,8 @@ final class AttemptTable<A extends Attempt> {
     }
     inDoubtAttempts.removeIf(attempt -> !attempt.isActive());
     inDoubtAttempts.forEach(this::inquire);
-    while (!attempts.isEmpty() && inquiryQueue.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
-      onLingering(inquiryQueue.getFirst());
+    while (!attempts.isEmpty() && attempts.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
+      onLingering(attempts.getFirst());
     }
     if (!attempts.isEmpty()) {
       scheduleSweep();

@@ -76,7 +76,14 @@ public interface Participant<A extends Attempt> {
   /** Discards the attempt's writes and its prepare, if any, and calls {@link Attempt#end}. */
   void abort(A attempt);
 
-  /** Loads into the CPU cache the stored values that {@code commands} are about to read. */
+  /**
+   * Returns the lock token of the attempt that probably cast a vote, which speeds up its lookup.
+   */
+  default long guessLockToken(byte[] voteToken) {
+    return LockToken.NONE;
+  }
+
+  /** Loads into the CPU cache the locks and values that {@code commands} are about to use. */
   default void preloadValues(List<Command> commands) {}
 
   /** Reads what the commit of {@code attempt} is about to use, for {@link Preloading}. */

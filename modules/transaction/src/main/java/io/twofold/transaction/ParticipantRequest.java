@@ -114,9 +114,18 @@ public sealed interface ParticipantRequest extends Message {
     }
   }
 
+  /** Ends a committed attempt on a participant that gave no vote. It is not answered. */
+  record Release(AttemptId attempt, long lockToken) implements ParticipantRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      attempt.encode(writer.writeByte(4));
+      LockToken.encode(lockToken, writer);
+    }
+  }
+
   /**
-   * Discards the attempt's writes and releases its locks. It also ends a committed attempt on a
-   * participant that gave no vote. It is not answered; a participant that misses it inquires.
+   * Discards the attempt's writes and releases its locks. It is not answered; a participant that
+   * misses it inquires.
    */
   record Abort(AttemptId attempt) implements ParticipantRequest {
     @Override
@@ -135,6 +144,7 @@ public sealed interface ParticipantRequest extends Message {
               attempt, reader.readVarintAsInt(), LockToken.decode(reader), reader.readBoolean());
       case 2 -> new Commit(attempt, reader.readBytes(), reader.readLong());
       case 3 -> new Abort(attempt);
+      case 4 -> new Release(attempt, LockToken.decode(reader));
       default -> throw new DecodingException("unknown participant request type " + type);
     };
   }

@@ -55,7 +55,6 @@ public final class ParticipantServer<A extends Attempt> {
   private final CommitAcknowledger acknowledger;
   private final PreparedAttemptGauge preparedGauge;
   private final Counter refusalCounter;
-  private long nextLockToken;
 
   /**
    * Creates a server that is idle until {@link #start}.
@@ -73,7 +72,7 @@ public final class ParticipantServer<A extends Attempt> {
       Participant<A> participant) {
     this.loop = loop;
     this.shard = shard;
-    this.nextLockToken = LockToken.getFirst(hostTerm);
+
     this.context = context;
     this.participant = participant;
     MeterRegistry meters = context.meters();
@@ -87,7 +86,7 @@ public final class ParticipantServer<A extends Attempt> {
             participant::describeKey);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.maxAttemptCount = context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT);
-    this.attempts = new AttemptTable<>(loop, shard, context);
+    this.attempts = new AttemptTable<>(loop, shard, hostTerm, context);
     this.memory = new AttemptMemory(loop, shard, context.budgets().participants());
     this.acknowledger = new CommitAcknowledger(loop, shard, context.shardCounts().coordinator());
     this.preparedGauge = new PreparedAttemptGauge(meters, shard);
@@ -178,13 +177,15 @@ public final class ParticipantServer<A extends Attempt> {
       case Execute execute -> onExecute(senderNodeId, execute);
       case Confirm confirm -> onConfirm(senderNodeId, confirm);
       case Commit commit -> onCommit(senderNodeId, commit);
+      case ParticipantRequest.Release release ->
+          abortAttempt(attempts.find(release.attempt(), release.lockToken()));
       case Abort abort -> abortAttempt(attempts.find(abort.attempt()));
     }
   }
 
   private void onExecute(int senderNodeId, Execute request) {
     AttemptId id = request.attempt();
-    A known = attempts.find(id);
+    A known = attempts.find(id, request.lockToken());
     if (known != null && handleRepeatedRequest(known, senderNodeId, request.requestNumber())) {
       return;
     }
@@ -234,7 +235,7 @@ public final class ParticipantServer<A extends Attempt> {
 
   private void onConfirm(int senderNodeId, Confirm request) {
     AttemptId id = request.attempt();
-    A attempt = attempts.find(id);
+    A attempt = attempts.find(id, request.lockToken());
     if (attempt != null && handleRepeatedRequest(attempt, senderNodeId, request.requestNumber())) {
       return;
     }
@@ -260,7 +261,7 @@ public final class ParticipantServer<A extends Attempt> {
 
   private void onCommit(int senderNodeId, Commit request) {
     AttemptId id = request.attempt();
-    A known = attempts.find(id);
+    A known = attempts.find(id, participant.guessLockToken(request.voteToken()));
     A attempt = known != null ? known : addAttempt(id);
     if (beginEnding(attempt)) {
       participant.commit(
@@ -313,7 +314,7 @@ public final class ParticipantServer<A extends Attempt> {
     A attempt = participant.createAttempt();
     attempt.attach(this, id);
     attempt.arrivalTimeMs = loop.nowMs();
-    attempt.lockToken = nextLockToken++;
+
     attempts.add(attempt);
     return attempt;
   }

@@ -19,7 +19,11 @@ final class RequestPreloader<A extends Attempt> {
     List<A> committing = new ArrayList<>(requests.size());
     for (ParticipantRequest request : requests) {
       if (request instanceof ParticipantRequest.Commit commit) {
-        A attempt = attempts.find(commit.attempt());
+        long lockToken = participant.guessLockToken(commit.voteToken());
+        A attempt =
+            lockToken == LockToken.NONE
+                ? attempts.find(commit.attempt())
+                : attempts.guess(lockToken);
         if (attempt != null) {
           committing.add(attempt);
         }
@@ -30,7 +34,7 @@ final class RequestPreloader<A extends Attempt> {
     }
     int checksum = 0;
     for (A attempt : committing) {
-      checksum += attempt.preloadLastHold();
+      checksum += attempt.getId().coordinatorShard() + attempt.preloadLastHold();
     }
     for (A attempt : committing) {
       checksum += participant.preload(attempt);

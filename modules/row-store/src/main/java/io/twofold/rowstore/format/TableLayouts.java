@@ -1,6 +1,7 @@
 package io.twofold.rowstore.format;
 
 import io.twofold.model.Catalog;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -8,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** A cache of the {@link TableLayout}s of the most recently used catalog. Thread-safe. */
 public final class TableLayouts {
   private record Snapshot(
-      Catalog catalog, Map<String, TableLayout> byName, Map<Integer, TableLayout> byId) {}
+      Catalog catalog, Map<String, TableLayout> byName, Int2ObjectOpenHashMap<TableLayout> byId) {}
 
-  private volatile Snapshot snapshot = new Snapshot(Catalog.EMPTY, Map.of(), Map.of());
+  private volatile Snapshot snapshot =
+      new Snapshot(Catalog.EMPTY, Map.of(), new Int2ObjectOpenHashMap<>());
 
   /** Returns a table's layout, or throws an INVALID {@link TwofoldException}. */
   public TableLayout getLayout(Catalog catalog, String tableName) {
@@ -27,7 +29,7 @@ public final class TableLayouts {
   private Snapshot getSnapshot(Catalog catalog) {
     Snapshot current = snapshot;
     if (current.catalog != catalog) {
-      current = new Snapshot(catalog, new HashMap<>(), new HashMap<>());
+      current = new Snapshot(catalog, new HashMap<>(), new Int2ObjectOpenHashMap<>());
       for (Catalog.Table table : catalog.tables().values()) {
         TableLayout layout = new TableLayout(table);
         current.byName.put(layout.getName(), layout);

@@ -9,6 +9,10 @@ import org.jspecify.annotations.Nullable;
 /** The holders and waiters of one key. It exists only while it has any. */
 public final class Lock {
   final ByteKey key;
+  final int hash;
+
+  /** The next lock in the same bucket of the {@link LockIndex}. */
+  @Nullable Lock nextInBucket;
 
   /** The mode of every holder. It has no meaning while there is none. */
   LockMode mode = LockMode.SHARED;
@@ -24,6 +28,7 @@ public final class Lock {
 
   Lock(ByteKey key) {
     this.key = key;
+    this.hash = key.hashCode();
   }
 
   public ByteKey getKey() {

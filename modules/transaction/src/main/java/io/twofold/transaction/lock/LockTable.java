@@ -9,16 +9,16 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Preloading;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.TransactionSettings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LockTable {
   private static final long STALL_CHECK_INTERVAL_MS = 5;
-
-  /** Sparse, because following a collision chain costs a cache miss for each lock in it. */
-  private static final float LOAD_FACTOR = 0.25f;
 
   /** A queue this short is never refused for the sake of other keys. */
   private static final int MIN_QUEUE_LIMIT = 4;
@@ -54,7 +51,7 @@ public final class LockTable {
   private final int waiterBudget;
   private final long stallTimeoutMs;
   private final Counter waitCounter;
-  private final Map<ByteKey, Lock> locks = new HashMap<>(16, LOAD_FACTOR);
+  private final LockIndex locks = new LockIndex();
   private final Set<Lock> contendedLocks = new LinkedHashSet<>();
   private final FrequentKeys awaitedKeys = new FrequentKeys();
   private int waiterCount;
@@ -89,7 +86,7 @@ public final class LockTable {
    * @return the hold, or null if the request was queued or refused
    */
   public @Nullable Hold acquire(LockOwner owner, ByteKey key, LockMode mode, Runnable onGranted) {
-    Lock lock = locks.computeIfAbsent(key, Lock::new);
+    Lock lock = locks.findOrAdd(key);
     Hold hold = lock.isHeld() ? owner.findHold(lock) : null;
     if (hold != null) {
       return lock.mode.covers(mode) ? hold : upgrade(hold, onGranted);
@@ -144,9 +141,16 @@ public final class LockTable {
     }
   }
 
+  /** Reads what locking {@code keys} will use, for {@link Preloading}. */
+  public void preload(List<byte[]> keys) {
+    int[] hashes = new int[keys.size()];
+    Arrays.setAll(hashes, index -> new ByteKey(keys.get(index)).hashCode());
+    locks.preload(hashes);
+  }
+
   /** Returns whether a key has a holder or a waiter. */
   public boolean isLocked(ByteKey key) {
-    return locks.containsKey(key);
+    return locks.find(key) != null;
   }
 
   /** Returns the number of keys that have a holder or a waiter. */
@@ -318,7 +322,7 @@ public final class LockTable {
     WaitQueue queue = lock.queue;
     if (queue == null) {
       if (!lock.isHeld()) {
-        Invariants.check(locks.remove(lock.key, lock), "a key has one lock");
+        locks.remove(lock);
       }
     } else if (!queue.isDispatchScheduled) {
       queue.isDispatchScheduled = true;

@@ -68,7 +68,7 @@ final class LeadershipPolicy {
     if (status.leaderNodeId() != loop.nodeId()) {
       returnProgressMs = 0;
       takeOverFromImpairedLeader(status.leaderNodeId());
-    } else if (topology.isShortOfSpace() || topology.getLinks().isCutOff()) {
+    } else if (topology.isUnfitToLead() || topology.getLinks().isCutOff()) {
       tryHandOver(status);
     } else if (!isMoving) {
       returnLeadership(status);

@@ -30,7 +30,8 @@ final class ClusterTables {
         catalog_version int8 NOT NULL);
       CREATE TABLE twofold_internal.tables (
         founding_id text, table_id int4, name text NOT NULL, column_names text[] NOT NULL,
-        PRIMARY KEY (founding_id, table_id));
+        relation regclass NOT NULL, PRIMARY KEY (founding_id, table_id));
+      CREATE INDEX ON twofold_internal.tables (relation);
       CREATE TABLE twofold_internal.fences (
         founding_id text, shard int4, batch_number int8 NOT NULL, PRIMARY KEY (founding_id, shard))
         WITH (fillfactor = 10)
@@ -189,13 +190,13 @@ final class ClusterTables {
   private void recordTable(Catalog.Table table) throws SQLException {
     session.update(
         """
-        INSERT INTO twofold_internal.tables VALUES (?, ?, ?, ?)
+        INSERT INTO twofold_internal.tables VALUES (?, ?, ?, ?, to_regclass(?))
         ON CONFLICT (founding_id, table_id) DO UPDATE SET column_names = excluded.column_names
         """,
         foundingId,
         table.id(),
         table.schema().name(),
-        session.createArray("text", define(table).listColumnNames().toArray(String[]::new)));
+        session.createArray("text", define(table).listColumnNames().toArray(String[]::new)), qualifyName(table.schema().name()));
   }
 
   private List<StoredTable> queryTables() throws SQLException {

@@ -84,11 +84,11 @@ public final class PostgresDatabase implements RowDatabase {
             fences.add(result.fence());
           }
           if (fences.isEmpty()) {
-            fences.add(ShardFence.query(session, caller));
+            fences.add(ShardFence.query(session, caller, List.of()));
           }
           long lowestFence = Long.MAX_VALUE;
           for (ShardFence fence : fences) {
-            lowestFence = Math.min(lowestFence, requireCatalog(fence, caller));
+            lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller));
           }
           pool.release(session);
           return new Rows(lowestFence, rows);
@@ -107,11 +107,8 @@ public final class PostgresDatabase implements RowDatabase {
               new StringBuilder(
                   "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;"
                       + " SET LOCAL idle_in_transaction_session_timeout = 0");
-          for (Catalog.Table table : readTables) {
-            sql.append(
-                "; LOCK %s IN ACCESS SHARE MODE"
-                    .formatted(requireNonNull(tables.byId().get(table.id())).getQualifiedName()));
-          }
+          List<SqlTable> lockedTables = readTables.stream().map(table -> requireNonNull(tables.byId().get(table.id()))).toList();
+          lockedTables.forEach(table -> sql.append("; LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName())));
           session.begin();
           session.execute(sql.toString());
           return new SqlSnapshot(
@@ -119,7 +116,7 @@ public final class PostgresDatabase implements RowDatabase {
               pool,
               caller,
               tables.byId(),
-              requireCatalog(ShardFence.query(session, caller), caller));
+              requireOwnTables(ShardFence.query(session, caller, lockedTables), caller));
         });
   }
 
@@ -130,12 +127,12 @@ public final class PostgresDatabase implements RowDatabase {
         (session, tables) -> {
           session.begin();
           ShardFence.advance(session, caller, batch);
-          for (Map.Entry<SqlTable, List<Entry>> group :
-              groupByTable(tables, batch.rows(), Entry::key).entrySet()) {
+          Map<SqlTable, List<Entry>> groups = groupByTable(tables, batch.rows(), Entry::key);
+          for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             group.getKey().writeRows(session, group.getValue());
           }
           // Only now do the locks on the tables keep their columns from changing.
-          requireCatalog(ShardFence.query(session, caller), caller);
+          requireOwnTables(ShardFence.query(session, caller, groups.keySet()), caller);
           session.commit();
           pool.release(session);
           return batch;
@@ -206,7 +203,7 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     if (isPermanent(failure)) {
       // A missing table or column is no fault if a schema change has overtaken the caller.
-      requireCatalog(runOnNewSession(session -> ShardFence.query(session, caller)), caller);
+      requireOwnTables(runOnNewSession(session -> ShardFence.query(session, caller, List.of())), caller);
     } else {
       // A restart of the server has broken all sessions.
       pool.closeIdleSessions();
@@ -245,10 +242,13 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   /** Returns the fence's batch number, or throws if its tables are not those of the caller. */
-  private long requireCatalog(ShardFence fence, Caller caller) throws DatabaseException {
+  private long requireOwnTables(ShardFence fence, Caller caller) throws DatabaseException {
     if (fence.catalogVersion() != caller.catalog().version()) {
       knownTables = null;
       throw DatabaseException.ofCatalogMismatch(fence.catalogVersion(), caller.catalog().version());
+    }
+    if (fence.unguardedTable() != null) {
+      throw new DatabaseException("table %s was replaced, or its trigger twofold_guard is not ENABLE ALWAYS, so it may have lost committed rows".formatted(fence.unguardedTable()), null);
     }
     return fence.batchNumber();
   }

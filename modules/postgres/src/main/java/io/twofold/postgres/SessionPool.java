@@ -9,6 +9,8 @@ import java.util.concurrent.ConcurrentLinkedDeque;
  * callers' threads bound the sessions, and a call must fail at once while the server is down.
  */
 final class SessionPool {
+  private static final int MAX_IDLE_COUNT = 9;
+
   private final PostgresUrl url;
   private final Deque<SqlSession> idleSessions = new ConcurrentLinkedDeque<>();
 
@@ -23,7 +25,11 @@ final class SessionPool {
 
   /** Takes back a session that has no open transaction. */
   void release(SqlSession session) {
-    idleSessions.addFirst(session);
+    if (idleSessions.size() < MAX_IDLE_COUNT) {
+      idleSessions.addFirst(session);
+    } else {
+      session.close();
+    }
   }
 
   void closeIdleSessions() {

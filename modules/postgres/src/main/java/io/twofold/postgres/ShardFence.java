@@ -1,21 +1,32 @@
 package io.twofold.postgres;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Collection;
 import io.twofold.rowstore.external.RowDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
 
-/** A shard's fence and the version of its cluster's tables, as one statement sees them. */
-record ShardFence(long batchNumber, long catalogVersion) {
+/**
+ * A shard's fence and the state of its cluster's tables, as one statement sees them.
+ *
+ * @param unguardedTable one of the caller's tables that is no longer the relation that was recorded,
+ *     or has lost its guard. A {@code regclass} is dumped by name, so this tells the restore of one
+ *     table from that of the whole database.
+ */
+record ShardFence(long batchNumber, long catalogVersion, @Nullable String unguardedTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
   static final String QUERY =
       """
       SELECT
         coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = ? AND shard = ?), 0),
-        coalesce((SELECT catalog_version FROM twofold_internal.clusters WHERE founding_id = ?), -1)
+        coalesce((SELECT catalog_version FROM twofold_internal.clusters WHERE founding_id = ?), -1),
+        (SELECT min(used) FROM unnest(?::text[]) used WHERE (
+          SELECT (SELECT tgenabled FROM pg_trigger WHERE tgrelid = relation AND tgname = 'twofold_guard')
+          FROM twofold_internal.tables WHERE relation = to_regclass(used) LIMIT 1) IS DISTINCT FROM 'A')
       """;
 
-  static final int COLUMN_COUNT = 2;
+  static final int COLUMN_COUNT = 3;
 
   /** Also opens the guards of the cluster's tables to this transaction, and makes it durable. */
   private static final String ADVANCE =
@@ -33,16 +44,17 @@ record ShardFence(long batchNumber, long catalogVersion) {
       WHERE f.founding_id = ? AND f.shard = ? AND f.batch_number < ? AND a.usename = current_user
       """;
 
-  static List<Object> listParameters(RowDatabase.Caller caller) {
-    return List.of(caller.foundingId(), caller.shardIndex(), caller.foundingId());
+  static List<Object> listParameters(RowDatabase.Caller caller, Collection<SqlTable> tables) {
+    String[] tableNames = tables.stream().map(SqlTable::getQualifiedName).toArray(String[]::new);
+    return List.of(caller.foundingId(), caller.shardIndex(), caller.foundingId(), tableNames);
   }
 
   static ShardFence readFrom(ResultSet row) throws SQLException {
-    return new ShardFence(row.getLong(1), row.getLong(2));
+    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3));
   }
 
-  static ShardFence query(SqlSession session, RowDatabase.Caller caller) throws SQLException {
-    return session.query(QUERY, ShardFence::readFrom, listParameters(caller).toArray()).getFirst();
+  static ShardFence query(SqlSession session, RowDatabase.Caller caller, Collection<SqlTable> tables) throws SQLException {
+    return session.query(QUERY, ShardFence::readFrom, listParameters(caller, tables).toArray()).getFirst();
   }
 
   /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */

@@ -31,7 +31,7 @@ final class SqlTable {
   private static final int MAX_PAGE_KEY_COUNT = 16_384;
 
   /** Bounds the memory of one result, since such a row can have 1 MiB. */
-  private static final int VARIABLE_LENGTH_ROW_COUNT = 64;
+  private static final int VARIABLE_LENGTH_ROW_COUNT = 32;
 
   private final TableLayout layout;
   private final String name;
@@ -74,7 +74,7 @@ final class SqlTable {
       throws SQLException {
     List<List<Value>> storableKeys =
         keys.stream().map(this::decodeKey).filter(key -> findDefect(key) == null).toList();
-    List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller));
+    List<Object> parameters = new ArrayList<>(ShardFence.listParameters(caller, List.of(this)));
     addArrays(session, keyColumns, storableKeys, parameters);
     List<Entry> rows = new ArrayList<>(keys.size());
     List<ShardFence> fences =

@@ -224,6 +224,23 @@ class PostgresClusterTest extends TestServer {
         .contains("newer copy of this cluster");
   }
 
+  /** As {@code pg_restore --clean --table} does, this leaves the fences and recreates the guard. */
+  @Test
+  void tableThatWasRestoredAloneIsNotServed() {
+    String guard = runSql(url, "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'twofold_guard'").getFirst();
+    runSql(url, "CREATE TABLE older (LIKE depots INCLUDING ALL); DROP TABLE depots; ALTER TABLE older RENAME TO depots; " + guard + "; ALTER TABLE depots ENABLE ALWAYS TRIGGER twofold_guard");
+    cluster.restartNodes();
+
+    Reply reply = cluster.execute(List.of(new Operation.RowGet("depots", KEY, false)));
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().message()).contains("was replaced");
+
+    runSql(url, "DROP TRIGGER twofold_guard ON depots; INSERT INTO depots VALUES ('south')");
+    cluster.changeSchema(new SchemaChange.DropTable("depots"));
+    cluster.changeSchema(new SchemaChange.AttachTable("depots"));
+    assertThat(cluster.scanTable("depots")).hasSize(1);
+  }
+
   @Test
   void rejectedFlushIsReportedAndRepeated() {
     runSql(url, "ALTER TABLE depots ADD CONSTRAINT empty CHECK (stock = 0)");

@@ -27,7 +27,7 @@ public final class Host {
 
   private final SimulatedWorld world;
   private final NodeConfig config;
-  private final ExternalDatabases databases;
+  private ExternalDatabases databases;
   private final SimulatedNode machine;
   private MemoryStorageEngine engine = new MemoryStorageEngine();
   private ClusterConfig clusterConfig;
@@ -89,6 +89,11 @@ public final class Host {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Replaces the databases that the node connects to at its next start. */
+  public void setDatabases(ExternalDatabases newDatabases) {
+    databases = newDatabases;
   }
 
   /** Makes the node believe that its JIT compiler is busy. */

@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import java.util.Objects;
+import java.util.List;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +39,10 @@ final class PeerDirectory {
     return peer != null && intervalCount.get() - peer.interval < UNREACHABLE_AFTER_INTERVALS
         ? peer.heartbeat
         : null;
+  }
+
+  List<Heartbeat> listHeartbeatsExcept(int nodeId) {
+    return peers.keySet().stream().filter(peerId -> peerId != nodeId).map(this::findHeartbeat).filter(Objects::nonNull).toList();
   }
 
   boolean isReachable(int nodeId) {

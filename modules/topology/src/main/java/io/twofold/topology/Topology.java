@@ -66,6 +66,7 @@ public final class Topology {
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
+  private final DatabaseReachability databaseReachability = new DatabaseReachability();
   private final LinkMonitor links;
   private final Rebalancer rebalancer;
   private final VouchChannel vouchChannel;
@@ -267,8 +268,9 @@ public final class Topology {
     this.isShortOfSpace = isShortOfSpace;
   }
 
-  public boolean isShortOfSpace() {
-    return isShortOfSpace;
+  /** Returns whether this node's leaders refuse work that those of another node would accept. */
+  public boolean isUnfitToLead() {
+    return isShortOfSpace || databaseReachability.isCutOff();
   }
 
   public DatabaseMonitor getDatabaseMonitor() {
@@ -363,6 +365,7 @@ public final class Topology {
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
     links.onHeartbeatInterval();
+    databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports(), () -> peers.listHeartbeatsExcept(runtime.nodeId()));
     queueHeartbeat();
     identity.advanceLineage(metadata.state());
     maintainMetadataIfLeader();
@@ -383,7 +386,7 @@ public final class Topology {
             incarnation,
             loop.wallClockMs(),
             metadata.version(),
-            isStopping || isShortOfSpace,
+            isStopping || isUnfitToLead(),
             isWarmingUp,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()),

@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * Point reads go one batch at a time, so batches grow with the load.
  */
 final class DatabaseReads {
-  private static final int MAX_BATCH_KEY_COUNT = 256;
+  /** Bounds the memory of one result, since a row can have 1 MiB. */
+  private static final int MAX_BATCH_KEY_COUNT = 64;
+
   private static final int PROBE_INTERVAL_MS = 500;
   private static final int ANSWER_TIMEOUT_MS = 2_000;
   private static final int RETRY_DELAY_MS = 50;

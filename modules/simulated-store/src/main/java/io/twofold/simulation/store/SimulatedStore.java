@@ -1,5 +1,6 @@
 package io.twofold.simulation.store;
 
+import java.util.HashMap;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
@@ -28,6 +29,7 @@ public final class SimulatedStore implements ReplicatedStore {
   private final EventLoop loop;
   private final NavigableMap<ByteKey, byte[]> durable;
   private final NavigableMap<ByteKey, byte[]> visible;
+  private final Map<ByteKey, byte[]> cachedValues = new HashMap<>();
   private final ArrayDeque<Runnable> log = new ArrayDeque<>();
   private final long[] readCountsByKeyspace = new long[256];
   private boolean hasQuorum = true;
@@ -48,6 +50,10 @@ public final class SimulatedStore implements ReplicatedStore {
   /** From now on nothing becomes durable and no leadership check succeeds. */
   public void loseQuorum() {
     hasQuorum = false;
+  }
+
+  public void clearCache() {
+    cachedValues.clear();
   }
 
   public void setCongested(boolean isCongested) {
@@ -187,11 +193,13 @@ public final class SimulatedStore implements ReplicatedStore {
     return new ValueCache() {
       @Override
       public byte @Nullable [] find(byte[] key) {
-        return null;
+        return cachedValues.get(new ByteKey(key));
       }
 
       @Override
-      public void put(byte[] key, byte[] value) {}
+      public void put(byte[] key, byte[] value) {
+cachedValues.put(new ByteKey(key), value);
+}
     };
   }
 

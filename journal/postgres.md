@@ -1,0 +1,57 @@
+# Rows in PostgreSQL
+
+Users have their rows in PostgreSQL, with reports that read them. The goal was the same promises on ordinary tables, at 40,000 check-ins a second.
+All figures here are from a loaded 32-core machine with PostgreSQL 15.18, and guided the work only.
+
+## Native prepare, or a dirty set
+
+| Design | Check-ins a second | Server CPU for each |
+|---|--:|--:|
+| Three updates and `PREPARE TRANSACTION`, 400 depots | 7,575; 7,679 | 1,116; 1,100 µs |
+| The same on one depot | 178; 165 | 14 ms |
+| Locks and prepares in the shard, batched flushes | 40,000 as offered, p99 66 ms, in one run of 12 s | 39 µs |
+
+The first two rows are `pgbench` for 5 s with 128 clients, unprepared statements, 2,000,000 vehicles and a pause of 2 ms for the decision, and no Twofold at all.
+A native prepare holds the depot's row lock across two syncs and the decision, and has no escrow. Its one advantage is that other programs may keep writing.
+We did not build it. The last row is the whole product with the built-in document store; plain SQL then summed to the audit's 1,038,808 readings.
+In its profile the dirty set, the cache and the driver took 13 of the row nodes' 105 µs.
+
+We expected `MERGE` to beat `INSERT ... ON CONFLICT`, which locks each row first. For 250 random rows, in three alternating runs:
+
+| Statement | Server CPU, ms |
+|---|---|
+| `MERGE` | 4.7; 4.8; 4.8 |
+| `INSERT ... ON CONFLICT` | 5.0; 5.0; 4.3 |
+| `UPDATE ... FROM` | 5.1; 4.6; 3.4 |
+
+They do not differ. `MERGE` stayed because it also deletes, so a table needs one statement. With `fillfactor = 90`, 99% of the updates stayed in their page.
+
+## The fence has no term
+
+The first design had a fence of (lineage, term, batch), which a new leader claims. It leaves two cases open. A batch that is repeated under its number can carry
+other rows, so two states of the database share a fence. And a cluster that is put back to an older state holds elections until its term passes the fence's.
+
+So every try takes a new number, and the number is durable in the shard's log before it is sent. That costs nothing, since a flush waits for its rows to be durable anyway.
+Numbers are then unique across terms, and one rule remains: the database is intact if *cleared* ≤ fence ≤ *issued*. A stale leader's batch either lands
+before its successor's, with rows that are still dirty, or finds a higher fence. No number is issued while the fence is wrong, or an old cluster would catch up with it.
+A schema change flushes an empty batch, so that an attached table that nobody has written is covered too.
+
+A read whose fence is below the current one was to be repeated. A slow read would then never finish under load. Instead a write marks the pending read of its key.
+A scan copies the dirty rows of its range when it starts.
+
+The fence does not see `pg_restore --table`, or the restore of one schema. Each table is therefore recorded as a `regclass`, which a whole dump carries by name and a partial one leaves stale.
+
+## Smaller choices
+
+| Question | Choice | Rejected |
+|---|---|---|
+| How does a shard find its rows in a shared table? | It reads all keys from the index, and fetches its own rows. A backup of 2,000,000 rows on 16 shards took 41 core-seconds. | A shard column, which needs an index, shows in `SELECT *`, and makes attaching rewrite the table |
+| Which definitions does PostgreSQL accept? | Run the change and roll it back. Only what it accepts silently is checked by hand: long names, and rows that exceed a page. | A list of its limits |
+| Nanoseconds | The transaction aborts. | Rounding, after which the cache and the table disagree |
+| A connection pool | A stack of idle connections, since the worker threads bound them | A pool library, whose callers wait for a timeout while the server is down |
+| A paused leader holds the fence's row lock | Its successor terminates that session. | Waiting for the idle timeout alone |
+
+## Defects that tests found
+
+- A backup's views were opened on the replica's own store, beneath the external rows, and so the backup had no rows. The backup simulation found it once its seeds drew an external store.
+- Deleting a key that contains U+0000 passed the check of values, which saw only written rows. PostgreSQL rejected that flush for ever.

@@ -1,0 +1,78 @@
+package io.twofold.simulator.scripted;
+
+import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.simulation.CrashMode;
+import java.util.List;
+import io.twofold.model.SchemaChange;
+import org.junit.jupiter.params.provider.MethodSource;
+import io.twofold.model.Role;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.twofold.simulator.SimulatedRowDatabase;
+import io.twofold.node.ExternalDatabases;
+import io.twofold.model.Status;
+import org.junit.jupiter.api.BeforeEach;
+import io.twofold.model.ClusterStatus;
+import org.junit.jupiter.api.Test;
+import io.twofold.simulation.Interceptor;
+import static org.assertj.core.api.Assertions.assertThat;
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+
+/** Row shards on an external database, whose tables follow the catalog without waiting for them. */
+final class ExternalRowsTest extends ScriptedCluster {
+  @BeforeEach
+  void startExternalCluster() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+  }
+
+  static List<SchemaChange> listDrops() {
+    return List.of(new SchemaChange.DropTable(StoreKind.TABLE), new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listDrops")
+  void newLeaderCommitsAPreparedAddWhoseValueWasDropped(SchemaChange drop) {
+    Interceptor commits = network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
+    commit(first.increment(), second.increment());
+    world.runFor(300);
+    cluster.changeSchema(drop);
+    world.runFor(300);
+    restartNodes(Role.ROW);
+    assertThat(countPreparedAttempts(Role.ROW)).isOne();
+
+    commits.release();
+    cluster.waitUntil("the add is committed", 5_000, () -> countPreparedAttempts() == 0);
+  }
+
+  @Test
+  void nodeThatAloneCannotReachTheDatabaseHandsOverItsShards() {
+    cluster.waitUntilSettled();
+    Host host = getLeader(first.shard());
+    SimulatedRowDatabase unreachable = new SimulatedRowDatabase(world);
+    unreachable.failCalls(100);
+    host.setDatabases(new ExternalDatabases(List.of(unreachable), null));
+    host.machine().restart(CrashMode.PROCESS_KILL);
+    cluster.waitUntil("the node leads and fails", 10_000, () -> listDatabases().stream().anyMatch(database -> database.problem() != null));
+
+    world.runFor(4_000);
+
+    assertThat(getLeader(first.shard())).isNotEqualTo(host);
+    commit(first.increment());
+  }
+
+  @Test
+  void outageOfTheDatabaseMovesNoLeadership() {
+    cluster.waitUntilSettled();
+    List<Host> leaders = List.of(getLeader(first.shard()), getLeader(second.shard()));
+    cluster.listRowDatabases().getFirst().failCalls(100);
+
+    world.runFor(6_000);
+
+    assertThat(List.of(getLeader(first.shard()), getLeader(second.shard()))).isEqualTo(leaders);
+    assertThat(waitFor(submit(ID, first.read())).status()).isEqualTo(Status.RETRY);
+  }
+
+  private List<ClusterStatus.DatabaseState> listDatabases() {
+    return waitFor(getGateway().node().cluster().getStatus()).listDatabases();
+  }
+}

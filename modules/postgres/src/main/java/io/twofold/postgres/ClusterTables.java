@@ -196,7 +196,8 @@ final class ClusterTables {
         foundingId,
         table.id(),
         table.schema().name(),
-        session.createArray("text", define(table).listColumnNames().toArray(String[]::new)), qualifyName(table.schema().name()));
+        session.createArray("text", define(table).listColumnNames().toArray(String[]::new)),
+        qualifyName(table.schema().name()));
   }
 
   private List<StoredTable> queryTables() throws SQLException {

@@ -107,8 +107,13 @@ public final class PostgresDatabase implements RowDatabase {
               new StringBuilder(
                   "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;"
                       + " SET LOCAL idle_in_transaction_session_timeout = 0");
-          List<SqlTable> lockedTables = readTables.stream().map(table -> requireNonNull(tables.byId().get(table.id()))).toList();
-          lockedTables.forEach(table -> sql.append("; LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName())));
+          List<SqlTable> lockedTables =
+              readTables.stream()
+                  .map(table -> requireNonNull(tables.byId().get(table.id())))
+                  .toList();
+          lockedTables.forEach(
+              table ->
+                  sql.append("; LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName())));
           session.begin();
           session.execute(sql.toString());
           return new SqlSnapshot(
@@ -203,7 +208,8 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     if (isPermanent(failure)) {
       // A missing table or column is no fault if a schema change has overtaken the caller.
-      requireOwnTables(runOnNewSession(session -> ShardFence.query(session, caller, List.of())), caller);
+      requireOwnTables(
+          runOnNewSession(session -> ShardFence.query(session, caller, List.of())), caller);
     } else {
       // A restart of the server has broken all sessions.
       pool.closeIdleSessions();
@@ -248,7 +254,10 @@ public final class PostgresDatabase implements RowDatabase {
       throw DatabaseException.ofCatalogMismatch(fence.catalogVersion(), caller.catalog().version());
     }
     if (fence.unguardedTable() != null) {
-      throw new DatabaseException("table %s was replaced, or its trigger twofold_guard is not ENABLE ALWAYS, so it may have lost committed rows".formatted(fence.unguardedTable()), null);
+      throw new DatabaseException(
+          "table %s was replaced, or its trigger twofold_guard is not ENABLE ALWAYS, so it may have lost committed rows"
+              .formatted(fence.unguardedTable()),
+          null);
     }
     return fence.batchNumber();
   }

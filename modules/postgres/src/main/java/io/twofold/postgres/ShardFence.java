@@ -1,18 +1,18 @@
 package io.twofold.postgres;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Collection;
 import io.twofold.rowstore.external.RowDatabase;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A shard's fence and the state of its cluster's tables, as one statement sees them.
  *
- * @param unguardedTable one of the caller's tables that is no longer the relation that was recorded,
- *     or has lost its guard. A {@code regclass} is dumped by name, so this tells the restore of one
- *     table from that of the whole database.
+ * @param unguardedTable one of the caller's tables that is no longer the relation that was
+ *     recorded, or has lost its guard. A {@code regclass} is dumped by name, so this tells the
+ *     restore of one table from that of the whole database.
  */
 record ShardFence(long batchNumber, long catalogVersion, @Nullable String unguardedTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
@@ -53,8 +53,12 @@ record ShardFence(long batchNumber, long catalogVersion, @Nullable String unguar
     return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3));
   }
 
-  static ShardFence query(SqlSession session, RowDatabase.Caller caller, Collection<SqlTable> tables) throws SQLException {
-    return session.query(QUERY, ShardFence::readFrom, listParameters(caller, tables).toArray()).getFirst();
+  static ShardFence query(
+      SqlSession session, RowDatabase.Caller caller, Collection<SqlTable> tables)
+      throws SQLException {
+    return session
+        .query(QUERY, ShardFence::readFrom, listParameters(caller, tables).toArray())
+        .getFirst();
   }
 
   /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */

@@ -227,8 +227,14 @@ class PostgresClusterTest extends TestServer {
   /** As {@code pg_restore --clean --table} does, this leaves the fences and recreates the guard. */
   @Test
   void tableThatWasRestoredAloneIsNotServed() {
-    String guard = runSql(url, "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'twofold_guard'").getFirst();
-    runSql(url, "CREATE TABLE older (LIKE depots INCLUDING ALL); DROP TABLE depots; ALTER TABLE older RENAME TO depots; " + guard + "; ALTER TABLE depots ENABLE ALWAYS TRIGGER twofold_guard");
+    String guard =
+        runSql(url, "SELECT pg_get_triggerdef(oid) FROM pg_trigger WHERE tgname = 'twofold_guard'")
+            .getFirst();
+    runSql(
+        url,
+        "CREATE TABLE older (LIKE depots INCLUDING ALL); DROP TABLE depots; ALTER TABLE older RENAME TO depots; "
+            + guard
+            + "; ALTER TABLE depots ENABLE ALWAYS TRIGGER twofold_guard");
     cluster.restartNodes();
 
     Reply reply = cluster.execute(List.of(new Operation.RowGet("depots", KEY, false)));

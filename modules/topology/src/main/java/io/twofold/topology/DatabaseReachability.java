@@ -1,14 +1,15 @@
 package io.twofold.topology;
 
-import java.util.Set;
-import java.util.List;
-import java.util.stream.Stream;
 import io.twofold.model.ClusterStatus;
-import java.util.stream.Collectors;
+import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
- * Notices that this node alone cannot use a database, so that it gives its leaderships away. Only
- * a leader calls a database, so the node learns of a repair by leading again after a while.
+ * Notices that this node alone cannot use a database, so that it gives its leaderships away. Only a
+ * leader calls a database, so the node learns of a repair by leading again after a while.
  */
 final class DatabaseReachability {
   private static final int MIN_OUTAGE_MS = 3_000;
@@ -24,7 +25,8 @@ final class DatabaseReachability {
   }
 
   /** {@code peers} gives the last heartbeats of the other reachable nodes. */
-  void onHeartbeatInterval(long nowMs, List<DatabaseReports.Report> ownReports, Supplier<List<Heartbeat>> peers) {
+  void onHeartbeatInterval(
+      long nowMs, List<DatabaseReports.Report> ownReports, Supplier<List<Heartbeat>> peers) {
     boolean failsAlone =
         ownReports.stream()
             .map(DatabaseReports.Report::state)
@@ -39,13 +41,19 @@ final class DatabaseReachability {
     isCutOff = nowMs < retryTimeMs;
   }
 
-  private static boolean failsAlone(String name, List<DatabaseReports.Report> ownReports, List<Heartbeat> peers) {
+  private static boolean failsAlone(
+      String name, List<DatabaseReports.Report> ownReports, List<Heartbeat> peers) {
     return peers.stream().noneMatch(Heartbeat::declinesLeadership)
         && collectServingFlags(name, ownReports.stream()).equals(Set.of(false))
-        && collectServingFlags(name, peers.stream().flatMap(peer -> peer.databases().stream())).equals(Set.of(true));
+        && collectServingFlags(name, peers.stream().flatMap(peer -> peer.databases().stream()))
+            .equals(Set.of(true));
   }
 
-  private static Set<Boolean> collectServingFlags(String name, Stream<DatabaseReports.Report> reports) {
-    return reports.filter(report -> report.state().name().equals(name)).map(report -> report.state().isServing()).collect(Collectors.toSet());
+  private static Set<Boolean> collectServingFlags(
+      String name, Stream<DatabaseReports.Report> reports) {
+    return reports
+        .filter(report -> report.state().name().equals(name))
+        .map(report -> report.state().isServing())
+        .collect(Collectors.toSet());
   }
 }

@@ -1,9 +1,9 @@
 package io.twofold.topology;
 
-import java.util.Objects;
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,11 @@ final class PeerDirectory {
   }
 
   List<Heartbeat> listHeartbeatsExcept(int nodeId) {
-    return peers.keySet().stream().filter(peerId -> peerId != nodeId).map(this::findHeartbeat).filter(Objects::nonNull).toList();
+    return peers.keySet().stream()
+        .filter(peerId -> peerId != nodeId)
+        .map(this::findHeartbeat)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   boolean isReachable(int nodeId) {

@@ -365,7 +365,10 @@ public final class Topology {
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
     links.onHeartbeatInterval();
-    databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports(), () -> peers.listHeartbeatsExcept(runtime.nodeId()));
+    databaseReachability.onHeartbeatInterval(
+        loop.nowMs(),
+        databaseReports.listReports(),
+        () -> peers.listHeartbeatsExcept(runtime.nodeId()));
     queueHeartbeat();
     identity.advanceLineage(metadata.state());
     maintainMetadataIfLeader();

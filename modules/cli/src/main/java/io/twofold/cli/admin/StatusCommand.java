@@ -82,7 +82,17 @@ public final class StatusCommand implements Callable<Integer> {
   private static String formatNodes(ClusterStatus status) {
     TextTable text =
         new TextTable(
-            "NODE", "ID", "STATE", "VERSION", "ROLES", "ZONE", "HOST", "GRPC", "HTTP", "REPLICAS", "LEADS");
+            "NODE",
+            "ID",
+            "STATE",
+            "VERSION",
+            "ROLES",
+            "ZONE",
+            "HOST",
+            "GRPC",
+            "HTTP",
+            "REPLICAS",
+            "LEADS");
     for (ClusterStatus.NodeStatus node : status.nodes()) {
       text.addRow(
           node.name(),

@@ -1,6 +1,5 @@
 package io.twofold.simulation.store;
 
-import java.util.HashMap;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
@@ -10,6 +9,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -198,8 +198,8 @@ public final class SimulatedStore implements ReplicatedStore {
 
       @Override
       public void put(byte[] key, byte[] value) {
-cachedValues.put(new ByteKey(key), value);
-}
+        cachedValues.put(new ByteKey(key), value);
+      }
     };
   }
 

@@ -1,48 +1,72 @@
 package io.twofold.rowstore.external;
 
-import io.twofold.model.TableSchema;
-import io.twofold.model.ShardId;
-import io.twofold.rowstore.format.RowCodec;
-import org.junit.jupiter.api.BeforeEach;
-import io.twofold.simulation.store.SimulatedStore;
-import io.twofold.model.Catalog;
-import java.util.TreeMap;
-import io.twofold.model.Value;
-import io.twofold.rowstore.format.RowKeys;
-import io.twofold.simulation.SimulatedWorld;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.model.SchemaChange;
-import java.util.List;
-import io.twofold.simulation.SimulatedNode;
-import io.twofold.model.ColumnType;
-import java.util.ArrayList;
-import io.twofold.replication.ClusterContext;
-import io.twofold.model.Role;
-import io.twofold.model.Column;
-import io.twofold.runtime.Settings;
-import io.twofold.simulator.SimulatedRowDatabase;
-import io.twofold.model.ShardCounts;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.replication.ClusterContext;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.SimulatedNode;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.store.SimulatedStore;
+import io.twofold.simulator.SimulatedRowDatabase;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
 /** Writes that overlap a call of the database, in orders that random delays rarely produce. */
 class ExternalRowStoreTest {
   private static final ShardId SHARD = ShardId.of(Role.ROW, 0);
   private static final Catalog CATALOG =
-      Catalog.EMPTY.apply(new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.BOOL), Column.of("a", ColumnType.INT64)))));
-  private static final byte[] KEY = new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1)).writeBoolean(true).toByteArray();
+      Catalog.EMPTY.apply(
+          new SchemaChange.CreateTable(
+              new TableSchema(
+                  "t",
+                  List.of("id"),
+                  List.of(),
+                  List.of(Column.of("id", ColumnType.BOOL), Column.of("a", ColumnType.INT64)))));
+  private static final byte[] KEY =
+      new ByteWriter().writeRaw(RowKeys.encodeTablePrefix(1)).writeBoolean(true).toByteArray();
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final SimulatedNode node = world.addNode(0, _ -> {});
   private final SimulatedRowDatabase database = new SimulatedRowDatabase(world);
-  private final SimulatedStore replicated = new SimulatedStore(SHARD, 1, node.loop(), new TreeMap<>());
+  private final SimulatedStore replicated =
+      new SimulatedStore(SHARD, 1, node.loop(), new TreeMap<>());
   private final List<Runnable> heldFlushes = new ArrayList<>();
   private ExternalRowStore store;
 
   @BeforeEach
   void startStore() {
-    ClusterContext context = new ClusterContext(new ShardCounts(1, 1, 1), null, () -> CATALOG, Settings.DEFAULTS, node.runtime().meters());
-    DatabaseWorkers workers = new DatabaseWorkers(database, Runnable::run, Runnable::run, Runnable::run, heldFlushes::add);
-    store = new ExternalRowStore(replicated, new DatabaseLink(workers, "founding", SHARD, context, node.loop()), (_, _) -> {}, FlushState.decode(null), List.of());
+    ClusterContext context =
+        new ClusterContext(
+            new ShardCounts(1, 1, 1),
+            null,
+            () -> CATALOG,
+            Settings.DEFAULTS,
+            node.runtime().meters());
+    DatabaseWorkers workers =
+        new DatabaseWorkers(
+            database, Runnable::run, Runnable::run, Runnable::run, heldFlushes::add);
+    store =
+        new ExternalRowStore(
+            replicated,
+            new DatabaseLink(workers, "founding", SHARD, context, node.loop()),
+            (_, _) -> {},
+            FlushState.decode(null),
+            List.of());
     runOnLoop(() -> store.start(() -> store.put(KEY, encodeRow(1))));
   }
 
@@ -71,7 +95,8 @@ class ExternalRowStoreTest {
     runOnLoop(heldFlushes.removeFirst());
     replicated.clearCache();
     List<byte[]> results = new ArrayList<>();
-    runOnLoop(() -> {
+    runOnLoop(
+        () -> {
           store.get(KEY, results::add);
           node.loop().runAtIterationEnd(() -> store.put(KEY, encodeRow(2)));
         });
@@ -86,7 +111,11 @@ class ExternalRowStoreTest {
   }
 
   private byte[] readDatabase() throws DatabaseException {
-    return database.read(new RowDatabase.Caller("founding", 0, CATALOG), List.of(KEY)).entries().getFirst().value();
+    return database
+        .read(new RowDatabase.Caller("founding", 0, CATALOG), List.of(KEY))
+        .entries()
+        .getFirst()
+        .value();
   }
 
   private static byte[] encodeRow(long value) {

@@ -1,22 +1,23 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.simulator.Host;
-import io.twofold.transaction.ParticipantRequest;
-import io.twofold.simulation.CrashMode;
-import java.util.List;
-import io.twofold.model.SchemaChange;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.twofold.model.Role;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.twofold.simulator.SimulatedRowDatabase;
-import io.twofold.node.ExternalDatabases;
-import io.twofold.model.Status;
-import org.junit.jupiter.api.BeforeEach;
-import io.twofold.model.ClusterStatus;
-import org.junit.jupiter.api.Test;
-import io.twofold.simulation.Interceptor;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.node.ExternalDatabases;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import io.twofold.simulator.SimulatedRowDatabase;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Row shards on an external database, whose tables follow the catalog without waiting for them. */
 final class ExternalRowsTest extends ScriptedCluster {
@@ -26,13 +27,16 @@ final class ExternalRowsTest extends ScriptedCluster {
   }
 
   static List<SchemaChange> listDrops() {
-    return List.of(new SchemaChange.DropTable(StoreKind.TABLE), new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
+    return List.of(
+        new SchemaChange.DropTable(StoreKind.TABLE),
+        new SchemaChange.DropColumn(StoreKind.TABLE, "count"));
   }
 
   @ParameterizedTest
   @MethodSource("listDrops")
   void newLeaderCommitsAPreparedAddWhoseValueWasDropped(SchemaChange drop) {
-    Interceptor commits = network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
+    Interceptor commits =
+        network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
     commit(first.increment(), second.increment());
     world.runFor(300);
     cluster.changeSchema(drop);
@@ -52,7 +56,10 @@ final class ExternalRowsTest extends ScriptedCluster {
     unreachable.failCalls(100);
     host.setDatabases(new ExternalDatabases(List.of(unreachable), null));
     host.machine().restart(CrashMode.PROCESS_KILL);
-    cluster.waitUntil("the node leads and fails", 10_000, () -> listDatabases().stream().anyMatch(database -> database.problem() != null));
+    cluster.waitUntil(
+        "the node leads and fails",
+        10_000,
+        () -> listDatabases().stream().anyMatch(database -> database.problem() != null));
 
     world.runFor(4_000);
 

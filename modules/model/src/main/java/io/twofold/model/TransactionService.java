@@ -17,4 +17,9 @@ public interface TransactionService {
   default CompletableFuture<Reply> submitInBatch(Request request) {
     return submit(request);
   }
+
+  /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
+  default boolean isSaturated() {
+    return false;
+  }
 }

@@ -57,6 +57,11 @@ final class TimedTransactionService implements TransactionService {
         : delegate.submitInBatch(request);
   }
 
+  @Override
+  public boolean isSaturated() {
+    return delegate.isSaturated();
+  }
+
   private boolean isSampled() {
     if (isBusy && ThreadLocalRandom.current().nextInt(SAMPLE_INTERVAL) != 0) {
       return false;

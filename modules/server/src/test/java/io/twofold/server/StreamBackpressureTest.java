@@ -71,6 +71,24 @@ class StreamBackpressureTest {
   }
 
   @Test
+  void saturatedNodeRunsNoNewTransactionButServesTheRest() {
+    cluster.isSaturated = true;
+    ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
+    stream.request(Integer.MAX_VALUE);
+    stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1));
+    stream.onNext(createBatch(new Request.Begin("id", 0, null), 1));
+    stream.onNext(createBatch(new Request.Resolve("id"), 1));
+    waitUntil("three replies have arrived", () -> replies.size() == 3);
+    assertThat(cluster.received)
+        .extracting(StubCluster.Received::request)
+        .containsExactly(new Request.Resolve("id"));
+    assertThat(replies)
+        .filteredOn(tagged -> tagged.getReply().getError().getCode().equals("OVERLOADED"))
+        .hasSize(2);
+    assertThat(cluster.budgets.requests().getUsedBytes()).isZero();
+  }
+
+  @Test
   void fullStreamRefusesNewTransactionsButServesTheRest() {
     cluster.script =
         call ->

@@ -53,16 +53,25 @@ final class StubCluster implements ClusterService, AutoCloseable {
       new BufferBudgets(new ByteBudget(96 << 20), new ByteBudget(0), new ByteBudget(96 << 20));
   volatile Authenticator authenticator = Authenticator.TRUST_ALL;
   volatile int leaderIndex;
+  volatile boolean isSaturated;
   private Catalog catalog = Catalog.EMPTY;
 
   StubCluster(int nodeCount) throws IOException {
     for (int i = 0; i < nodeCount; i++) {
       int nodeIndex = i;
       TransactionService transactions =
-          request -> {
-            Received call = new Received(nodeIndex, request);
-            received.add(call);
-            return script.apply(call);
+          new TransactionService() {
+            @Override
+            public boolean isSaturated() {
+              return isSaturated;
+            }
+
+            @Override
+            public CompletableFuture<Reply> submit(Request request) {
+              Received call = new Received(nodeIndex, request);
+              received.add(call);
+              return script.apply(call);
+            }
           };
       servers.add(
           ApiServer.start(

@@ -9,6 +9,7 @@ import static io.twofold.api.v1.Proto.Request.RESOLVE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.ROLLBACK_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.TRANSACT_FIELD_NUMBER;
 
+import com.google.protobuf.WireFormat;
 import io.twofold.api.Requests;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ErrorCode;
@@ -93,6 +94,11 @@ public final class RequestWire {
           writer.endMessage(start);
           return writer.toByteArray();
         });
+  }
+
+  /** Returns {@link Requests#startsTransaction} for an encoded request, from its first byte. */
+  public static boolean startsTransaction(byte[] bytes, int offset, int length) {
+    return length == 0 || WireFormat.getTagFieldNumber(bytes[offset] & 0x7F) <= BEGIN_FIELD_NUMBER;
   }
 
   /** Decodes a request, or throws an INVALID {@link TwofoldException}. */

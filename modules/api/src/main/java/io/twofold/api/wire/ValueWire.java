@@ -72,13 +72,18 @@ public final class ValueWire {
   /** Returns {@code columns}, or a larger map, with one more column. Most keys have only one. */
   public static Map<String, Value> addColumn(Map<String, Value> columns, String name, Value value) {
     if (columns.isEmpty()) {
-      return Map.of(name, value);
+      return ColumnArray.of(name, value);
     }
-    Map<String, Value> result = columns.size() == 1 ? new LinkedHashMap<>(columns) : columns;
-    if (result.put(name, value) != null) {
+    if (columns.containsKey(name)) {
       throw WireReader.malformed("column " + name + " is given twice");
     }
-    return result;
+    if (columns instanceof ColumnArray few && few.size() < ColumnArray.MAX_SIZE) {
+      return few.with(name, value);
+    }
+    Map<String, Value> many =
+        columns instanceof ColumnArray ? new LinkedHashMap<>(columns) : columns;
+    many.put(name, value);
+    return many;
   }
 
   private static void writeValue(WireWriter writer, Value value) {

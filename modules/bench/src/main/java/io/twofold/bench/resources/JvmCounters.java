@@ -11,27 +11,23 @@ import java.lang.management.ManagementFactory;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Reads the counters that only a JVM itself knows. */
 final class JvmCounters {
   private static final int SCRAPE_TIMEOUT_MS = 800;
 
-  private static final Map<String, Counter> COUNTERS_BY_METRIC =
-      Map.of(
-          "jvm_threads_allocated_bytes_total", Counter.ALLOCATED_BYTES,
-          "jvm_gc_pause_seconds_count", Counter.GC_PAUSES,
-          "jvm_gc_pause_seconds_sum", Counter.GC_PAUSE_SECONDS,
-          "twofold_log_written_bytes_total", Counter.LOG_BYTES,
-          "twofold_log_syncs_total", Counter.LOG_SYNCS,
-          "twofold_network_sent_bytes_total", Counter.NETWORK_BYTES,
-          "twofold_raft_elections_total", Counter.ELECTIONS);
+  private static final Pattern STAGE =
+      Pattern.compile("\\bstage=\"(\\w+)\"(?:,le=\"([\\d.E-]+)\")?");
 
   private JvmCounters() {}
 
   static Map<Counter, Double> readOwn() {
-    Map<Counter, Double> values = new EnumMap<>(Counter.class);
+    Map<Counter, Double> values = new HashMap<>();
     ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     values.put(Counter.ALLOCATED_BYTES, (double) threads.getTotalThreadAllocatedBytes());
     for (GarbageCollectorMXBean collector : ManagementFactory.getGarbageCollectorMXBeans()) {
@@ -58,17 +54,24 @@ final class JvmCounters {
     }
   }
 
-  /** Parses the Prometheus text format, and sums each metric over its labels. */
+  /** Parses the Prometheus text format, and sums over all labels but a stage and its buckets. */
   static Map<Counter, Double> parse(String text) {
-    Map<Counter, Double> values = new EnumMap<>(Counter.class);
-    for (String line : text.lines().toList()) {
+    Map<Counter, Double> values = new HashMap<>();
+    for (String line : text.lines().filter(each -> !each.startsWith("#")).toList()) {
       int valueStart = line.lastIndexOf(' ') + 1;
       int labelsStart = line.indexOf('{');
-      String name = line.substring(0, labelsStart >= 0 ? labelsStart : valueStart).strip();
-      Counter counter = COUNTERS_BY_METRIC.get(name);
-      if (counter != null) {
-        values.merge(counter, Double.parseDouble(line.substring(valueStart)), Double::sum);
+      String metric = line.substring(0, labelsStart >= 0 ? labelsStart : valueStart - 1);
+      Counter counter = new Counter(metric);
+      if (metric.startsWith(StageLatencies.METRIC)
+          && STAGE.matcher(line) instanceof Matcher labels
+          && labels.find()) {
+        String upperBound = Objects.requireNonNullElse(labels.group(2), "0");
+        counter = new Counter(metric, labels.group(1), Double.parseDouble(upperBound));
       }
+      values.merge(
+          counter,
+          Double.parseDouble(line.substring(valueStart).replace("Inf", "Infinity")),
+          Double::sum);
     }
     return values;
   }

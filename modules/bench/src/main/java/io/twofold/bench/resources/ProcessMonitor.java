@@ -2,7 +2,7 @@ package io.twofold.bench.resources;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,6 +14,10 @@ import java.util.function.Supplier;
 final class ProcessMonitor implements AutoCloseable {
   /** What a process used between two samples. */
   record Interval(Map<Counter, Double> increases, long residentBytes) {
+    void addTo(Map<Counter, Double> totals) {
+      increases.forEach((counter, increase) -> totals.merge(counter, increase, Double::sum));
+    }
+
     double get(Counter counter) {
       return increases.getOrDefault(counter, 0.0);
     }
@@ -25,7 +29,7 @@ final class ProcessMonitor implements AutoCloseable {
   private final Supplier<Map<Counter, Double>> jvmCounters;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().name("monitor").factory());
-  private final Map<Counter, Double> lastValues = new EnumMap<>(Counter.class);
+  private final Map<Counter, Double> lastValues = new HashMap<>();
   private final List<Interval> intervals = new ArrayList<>();
   private long lastPid;
 
@@ -60,6 +64,11 @@ final class ProcessMonitor implements AutoCloseable {
     return intervals.get(sampleIndex);
   }
 
+  /** Adds every counter's increase over all intervals to {@code totals}. */
+  void addTotalsTo(Map<Counter, Double> totals) {
+    intervals.forEach(interval -> interval.addTo(totals));
+  }
+
   double getTotal(Counter counter) {
     return intervals.stream().mapToDouble(interval -> interval.get(counter)).sum();
   }
@@ -74,7 +83,7 @@ final class ProcessMonitor implements AutoCloseable {
       lastPid = process.pid();
       lastValues.replaceAll((_, _) -> 0.0);
     }
-    Map<Counter, Double> values = new EnumMap<>(Counter.class);
+    Map<Counter, Double> values = new HashMap<>();
     values.put(Counter.CPU_SECONDS, readCpuSeconds(process));
     values.putAll(jvmCounters.get());
     if (readsContextSwitches) {
@@ -85,6 +94,7 @@ final class ProcessMonitor implements AutoCloseable {
           Double lastValue = lastValues.put(counter, value);
           return lastValue == null ? 0 : Math.max(0, value - lastValue);
         });
+    values.values().removeIf(increase -> increase == 0);
     return new Interval(values, ProcFiles.readResidentBytes(lastPid));
   }
 }

@@ -4,6 +4,7 @@ import static io.twofold.bench.load.Figures.round;
 
 import io.twofold.model.ClusterStatus;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,6 +78,11 @@ public final class ResourceMonitor implements AutoCloseable {
     report.put("log_syncs_per_second", Math.round(sum(Counter.LOG_SYNCS) / seconds));
     putByRole(report, "gc_pauses", Counter.GC_PAUSES, 1);
     putByRole(report, "gc_pause_ms", Counter.GC_PAUSE_SECONDS, 1e3);
+    putByRole(report, "long_loop_iterations", Counter.LONG_ITERATIONS, 1);
+    putByRole(report, "long_loop_iteration_ms", Counter.LONG_ITERATION_SECONDS, 1e3);
+    Map<Counter, Double> totals = new HashMap<>();
+    processes.forEach(process -> process.addTotalsTo(totals));
+    report.put("stages", StageLatencies.summarize(totals));
     report.put("elections", Math.round(sum(Counter.ELECTIONS)));
     report.put(
         "largest_node_resident_mib",
@@ -86,23 +92,25 @@ public final class ResourceMonitor implements AutoCloseable {
 
   /** Returns the figures of one second of the window, counted from 0. */
   public Map<String, Object> summarizeSecond(int second) {
-    double cpuSeconds = 0;
-    long electionCount = 0;
+    Map<Counter, Double> totals = new HashMap<>();
     Map<String, Long> pauseMsByProcess = new TreeMap<>();
     for (ProcessMonitor process : processes) {
       ProcessMonitor.Interval interval = process.getInterval(second + 1);
-      cpuSeconds += interval.get(Counter.CPU_SECONDS);
-      electionCount += Math.round(interval.get(Counter.ELECTIONS));
+      interval.addTo(totals);
       if (interval.get(Counter.GC_PAUSES) > 0) {
         pauseMsByProcess.put(
             process.name, Math.round(1e3 * interval.get(Counter.GC_PAUSE_SECONDS)));
       }
     }
     Map<String, Object> figures = new LinkedHashMap<>();
-    figures.put("cpu_cores", round(cpuSeconds));
+    figures.put("cpu_cores", round(totals.getOrDefault(Counter.CPU_SECONDS, 0.0)));
     figures.put("disk_mib", (writtenBytes.get(second + 1) - writtenBytes.get(second)) >> 20);
-    figures.put("elections", electionCount);
+    figures.put("elections", Math.round(totals.getOrDefault(Counter.ELECTIONS, 0.0)));
     figures.put("gc_pause_ms", pauseMsByProcess);
+    figures.put(
+        "long_loop_iteration_ms",
+        Math.round(1e3 * totals.getOrDefault(Counter.LONG_ITERATION_SECONDS, 0.0)));
+    figures.put("stages", StageLatencies.summarize(totals));
     return figures;
   }
 

@@ -4,10 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ProcessMonitorTest {
+  @Test
+  void summarizesAStageFromItsBuckets() {
+    String scrape =
+        """
+        twofold_stage_duration_seconds_bucket{stage="vote",le="0.001"} 98
+        twofold_stage_duration_seconds_bucket{stage="vote",le="0.005"} 99
+        twofold_stage_duration_seconds_bucket{stage="vote",le="0.01"} 100
+        twofold_stage_duration_seconds_bucket{stage="vote",le="+Inf"} 100
+        twofold_stage_duration_seconds_count{stage="vote"} 100
+        twofold_stage_duration_seconds_sum{stage="vote"} 0.09
+        """;
+    assertThat(StageLatencies.summarize(JvmCounters.parse(scrape)))
+        .isEqualTo(Map.of("vote", Map.of("mean_ms", 0.9, "p99_at_most_ms", 5.0)));
+  }
+
   @Test
   void sumsLabelsAndBridgesAFailedScrape() {
     Iterator<String> scrapes =

@@ -43,6 +43,11 @@ final class Backlog {
     return true;
   }
 
+  /** Streams stop at this level, which leaves the rest to callers that cannot wait. */
+  boolean isHalfFull() {
+    return requestCount.get() > limit / 2;
+  }
+
   void add(int count) {
     if (count != 0) {
       requestCount.addAndGet(count);

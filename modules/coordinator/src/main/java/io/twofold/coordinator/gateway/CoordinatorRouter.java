@@ -66,6 +66,10 @@ final class CoordinatorRouter {
     return leader == null ? null : leader.coordinator;
   }
 
+  boolean isSaturated() {
+    return backlog.isHalfFull();
+  }
+
   /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
   void deliver(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
     deliver(chooseShard(request), request, responder);

@@ -101,6 +101,11 @@ public final class Gateway implements TransactionService {
     return new Submission(request, true).start();
   }
 
+  @Override
+  public boolean isSaturated() {
+    return router.isSaturated();
+  }
+
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */
   public CompletableFuture<Void> requireCatalogVersion(long version) {
     return deliverToAllShards(RequestBinder.createCatalogRequirement(version));

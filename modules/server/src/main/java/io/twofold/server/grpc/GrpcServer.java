@@ -96,7 +96,11 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addService(
-                new GrpcService(ioThreads, leadership, services.budgets().requests())
+                new GrpcService(
+                        ioThreads,
+                        leadership,
+                        services.budgets().requests(),
+                        services.transactions()::isSaturated)
                     .createDefinition())
             .intercept(new UploadAdmission(services.budgets().requests()))
             .intercept(new SessionInterceptor(services))

@@ -26,6 +26,7 @@ import io.twofold.server.access.Session;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -34,9 +35,15 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private final EventLoopGroup ioThreads;
   private final LeadershipWatcher leadership;
   private final ByteBudget requestBudget;
-  private final Map<EventExecutor, ReplyDispatcher> replyDispatchers = new ConcurrentHashMap<>();
+  private final BooleanSupplier isSaturated;
+  private final Map<EventExecutor, StreamScheduler> schedulers = new ConcurrentHashMap<>();
 
-  GrpcService(EventLoopGroup ioThreads, LeadershipWatcher leadership, ByteBudget requestBudget) {
+  GrpcService(
+      EventLoopGroup ioThreads,
+      LeadershipWatcher leadership,
+      ByteBudget requestBudget,
+      BooleanSupplier isSaturated) {
+    this.isSaturated = isSaturated;
     this.requestBudget = requestBudget;
     this.ioThreads = ioThreads;
     this.leadership = leadership;
@@ -186,7 +193,8 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     return RequestStream.open(
         (ServerCallStreamObserver<byte[]>) observer,
         GrpcServer.SESSION.get(),
-        replyDispatchers.computeIfAbsent(findCurrentThread(ioThreads), ReplyDispatcher::new),
+        schedulers.computeIfAbsent(
+            findCurrentThread(ioThreads), ioThread -> new StreamScheduler(ioThread, isSaturated)),
         leadership,
         requestBudget);
   }

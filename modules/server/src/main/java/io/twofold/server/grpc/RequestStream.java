@@ -3,21 +3,17 @@ package io.twofold.server.grpc;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.Batcher;
-import io.twofold.api.Requests;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Request;
-import io.twofold.model.Status;
-import io.twofold.model.TransactionError;
+import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
-import io.twofold.server.grpc.ReplyDispatcher.Answer;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -34,10 +30,13 @@ final class RequestStream implements StreamObserver<byte[]> {
   /** What a request counts against the node's budget beyond its encoded size. */
   static final int REQUEST_OVERHEAD_BYTES = 256;
 
+  private static final Reply TRANSACTION_REFUSAL = createRefusal(false);
+  private static final Reply STEP_REFUSAL = createRefusal(true);
+
   private final ServerCallStreamObserver<byte[]> sender;
   private final Session session;
   private final LeadershipWatcher leadership;
-  private final ReplyDispatcher answers;
+  private final StreamScheduler scheduler;
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final WireWriter batch = new WireWriter(1024);
@@ -59,28 +58,28 @@ final class RequestStream implements StreamObserver<byte[]> {
   private RequestStream(
       ServerCallStreamObserver<byte[]> sender,
       Session session,
-      ReplyDispatcher answers,
+      StreamScheduler scheduler,
       LeadershipWatcher leadership,
       ByteBudget requestBudget) {
     this.sender = sender;
     this.session = session;
     this.leadership = leadership;
-    this.answers = answers;
+    this.scheduler = scheduler;
     requestMemory = requestBudget.openAccount();
   }
 
   static RequestStream open(
       ServerCallStreamObserver<byte[]> sender,
       Session session,
-      ReplyDispatcher answers,
+      StreamScheduler scheduler,
       LeadershipWatcher leadership,
       ByteBudget requestBudget) {
-    RequestStream stream = new RequestStream(sender, session, answers, leadership, requestBudget);
+    RequestStream stream = new RequestStream(sender, session, scheduler, leadership, requestBudget);
     sender.disableAutoRequest();
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
     stream.ticker =
-        answers.ioThread.scheduleWithFixedDelay(
+        scheduler.ioThread.scheduleWithFixedDelay(
             stream::tick, 0, LeadershipWatcher.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
     return stream;
   }
@@ -97,6 +96,7 @@ final class RequestStream implements StreamObserver<byte[]> {
     } catch (TwofoldException e) {
       abort(io.grpc.Status.INVALID_ARGUMENT, e.getError().message());
     }
+    scheduler.startWaitingCalls();
     resumeReading();
   }
 
@@ -107,35 +107,40 @@ final class RequestStream implements StreamObserver<byte[]> {
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
     int byteCount = length + REQUEST_OVERHEAD_BYTES;
-    boolean isSmall = byteCount <= ByteBudget.SMALL_BUFFER_BYTES;
-    boolean canStart =
-        requestMemory.tryReserve(
-            byteCount, isSmall ? ByteBudget.Priority.MEDIUM : ByteBudget.Priority.LOW);
-    boolean canContinue =
-        canStart || (isSmall && requestMemory.tryReserve(byteCount, ByteBudget.Priority.HIGH));
-    long arrivalNanos = batchArrivalNanos;
-    session
-        .submit(
-            null, () -> admit(RequestWire.decode(requests, offset, length), canStart, canContinue))
-        .thenAccept(
-            reply ->
-                answers.add(
-                    new Answer(this, tag, arrivalNanos, canContinue ? byteCount : 0, reply)));
+    boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
+    boolean isAdmitted = tryAdmit(byteCount, startsTransaction);
+    StreamCall call = new StreamCall(this, tag, batchArrivalNanos, isAdmitted ? byteCount : 0);
+    if (!isAdmitted) {
+      scheduler.answer(call, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
+    } else if (startsTransaction) {
+      scheduler.startTransaction(call, requests, offset, length);
+    } else {
+      run(call, requests, offset, length);
+    }
   }
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
-  private Request admit(Request request, boolean canStart, boolean canContinue) {
-    boolean startsTransaction = Requests.startsTransaction(request);
-    if (!(startsTransaction ? canStart : canContinue)) {
-      throw Session.createOverloadError(!startsTransaction);
+  private boolean tryAdmit(int byteCount, boolean startsTransaction) {
+    ByteBudget.Priority priority = ByteBudget.Priority.ofSize(byteCount);
+    if (!startsTransaction) {
+      return requestMemory.tryReserve(byteCount, priority);
     }
-    if (startsTransaction && inFlightCount > MAX_IN_FLIGHT_REQUESTS / 2) {
-      throw new TwofoldException(
-          Status.RETRY,
-          new TransactionError(
-              ErrorCode.OVERLOADED, "the stream has too many unanswered requests"));
-    }
-    return request;
+    return inFlightCount <= MAX_IN_FLIGHT_REQUESTS / 2
+        && requestMemory.tryReserve(
+            byteCount,
+            priority == ByteBudget.Priority.HIGH ? ByteBudget.Priority.MEDIUM : priority);
+  }
+
+  /** Decodes a request and passes it to the node. */
+  void run(StreamCall call, byte[] requests, int offset, int length) {
+    session
+        .submit(null, () -> RequestWire.decode(requests, offset, length))
+        .thenAccept(reply -> scheduler.answer(call, reply));
+  }
+
+  private static Reply createRefusal(boolean hasHandle) {
+    TwofoldException cause = Session.createOverloadError(hasHandle);
+    return Reply.ofError(null, cause.getStatus(), cause.getError());
   }
 
   @Override
@@ -153,15 +158,19 @@ final class RequestStream implements StreamObserver<byte[]> {
     return hasUnflushedAnswers;
   }
 
-  void addAnswer(Answer answer) {
+  boolean isClosed() {
+    return isClosed;
+  }
+
+  void addAnswer(StreamCall call, Reply reply) {
     hasUnflushedAnswers = true;
     inFlightCount--;
-    requestMemory.release(answer.requestBytes());
+    requestMemory.release(call.reservedBytes);
     if (isClosed) {
       return;
     }
-    StreamWire.addReply(batch, answer.tag(), answer.reply());
-    batchResultBytes += ResultSizes.estimateByteCount(answer.reply());
+    StreamWire.addReply(batch, call.tag, reply);
+    batchResultBytes += ResultSizes.estimateByteCount(reply);
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       sendBatch();
     }
@@ -197,6 +206,7 @@ final class RequestStream implements StreamObserver<byte[]> {
   }
 
   private void tick() {
+    scheduler.startWaitingCalls();
     Proto.Leadership current = leadership.getLeadership();
     if (!sender.isReady()) {
       return;

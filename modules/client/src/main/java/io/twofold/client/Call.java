@@ -25,7 +25,7 @@ final class Call {
   private static final int TIMEOUT_TOLERANCE_MS = 25;
 
   /** A call takes one permit, and one more for each multiple of this size. */
-  private static final int BYTES_PER_PERMIT = 2048;
+  static final int BYTES_PER_PERMIT = 2048;
 
   final CompletableFuture<Reply> future = new CompletableFuture<>();
   final byte[] encodedRequest;
@@ -56,8 +56,7 @@ final class Call {
               .formatted(encodedRequest.length, Limits.MAX_REQUEST_BYTES));
     }
     hasHandle = Requests.getHandle(request) != null;
-    canCommit =
-        id != null && (request instanceof Request.OneShot || request instanceof Request.Commit);
+    canCommit = id != null && canCommit(request);
     int timeoutMs = Requests.getTimeoutMs(request);
     boolean hasOperations =
         request instanceof Request.OneShot
@@ -68,6 +67,11 @@ final class Call {
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(
                 (timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis()) + REPLY_GRACE_MS);
+  }
+
+  static boolean canCommit(Request request) {
+    return request instanceof Request.Commit
+        || (request instanceof Request.OneShot oneShot && oneShot.id() != null);
   }
 
   int countPermits() {
@@ -88,11 +92,6 @@ final class Call {
 
   @Nullable TransactionError getLastError() {
     return lastError;
-  }
-
-  /** Completes the call from any thread, which cannot know whether it has been sent. */
-  void cancel(TransactionError cause) {
-    future.complete(Reply.ofError(id, canCommit ? Status.UNKNOWN : Status.RETRY, cause));
   }
 
   /** Records a reply, and returns whether sending the same request again can improve on it. */

@@ -25,6 +25,15 @@ public final class ClientBuilder {
   private boolean resend = true;
   private int ioThreads = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
   private int maxInFlight = 65_536;
+
+  /** Requests of a burst take at most a quarter of the heap. */
+  private int maxBurstInFlight =
+      (int)
+          Math.max(
+              maxInFlight,
+              Math.min(
+                  8L * maxInFlight, Runtime.getRuntime().maxMemory() / 4 / Call.BYTES_PER_PERMIT));
+
   private @Nullable ChannelCredentials tlsCredentials;
   private final Metadata headers = new Metadata();
 
@@ -85,11 +94,12 @@ public final class ClientBuilder {
 
   /**
    * Sets the most unanswered requests. A request counts once more for every 2 KiB of its size. The
-   * default is 65,536.
+   * default is 65,536, and up to eight times that for the first 5 s of a backlog.
    */
   public ClientBuilder maxInFlight(int maxInFlight) {
     require(maxInFlight > 0, "maxInFlight must be positive, got " + maxInFlight);
     this.maxInFlight = maxInFlight;
+    maxBurstInFlight = maxInFlight;
     return this;
   }
 
@@ -103,7 +113,14 @@ public final class ClientBuilder {
         tlsCredentials == null ? InsecureChannelCredentials.create() : tlsCredentials;
     return new TwofoldClient(
         new ClientOptions(
-            addresses, timeout, resend, ioThreads, maxInFlight, credentials, headers));
+            addresses,
+            timeout,
+            resend,
+            ioThreads,
+            maxInFlight,
+            maxBurstInFlight,
+            credentials,
+            headers));
   }
 
   private static void require(boolean condition, String message) {

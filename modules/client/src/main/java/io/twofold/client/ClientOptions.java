@@ -14,5 +14,6 @@ record ClientOptions(
     boolean resend,
     int ioThreads,
     int maxInFlight,
+    int maxBurstInFlight,
     ChannelCredentials credentials,
     Metadata headers) {}

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +37,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final EventLoop loop;
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
-  private final AtomicInteger usedPermits;
+  private final InFlightLimit inFlight;
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
@@ -58,12 +57,12 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private boolean isBatchOpen;
   private long batchStartNanos;
 
-  /** {@code usedPermits} counts the calls of all dispatchers. */
-  Dispatcher(EventLoop loop, ClientOptions options, AtomicInteger usedPermits) {
+  /** {@code inFlight} counts the calls of all dispatchers. */
+  Dispatcher(EventLoop loop, ClientOptions options, InFlightLimit inFlight) {
     this.loop = loop;
     this.options = options;
     submittedCalls = new Batcher<>(loop, this);
-    this.usedPermits = usedPermits;
+    this.inFlight = inFlight;
     refusedCalls = new ResendScheduler(loop, submittedCalls::add);
   }
 
@@ -118,7 +117,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
     for (Call evicted;
         refusedCalls.getPermitCount() > 0
-            && usedPermits.get() > options.maxInFlight()
+            && inFlight.getUsedPermits() > inFlight.getLimit()
             && (evicted = refusedCalls.evict()) != null; ) {
       complete(evicted, evicted.toFailureReply());
     }
@@ -171,7 +170,10 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     readyStreams = advertised.isEmpty() ? ready : advertised;
     leadersByShard.clear();
     for (NodeStream stream : readyStreams) {
-      stream.getLedShards().forEach(shardIndex -> leadersByShard.put(shardIndex, stream));
+      // A deposed leader keeps its claim until it learns of its successor.
+      for (int shardIndex : stream.getLedShards()) {
+        leadersByShard.merge(shardIndex, stream, (a, b) -> a.hasNewerClaim(shardIndex, b) ? a : b);
+      }
     }
     resubmitUnroutedCalls();
   }
@@ -219,6 +221,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       }
     }
     long nowNanos = System.nanoTime();
+    inFlight.tick(nowNanos);
     List<Call> expiredCalls = refusedCalls.tick(nowNanos);
     unroutedCalls.removeIf(call -> !call.canSendAt(nowNanos) && expiredCalls.add(call));
     expiredCalls.forEach(call -> failUnsent(call, lastFailure.getError()));
@@ -259,7 +262,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void complete(Call call, Reply reply) {
-    usedPermits.addAndGet(-call.countPermits());
+    inFlight.addPermits(-call.countPermits());
     call.future.complete(reply);
   }
 }

@@ -5,6 +5,7 @@ import io.twofold.api.Requests;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
+import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
@@ -12,8 +13,8 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Admits calls within {@code maxInFlight} and divides them among the dispatchers. Thread-safe.
@@ -26,21 +27,20 @@ final class DispatcherPool {
 
   private final ClientOptions options;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
-  private final AtomicInteger usedPermits = new AtomicInteger();
-  private final TwofoldException overloadException;
+  private final InFlightLimit inFlight;
+  private final TransactionError overloadError;
   private volatile ShardCounts shardCounts;
 
   DispatcherPool(EventLoopGroup ioThreads, ClientOptions options, ClusterStatus status) {
     this.options = options;
+    inFlight =
+        new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
     shardCounts = status.shardCounts();
-    overloadException =
-        new TwofoldException(
-            Status.RETRY,
-            new TransactionError(
-                ErrorCode.OVERLOADED,
-                "the client has reached maxInFlight = " + options.maxInFlight()));
+    overloadError =
+        new TransactionError(
+            ErrorCode.OVERLOADED, "the client has reached maxInFlight = " + options.maxInFlight());
     for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options, usedPermits));
+      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight));
     }
     updateMembership(status);
     dispatchers.forEach(Dispatcher::start);
@@ -52,14 +52,19 @@ final class DispatcherPool {
     dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
   }
 
-  /** Sends a request, or throws an INVALID or OVERLOADED {@link TwofoldException}. */
-  Call dispatch(Request request) {
+  /** Sends a request. Completing the future from outside ends its resends. */
+  CompletableFuture<Reply> submit(Request request) {
     if (!hasPermitFor(request)) {
-      throw overloadException;
+      return refuse(request, Status.RETRY, overloadError);
     }
-    Call call = createCall(request);
-    chooseDispatcher(call, usedPermits.addAndGet(call.countPermits())).submit(call);
-    return call;
+    Call call;
+    try {
+      call = createCall(request);
+    } catch (TwofoldException e) {
+      return refuse(request, e.getStatus(), e.getError());
+    }
+    chooseDispatcher(call, inFlight.addPermits(call.countPermits())).submit(call);
+    return call.future;
   }
 
   ClientStatistics getStatistics() {
@@ -69,14 +74,23 @@ final class DispatcherPool {
         parts.stream().mapToLong(ClientStatistics::resends).sum());
   }
 
+  int getUsedPermits() {
+    return inFlight.getUsedPermits();
+  }
+
   void close() {
     dispatchers.forEach(Dispatcher::close);
   }
 
+  private static CompletableFuture<Reply> refuse(
+      Request request, Status status, TransactionError error) {
+    return CompletableFuture.completedFuture(Reply.ofError(Requests.getId(request), status, error));
+  }
+
   private boolean hasPermitFor(Request request) {
     // A lock holder must be able to finish while the waiters for its lock fill the limit.
-    long limit = (Requests.startsTransaction(request) ? 1L : 2L) * options.maxInFlight();
-    long excess = usedPermits.get() - limit;
+    long limit = (Requests.startsTransaction(request) ? 1L : 2L) * inFlight.getLimit();
+    long excess = inFlight.getUsedPermits() - limit;
     // Refused calls yield their permits, or one unavailable shard would stop all others.
     for (int i = 0; i < dispatchers.size() && excess >= 0; i++) {
       excess -= dispatchers.get(i).getRefusedPermitCount();

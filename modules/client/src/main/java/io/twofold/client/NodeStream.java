@@ -1,5 +1,7 @@
 package io.twofold.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.CallOptions;
 import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
@@ -14,7 +16,10 @@ import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -53,7 +58,7 @@ final class NodeStream {
   private long earliestDeadlineNanos = System.nanoTime();
   private int silentTicks;
   private int largestInFlightBytes;
-  private List<Integer> ledShards = List.of();
+  private final Map<Integer, Long> claimNanosByShard = new HashMap<>();
   private boolean isReady;
   private boolean isClosed;
 
@@ -82,8 +87,15 @@ final class NodeStream {
     return calls.isEmpty();
   }
 
-  List<Integer> getLedShards() {
-    return ledShards;
+  Set<Integer> getLedShards() {
+    return claimNanosByShard.keySet();
+  }
+
+  /** Compares the times at which two nodes began to say that they lead a shard. */
+  boolean hasNewerClaim(int shardIndex, NodeStream other) {
+    return requireNonNull(claimNanosByShard.get(shardIndex))
+            - requireNonNull(other.claimNanosByShard.get(shardIndex))
+        > 0;
   }
 
   void add(Call call, long nowNanos) {
@@ -182,7 +194,9 @@ final class NodeStream {
     @Override
     public void onLeadership(Proto.Leadership leadership) {
       isReady = true;
-      ledShards = leadership.getCoordinatorShardsList();
+      List<Integer> ledShards = leadership.getCoordinatorShardsList();
+      claimNanosByShard.keySet().retainAll(ledShards);
+      ledShards.forEach(shardIndex -> claimNanosByShard.putIfAbsent(shardIndex, batchArrivalNanos));
       listener.onRoutingChange();
     }
 

@@ -34,9 +34,11 @@ import io.twofold.model.TwofoldException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,8 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private final EventLoopGroup ioThreads;
   private final UnaryCaller unaryCaller;
   private final DispatcherPool dispatchers;
+  private final List<BiConsumer<Request, CompletableFuture<Reply>>> observers =
+      new CopyOnWriteArrayList<>();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   TwofoldClient(ClientOptions options) {
@@ -111,11 +115,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
    */
   @Override
   public CompletableFuture<Reply> submit(Request request) {
-    try {
-      return dispatchers.dispatch(request).future;
-    } catch (TwofoldException e) {
-      return CompletableFuture.completedFuture(toReply(request, e));
+    CompletableFuture<Reply> reply = dispatchers.submit(request);
+    for (BiConsumer<Request, CompletableFuture<Reply>> observer : observers) {
+      observer.accept(request, reply);
     }
+    return reply;
   }
 
   /** Sends a request and waits for its reply. */
@@ -124,17 +128,13 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     if (Thread.currentThread().isInterrupted()) {
       return Reply.ofError(Requests.getId(request), Status.RETRY, INTERRUPTED);
     }
-    Call call;
+    CompletableFuture<Reply> reply = submit(request);
     try {
-      call = dispatchers.dispatch(request);
-    } catch (TwofoldException e) {
-      return toReply(request, e);
-    }
-    try {
-      return await(call.future);
+      return await(reply);
     } catch (TwofoldException interrupted) {
-      call.cancel(interrupted.getError());
-      return call.future.join();
+      Status status = Call.canCommit(request) ? Status.UNKNOWN : Status.RETRY;
+      reply.complete(Reply.ofError(Requests.getId(request), status, interrupted.getError()));
+      return reply.join();
     }
   }
 
@@ -333,6 +333,14 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return result;
   }
 
+  void addObserver(BiConsumer<Request, CompletableFuture<Reply>> observer) {
+    observers.add(observer);
+  }
+
+  int countInFlight() {
+    return dispatchers.getUsedPermits();
+  }
+
   boolean isClosed() {
     return isClosed.get();
   }
@@ -340,10 +348,6 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private static void stopIoThreads(UnaryCaller unaryCaller, EventLoopGroup ioThreads) {
     unaryCaller.close();
     ioThreads.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
-  }
-
-  private static Reply toReply(Request request, TwofoldException refusal) {
-    return Reply.ofError(Requests.getId(request), refusal.getStatus(), refusal.getError());
   }
 
   private void updateMembership(ClusterStatus status) {

@@ -4,6 +4,8 @@ import static io.twofold.client.FakeNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.micrometer.core.instrument.search.Search;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.api.Requests;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -155,6 +157,36 @@ class TwofoldClientTest {
       answer.complete(FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE).join());
       waitUntil(() -> node.received.size() > 6);
       assertThat(node.received).map(Requests::getId).containsOnlyOnce("cancelled");
+    }
+  }
+
+  @Test
+  void metricsCountFinalRepliesAndResends() {
+    node.script =
+        request ->
+            node.received.size() == 1
+                ? FakeNode.fail(Status.RETRY, ErrorCode.DEADLOCK)
+                : FakeNode.fail(Status.ABORTED, ErrorCode.CHECK_FAILED);
+    SimpleMeterRegistry registry = new SimpleMeterRegistry();
+    try (TwofoldClient client = node.createClientBuilder().connect()) {
+      new TwofoldClientMetrics(client, "cluster", "a").bindTo(registry);
+      client.transact("id", WRITE);
+      Search timers =
+          registry
+              .find("twofold.client.requests")
+              .tags(
+                  "cluster",
+                  "a",
+                  "request",
+                  "one_shot",
+                  "status",
+                  "ABORTED",
+                  "code",
+                  "CHECK_FAILED");
+      waitUntil(() -> timers.timer() != null && timers.timer().count() == 1);
+      assertThat(registry.get("twofold.client.requests").timers()).hasSize(1);
+      assertThat(registry.get("twofold.client.resends").functionCounter().count()).isEqualTo(1);
+      assertThat(registry.get("twofold.client.in.flight").gauge().value()).isZero();
     }
   }
 

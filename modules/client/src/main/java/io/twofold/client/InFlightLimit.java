@@ -1,0 +1,47 @@
+package io.twofold.client;
+
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * Counts the permits of unanswered calls. Thread-safe.
+ *
+ * <p>A failover builds a large backlog that drains within seconds, and none of it should fail. A
+ * backlog that lasts is an overload, which holding more calls only makes worse.
+ */
+final class InFlightLimit {
+  private static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final int sustainedLimit;
+  private final int burstLimit;
+  private final AtomicInteger usedPermits = new AtomicInteger();
+  private volatile int limit;
+  private long burstStartNanos;
+
+  InFlightLimit(int sustainedLimit, int burstLimit, long nowNanos) {
+    this.sustainedLimit = sustainedLimit;
+    this.burstLimit = burstLimit;
+    limit = burstLimit;
+    burstStartNanos = nowNanos;
+  }
+
+  int getLimit() {
+    return limit;
+  }
+
+  int getUsedPermits() {
+    return usedPermits.get();
+  }
+
+  /** Takes permits, or returns them if {@code count} is negative. Returns the number in use. */
+  int addPermits(int count) {
+    return usedPermits.addAndGet(count);
+  }
+
+  synchronized void tick(long nowNanos) {
+    if (usedPermits.get() <= sustainedLimit / 2) {
+      burstStartNanos = nowNanos;
+    }
+    limit = nowNanos - burstStartNanos < MAX_BURST_NANOS ? burstLimit : sustainedLimit;
+  }
+}

@@ -37,6 +37,7 @@
     <module>modules/api</module>
     <module>modules/client</module>
     <module>modules/server</module>
+    <module>modules/embedded</module>
     <module>modules/checker</module>
     <module>modules/simulator</module>
     <module>modules/postgres</module>
@@ -199,6 +200,19 @@
         <plugin>
           <artifactId>maven-jar-plugin</artifactId>
           <version>3.5.1</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-source-plugin</artifactId>
+          <version>3.4.0</version>
+        </plugin>
+        <plugin>
+          <artifactId>maven-javadoc-plugin</artifactId>
+          <version>3.12.0</version>
+          <configuration>
+            <doclint>all,-missing</doclint>
+            <detectOfflineLinks>false</detectOfflineLinks>
+            <excludePackageNames>io.twofold.api.v1</excludePackageNames>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-install-plugin</artifactId>

@@ -63,8 +63,7 @@ final class JvmCounters {
       String metric = line.substring(0, labelsStart >= 0 ? labelsStart : valueStart - 1);
       Counter counter = new Counter(metric);
       Matcher labels = STAGE.matcher(line);
-      if (metric.startsWith(StageLatencies.METRIC)
-          && labels.find()) {
+      if (metric.startsWith(StageLatencies.METRIC) && labels.find()) {
         String upperBound = Objects.requireNonNullElse(labels.group(2), "0");
         counter = new Counter(metric, labels.group(1), Double.parseDouble(upperBound));
       }

@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twofold</groupId>
+    <artifactId>twofold-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>twofold-embedded</artifactId>
+  <description>A cluster inside the process of an application's tests.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twofold</groupId>
+      <artifactId>twofold-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.twofold</groupId>
+      <artifactId>twofold-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,5 +1,7 @@
 package io.twofold.api;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.model.Limits;
@@ -35,12 +37,11 @@ public final class Batcher<T> {
 
   /** Runs on the I/O thread. */
   public interface Sink<T> {
-    void accept(T item);
-
-    /** Ends a batch. */
-    void flush();
+    /** Handles a batch, which may be empty, and returns the number of streams that it wrote to. */
+    int accept(List<T> items);
   }
 
+  private final List<T> batch = new ArrayList<>();
   private final Queue<T> queue = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
   private final SingleThreadEventLoop ioThread;
@@ -80,14 +81,14 @@ public final class Batcher<T> {
   }
 
   private void drain() {
-    int count = 0;
+    for (T item; batch.size() < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; ) {
+      batch.add(item);
+    }
+    boolean isBehind = batch.size() == MAX_ITEMS_PER_DRAIN;
     try {
-      for (T item; count < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; count++) {
-        sink.accept(item);
-      }
-      sink.flush();
+      interval.recordBatch(sink.accept(batch));
     } finally {
-      boolean isBehind = count == MAX_ITEMS_PER_DRAIN;
+      batch.clear();
       // gRPC writes in a task of its own, which must run before the sleep.
       ioThread.executeAfterEventLoopIteration(() -> endPass(isBehind));
     }

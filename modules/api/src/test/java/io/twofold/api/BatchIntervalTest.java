@@ -10,9 +10,9 @@ class BatchIntervalTest {
   private final BatchInterval interval = new BatchInterval(0);
 
   @Test
-  void isATenthOfTheLatencyAndEndsWithTheLoad() {
+  void followsTheLatencyAndEndsWithTheLoad() {
     recordLatencies(800, 8 * MS);
-    assertThat(interval.getNanos(20 * MS)).isBetween(799_000L, 800_000L);
+    assertThat(interval.getNanos(20 * MS)).isBetween(499_000L, 500_000L);
     assertThat(interval.getNanos(40 * MS)).isZero();
   }
 
@@ -20,7 +20,16 @@ class BatchIntervalTest {
   void longLockWaitsDoNotSetIt() {
     recordLatencies(800, 8 * MS);
     recordLatencies(80, 5_000 * MS);
-    assertThat(interval.getNanos(20 * MS)).isBetween(800_000L, 900_000L);
+    assertThat(interval.getNanos(20 * MS)).isBetween(500_000L, 560_000L);
+  }
+
+  @Test
+  void upperLimitGrowsWithTheStreams() {
+    recordLatencies(800, 200 * MS);
+    assertThat(interval.getNanos(20 * MS)).isEqualTo(800_000);
+    recordLatencies(800, 200 * MS);
+    interval.recordBatch(32);
+    assertThat(interval.getNanos(40 * MS)).isEqualTo(8 * MS);
   }
 
   @Test

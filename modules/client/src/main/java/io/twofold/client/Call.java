@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
@@ -67,6 +68,19 @@ final class Call {
         System.nanoTime()
             + TimeUnit.MILLISECONDS.toNanos(
                 (timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis()) + REPLY_GRACE_MS);
+  }
+
+  /** Reads calls that another core has written, so that their cache misses overlap. */
+  static void preload(List<Call> calls) {
+    int bits = 0;
+    for (int i = 0; i < calls.size(); i++) {
+      Call call = calls.get(i);
+      bits |= call.encodedRequest.length | call.future.getNumberOfDependents();
+    }
+    // Using the result keeps the compiler from removing the reads.
+    if (bits < 0) {
+      throw new IllegalStateException("a length is negative");
+    }
   }
 
   static boolean canCommit(Request request) {

@@ -54,8 +54,6 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
   private long tickCount;
-  private boolean isBatchOpen;
-  private long batchStartNanos;
 
   /** {@code inFlight} counts the calls of all dispatchers. */
   Dispatcher(EventLoop loop, ClientOptions options, InFlightLimit inFlight) {
@@ -110,7 +108,18 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   @Override
-  public void accept(Call call) {
+  public int accept(List<Call> calls) {
+    Call.preload(calls);
+    long nowNanos = System.nanoTime();
+    calls.forEach(call -> send(call, nowNanos));
+    int streamCount = 0;
+    for (NodeStream stream : readyStreams) {
+      streamCount += stream.flush() ? 1 : 0;
+    }
+    return streamCount;
+  }
+
+  private void send(Call call, long nowNanos) {
     if (isClosed || call.future.isDone()) {
       failUnsent(call, CLOSED);
       return;
@@ -127,12 +136,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         resends.incrementAndGet();
         retriedRequests.addAndGet(call.sendCount == 2 ? 1 : 0);
       }
-      if (!isBatchOpen) {
-        isBatchOpen = true;
-        batchStartNanos = System.nanoTime();
-      }
-      call.lastSendNanos = batchStartNanos;
-      stream.add(call, batchStartNanos);
+      call.lastSendNanos = nowNanos;
+      stream.add(call, nowNanos);
     } else if (lastFailure.getStatus() == Status.INVALID) {
       call.recordUnsent(lastFailure.getError());
       complete(
@@ -140,12 +145,6 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     } else {
       unroutedCalls.add(call);
     }
-  }
-
-  @Override
-  public void flush() {
-    readyStreams.forEach(NodeStream::flush);
-    isBatchOpen = false;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.CallOptions;
@@ -106,10 +107,13 @@ final class NodeStream {
     }
   }
 
-  void flush() {
-    if (batch.size() > 0 && !isClosed) {
-      sender.onNext(batch.takeBytes());
+  /** Sends the batch, and returns whether there was one. */
+  boolean flush() {
+    if (batch.size() == 0 || isClosed) {
+      return false;
     }
+    sender.onNext(batch.takeBytes());
+    return true;
   }
 
   /** Removes and returns the calls whose deadline has passed. */
@@ -169,6 +173,8 @@ final class NodeStream {
   }
 
   private final class Receiver implements StreamObserver<byte[]>, StreamWire.ReplyVisitor {
+    private final List<Call> answeredCalls = new ArrayList<>();
+    private final List<Reply> answers = new ArrayList<>();
     private long batchArrivalNanos;
 
     @Override
@@ -177,7 +183,7 @@ final class NodeStream {
         // The answer to a ping has no bytes, so the progress tracer does not see it.
         silentTicks = 0;
         batchArrivalNanos = System.nanoTime();
-        StreamWire.visitReplies(replies, this);
+        try { StreamWire.visitReplies(replies, this); } finally { deliverAnswers(); }
       } else {
         loop.execute(() -> onNext(replies));
       }
@@ -187,8 +193,18 @@ final class NodeStream {
     public void onReply(long tag, Reply reply) {
       Call call = calls.takeAnswered(Math.toIntExact(tag));
       if (call != null) {
-        listener.onReply(call, reply, batchArrivalNanos);
+        answeredCalls.add(call);
+        answers.add(reply);
       }
+    }
+
+    private void deliverAnswers() {
+      Call.preload(answeredCalls);
+      for (int i = 0; i < answers.size(); i++) {
+        listener.onReply(answeredCalls.get(i), answers.get(i), batchArrivalNanos);
+      }
+      answeredCalls.clear();
+      answers.clear();
     }
 
     @Override

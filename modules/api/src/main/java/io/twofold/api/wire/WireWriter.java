@@ -117,31 +117,22 @@ public final class WireWriter {
 
   /** Writes nothing for null. Refuses an unpaired surrogate, which UTF-8 would turn into '?'. */
   void writeString(int field, @Nullable String text) {
-    if (text != null && !tryWriteShortAscii(field, text)) {
-      writeBytes(field, Limits.requireWellFormed(text, "a string").getBytes(UTF_8));
+    if (text != null) {
+      byte[] bytes = text.getBytes(UTF_8);
+      if (containsQuestionMark(bytes)) {
+        Limits.requireWellFormed(text, "a string");
+      }
+      writeBytes(field, bytes);
     }
   }
 
-  /** Spares names, keys and small values a temporary array. */
-  private boolean tryWriteShortAscii(int field, String text) {
-    int length = text.length();
-    if (length >= 0x80) {
-      return false;
+  private static boolean containsQuestionMark(byte[] bytes) {
+    for (byte value : bytes) {
+      if (value == '?') {
+        return true;
+      }
     }
-    int start = size;
-    reserve(MAX_HEADER_BYTES + length);
-    putVarint(field << 3 | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    byte[] bytes = buffer;
-    int offset = size + 1;
-    bytes[size] = (byte) length;
-    int allBits = 0;
-    for (int i = 0; i < length; i++) {
-      char character = text.charAt(i);
-      allBits |= character;
-      bytes[offset + i] = (byte) character;
-    }
-    size = allBits < 0x80 ? offset + length : start;
-    return size > start;
+    return false;
   }
 
   /** Writes a tag, and reserves the space for a length or a number after it. */

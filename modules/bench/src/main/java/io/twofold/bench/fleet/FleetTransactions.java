@@ -29,6 +29,7 @@ public final class FleetTransactions {
   private final FleetSchema schema;
   private final Ledger ledger;
   private final TransactionService service;
+  private final ThreadLocal<VehicleChooser> choosers;
   private final AtomicLong eventCount = new AtomicLong();
 
   public FleetTransactions(Fleet fleet, Ledger ledger, TransactionService service) {
@@ -36,11 +37,12 @@ public final class FleetTransactions {
     this.schema = fleet.getSchema();
     this.ledger = ledger;
     this.service = service;
+ choosers = ThreadLocal.withInitial(() -> new VehicleChooser(fleet, ledger));
   }
 
   /** Sends a check-in of a random vehicle. */
   public void sendCheckIn(Arrival arrival, RandomGenerator random) {
-    int vehicle = fleet.chooseVehicle(random);
+    int vehicle = choosers.get().chooseVehicle(random);
     Reading reading = issueReading(vehicle);
     service
         .submit(createCheckIn(vehicle, reading, arrival.getRemainingMs()))

@@ -24,6 +24,10 @@ final class VehicleRecord {
    */
   record EarlierTrips(int currentTrip, boolean isSettled, long readingCount, long cents) {}
 
+  /** Loads the record into the cache. The result has no meaning. */
+  int preload() {
+ return issuedCount; }
+
   /** Returns the sequence number of a new check-in. */
   synchronized int issue() {
     if (issuedCount % Fleet.READINGS_PER_TRIP == 0) {

@@ -38,8 +38,6 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   private final BooleanSupplier isSaturated;
   private final Batcher<StreamCall> answeredCalls;
   private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
-  private final List<RequestStream> answeredStreams = new ArrayList<>();
-  private long batchStartNanos;
 
   StreamScheduler(EventExecutor ioThread, BooleanSupplier isSaturated) {
     this.ioThread = ioThread;
@@ -78,21 +76,18 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   }
 
   @Override
-  public void accept(StreamCall call) {
-    if (answeredStreams.isEmpty()) {
-      batchStartNanos = System.nanoTime();
+  public int accept(List<StreamCall> calls) {
+    long nowNanos = System.nanoTime();
+    List<RequestStream> answeredStreams = new ArrayList<>();
+    for (StreamCall call : calls) {
+      answeredCalls.recordLatency(nowNanos - call.arrivalNanos);
+      if (!call.stream.hasUnflushedAnswers()) {
+        answeredStreams.add(call.stream);
+      }
+      call.stream.addAnswer(call, requireNonNull(call.reply));
     }
-    answeredCalls.recordLatency(batchStartNanos - call.arrivalNanos);
-    if (!call.stream.hasUnflushedAnswers()) {
-      answeredStreams.add(call.stream);
-    }
-    call.stream.addAnswer(call, requireNonNull(call.reply));
-  }
-
-  @Override
-  public void flush() {
     answeredStreams.forEach(RequestStream::flush);
-    answeredStreams.clear();
     startWaitingCalls();
+    return answeredStreams.size();
   }
 }

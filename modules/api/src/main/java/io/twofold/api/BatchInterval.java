@@ -3,9 +3,9 @@ package io.twofold.api;
 /**
  * Chooses how long an I/O thread collects work between two batches. Confined to that thread.
  *
- * <p>A batch costs a wake-up and a system call for each stream, whatever its size. The interval is a
- * small fraction of the recent requests' latency, since each request waits for four batches. It uses
- * their harmonic mean, in which requests that wait for a lock hardly count.
+ * <p>A batch costs a wake-up and a system call for each stream, whatever its size. The interval is
+ * a small fraction of the recent requests' latency, since each request waits for four batches. It
+ * uses their harmonic mean, in which requests that wait for a lock hardly count.
  */
 final class BatchInterval {
   private static final long WINDOW_NANOS = 20_000_000;
@@ -38,7 +38,8 @@ final class BatchInterval {
   }
 
   void recordBatch(int streamCount) {
- maxStreamCount = Math.max(maxStreamCount, streamCount); }
+    maxStreamCount = Math.max(maxStreamCount, streamCount);
+  }
 
   /** Returns the interval, or 0 if each item should be handled at once. */
   long getNanos(long nowNanos) {
@@ -51,7 +52,7 @@ final class BatchInterval {
       intervalNanos = nanos >= MIN_NANOS && savesWakeUps ? nanos : 0;
       windowStartNanos = nowNanos;
       requestCount = 0;
- maxStreamCount = 0;
+      maxStreamCount = 0;
       inverseLatencySum = 0;
     }
     return intervalNanos;

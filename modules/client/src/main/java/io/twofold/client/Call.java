@@ -1,6 +1,5 @@
 package io.twofold.client;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.Requests;
@@ -13,6 +12,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;

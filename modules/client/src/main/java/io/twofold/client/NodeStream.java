@@ -1,6 +1,5 @@
 package io.twofold.client;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.CallOptions;
@@ -17,6 +16,7 @@ import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -183,7 +183,11 @@ final class NodeStream {
         // The answer to a ping has no bytes, so the progress tracer does not see it.
         silentTicks = 0;
         batchArrivalNanos = System.nanoTime();
-        try { StreamWire.visitReplies(replies, this); } finally { deliverAnswers(); }
+        try {
+          StreamWire.visitReplies(replies, this);
+        } finally {
+          deliverAnswers();
+        }
       } else {
         loop.execute(() -> onNext(replies));
       }

@@ -37,7 +37,7 @@ public final class FleetTransactions {
     this.schema = fleet.getSchema();
     this.ledger = ledger;
     this.service = service;
- choosers = ThreadLocal.withInitial(() -> new VehicleChooser(fleet, ledger));
+    choosers = ThreadLocal.withInitial(() -> new VehicleChooser(fleet, ledger));
   }
 
   /** Sends a check-in of a random vehicle. */

@@ -26,7 +26,8 @@ final class VehicleRecord {
 
   /** Loads the record into the cache. The result has no meaning. */
   int preload() {
- return issuedCount; }
+    return issuedCount;
+  }
 
   /** Returns the sequence number of a new check-in. */
   synchronized int issue() {

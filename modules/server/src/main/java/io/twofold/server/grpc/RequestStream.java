@@ -12,6 +12,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
+import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
 import java.util.concurrent.Future;
@@ -133,8 +134,8 @@ final class RequestStream implements StreamObserver<byte[]> {
 
   /** Decodes a request and passes it to the node. */
   void run(StreamCall call, byte[] requests, int offset, int length) {
-    session
-        .submit(null, () -> RequestWire.decode(requests, offset, length))
+    LargeRequests.start(
+            length, () -> session.submit(null, () -> RequestWire.decode(requests, offset, length)))
         .thenAccept(reply -> scheduler.answer(call, reply));
   }
 

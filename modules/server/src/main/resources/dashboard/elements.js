@@ -53,6 +53,6 @@ export function renderTable(id, headings, rows, isTruncated = false) {
     createElement("tr", "", headings.map((heading) => createElement("th", "", heading))),
     rows.map((row) => createElement("tr", "", row.map(createCell))),
   );
-  const notice = isTruncated ? [createElement("p", "bad", `Only the first ${rows.length} are listed; there may be more.`)] : [];
+  const notice = isTruncated ? [createElement("p", "note", `Only the first ${rows.length} are listed; there may be more.`)] : [];
   renderChildren(id, notice, rows.length > 0 ? table : createElement("p", "note", "None"));
 }

@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import java.util.stream.Stream;
 import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
@@ -18,14 +19,18 @@ public final class LineageFile {
 
   private final Disk disk;
   private final ChecksummedFile file;
-  private final ClusterConfig config;
+  /** Copies of the founding id in the subdirectories, which may be volumes of their own. */
+  private final List<ChecksummedFile> stamps;
+
+private final ClusterConfig config;
   private final int nodeId;
   private final Lineage emptyLineage;
 
   public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
     this.disk = disk;
     this.file = new ChecksummedFile(disk, "", "lineage");
-    this.config = config;
+    this.stamps = Stream.of("log", "checkpoints").map(directory -> new ChecksummedFile(disk, directory, "founding-id")).toList();
+this.config = config;
     this.nodeId = nodeId;
     this.emptyLineage = Lineage.createEmpty(config, sharedSettings);
   }
@@ -54,6 +59,9 @@ public final class LineageFile {
     if (metadata != null) {
       checkMetadata(lineage, metadata);
     }
+    if (lineage.hasFoundingId()) {
+      checkStamps(lineage);
+    }
     if (lineage.isFounded()) {
       new FoundingRequest(disk).delete();
     } else if (!file.exists()) {
@@ -63,6 +71,9 @@ public final class LineageFile {
   }
 
   void write(Lineage lineage) throws IOException {
+    if (lineage.hasFoundingId()) {
+      for (ChecksummedFile stamp : stamps) { stamp.write(writer -> writer.writeString(lineage.foundingId())); }
+    }
     file.write(
         writer ->
             writer
@@ -128,11 +139,25 @@ public final class LineageFile {
       }
       requireEqual(describePeers(metadata.listNodes()), describePeers(config.nodes()));
     } else if (metadata.state().hasFoundingId()) {
-      if (!metadata.state().foundingId().equals(lineage.foundingId())) {
-        throw new LineageException(
-            "the data directory mixes files of two clusters, with founding ids %s and %s"
-                .formatted(lineage.foundingId(), metadata.state().foundingId()));
+      requireSameFounding(lineage, metadata.state().foundingId());
+    }
+  }
+
+  /** A subdirectory without a stamp was emptied, which its replicas detect by themselves (R18). */
+  private void checkStamps(Lineage lineage) throws IOException {
+    for (ChecksummedFile stamp : stamps) {
+      ByteReader contents = stamp.read();
+      if (contents == null) {
+        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+      } else {
+        requireSameFounding(lineage, contents.readString());
       }
+    }
+  }
+
+  private static void requireSameFounding(Lineage lineage, String foundingId) throws LineageException {
+    if (!foundingId.equals(lineage.foundingId())) {
+      throw new LineageException("the data directory mixes files of two clusters, with founding ids %s and %s".formatted(lineage.foundingId(), foundingId));
     }
   }
 

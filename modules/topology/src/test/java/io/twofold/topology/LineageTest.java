@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,7 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Data directories of other releases. {@code OperatorMistakeTest} covers those of this one. */
+/** Checks of one data directory. {@code OperatorMistakeTest} covers whole clusters. */
 class LineageTest {
   private static final SharedSettings NO_SETTINGS = new SharedSettings(List.of(), List.of());
   private static final ClusterConfig CONFIG = createConfig("db", 2);
@@ -53,6 +55,21 @@ class LineageTest {
       file.write(EMPTY.withFounding("id", ProductVersions.MAX_CLUSTER + 1));
 
       assertThatThrownBy(() -> file.open(null)).hasMessageContaining("a later release wrote");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"log", "checkpoints"})
+  void subdirectoryOfAnotherClusterIsRefused(String name) throws IOException {
+    try (SystemDisk own = new SystemDisk(directory.resolve("own")); SystemDisk foreign = new SystemDisk(directory.resolve("foreign"))) {
+      LineageFile file = new LineageFile(own, CONFIG, NO_SETTINGS, 0);
+      file.write(EMPTY.withFounding("first", 2));
+      new LineageFile(foreign, CONFIG, NO_SETTINGS, 0).write(EMPTY.withFounding("second", 2));
+
+      Files.move(directory.resolve("own", name), directory.resolve("unmounted"));
+      Files.move(directory.resolve("foreign", name), directory.resolve("own", name));
+
+      assertThatThrownBy(() -> file.open(null)).hasMessageContaining("mixes files of two clusters");
     }
   }
 

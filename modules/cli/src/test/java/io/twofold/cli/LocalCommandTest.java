@@ -72,7 +72,9 @@ class LocalCommandTest {
     }
     assertThat(runSuccessfully("status")).contains("outcome_retention: 60s");
     runSuccessfully("cluster set outcome_retention=7d");
-    assertThat(runSuccessfully("status")).contains("outcome_retention: 7d", "cluster version: 2").containsPattern("STATE +VERSION +ROLES");
+    assertThat(runSuccessfully("status"))
+        .contains("outcome_retention: 7d", "cluster version: 2")
+        .containsPattern("STATE +VERSION +ROLES");
   }
 
   @Test

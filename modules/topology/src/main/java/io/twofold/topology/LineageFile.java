@@ -1,6 +1,5 @@
 package io.twofold.topology;
 
-import java.util.stream.Stream;
 import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,18 +19,22 @@ public final class LineageFile {
 
   private final Disk disk;
   private final ChecksummedFile file;
+
   /** Copies of the founding id in the subdirectories, which may be volumes of their own. */
   private final List<ChecksummedFile> stamps;
 
-private final ClusterConfig config;
+  private final ClusterConfig config;
   private final int nodeId;
   private final Lineage emptyLineage;
 
   public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
     this.disk = disk;
     this.file = new ChecksummedFile(disk, "", "lineage");
-    this.stamps = Stream.of("log", "checkpoints").map(directory -> new ChecksummedFile(disk, directory, "founding-id")).toList();
-this.config = config;
+    this.stamps =
+        Stream.of("log", "checkpoints")
+            .map(directory -> new ChecksummedFile(disk, directory, "founding-id"))
+            .toList();
+    this.config = config;
     this.nodeId = nodeId;
     this.emptyLineage = Lineage.createEmpty(config, sharedSettings);
   }
@@ -72,7 +76,9 @@ this.config = config;
 
   void write(Lineage lineage) throws IOException {
     if (lineage.hasFoundingId()) {
-      for (ChecksummedFile stamp : stamps) { stamp.write(writer -> writer.writeString(lineage.foundingId())); }
+      for (ChecksummedFile stamp : stamps) {
+        stamp.write(writer -> writer.writeString(lineage.foundingId()));
+      }
     }
     file.write(
         writer ->
@@ -155,9 +161,12 @@ this.config = config;
     }
   }
 
-  private static void requireSameFounding(Lineage lineage, String foundingId) throws LineageException {
+  private static void requireSameFounding(Lineage lineage, String foundingId)
+      throws LineageException {
     if (!foundingId.equals(lineage.foundingId())) {
-      throw new LineageException("the data directory mixes files of two clusters, with founding ids %s and %s".formatted(lineage.foundingId(), foundingId));
+      throw new LineageException(
+          "the data directory mixes files of two clusters, with founding ids %s and %s"
+              .formatted(lineage.foundingId(), foundingId));
     }
   }
 

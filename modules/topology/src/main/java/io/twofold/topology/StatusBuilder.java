@@ -72,7 +72,9 @@ final class StatusBuilder {
       warnings.addFirst(
           "too few replicas are reachable to elect a leader: start or reconnect "
               + String.join(" or ", getNames(unreachableIds)));
-    } else if (!shard.equals(ShardId.METADATA) && !(metadata.state().hasFoundingId() && metadata.state().createdShards().contains(shard))) {
+    } else if (!shard.equals(ShardId.METADATA)
+        && !(metadata.state().hasFoundingId()
+            && metadata.state().createdShards().contains(shard))) {
       warnings.add("waiting for the metadata shard");
     }
     return new ClusterStatus.ShardStatus(

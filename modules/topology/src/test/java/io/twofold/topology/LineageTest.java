@@ -1,7 +1,5 @@
 package io.twofold.topology;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +15,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks of one data directory. {@code OperatorMistakeTest} covers whole clusters. */
 class LineageTest {
@@ -61,7 +61,8 @@ class LineageTest {
   @ParameterizedTest
   @ValueSource(strings = {"log", "checkpoints"})
   void subdirectoryOfAnotherClusterIsRefused(String name) throws IOException {
-    try (SystemDisk own = new SystemDisk(directory.resolve("own")); SystemDisk foreign = new SystemDisk(directory.resolve("foreign"))) {
+    try (SystemDisk own = new SystemDisk(directory.resolve("own"));
+        SystemDisk foreign = new SystemDisk(directory.resolve("foreign"))) {
       LineageFile file = new LineageFile(own, CONFIG, NO_SETTINGS, 0);
       file.write(EMPTY.withFounding("first", 2));
       new LineageFile(foreign, CONFIG, NO_SETTINGS, 0).write(EMPTY.withFounding("second", 2));

@@ -11,12 +11,21 @@ public final class ByteBudget {
   /** The size of the largest buffer that has {@link Priority#HIGH} by default. */
   public static final int SMALL_BUFFER_BYTES = 64 << 10;
 
+  public static final int MIN_BULK_BYTES = 1 << 20;
+
+  /** Lets the largest request run at any priority. */
+  private static final int MIN_LIMIT_BYTES = 40 << 20;
+
   /** What an {@link Account} reserves ahead of its need. */
   private static final int SLACK_BYTES = 16 << 10;
 
   /** How much of the capacity may be in use after a reservation. */
   public enum Priority {
+    /** For arriving requests of megabytes, so that those already accepted can be forwarded and run. */
+    BULK(25),
     LOW(50),
+    /** For a large request that another node has already validated. */
+    FORWARDED(70),
     MEDIUM(75),
     HIGH(100);
 
@@ -29,6 +38,11 @@ public final class ByteBudget {
     /** Returns the priority of a buffer that will have {@code totalBytes}. */
     public static Priority ofSize(long totalBytes) {
       return totalBytes <= SMALL_BUFFER_BYTES ? HIGH : LOW;
+    }
+
+    /** Returns the priority of a request from a client. */
+    public static Priority ofRequestSize(long totalBytes) {
+      return totalBytes > MIN_BULK_BYTES ? BULK : ofSize(totalBytes);
     }
   }
 
@@ -55,7 +69,7 @@ public final class ByteBudget {
 
   /** Counts {@code byteCount} as used and returns true, if {@code priority} allows that. */
   public boolean tryReserve(long byteCount, Priority priority) {
-    long limitBytes = capacityBytes / 100 * priority.percent;
+    long limitBytes = Math.max(MIN_LIMIT_BYTES, capacityBytes / 100 * priority.percent);
     long used;
     do {
       used = usedBytes.get();

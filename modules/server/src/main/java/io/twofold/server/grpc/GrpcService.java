@@ -203,7 +203,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       Session session, Proto.Request request, int encodedBytes) {
     String id = request.getTransact().hasId() ? request.getTransact().getId() : null;
     int byteCount = encodedBytes + RequestStream.REQUEST_OVERHEAD_BYTES;
-    if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofSize(byteCount))) {
+    if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofRequestSize(byteCount))) {
       TwofoldException refusal =
           Session.createOverloadError(!request.hasTransact() && !request.hasBegin());
       return CompletableFuture.completedFuture(

@@ -17,7 +17,7 @@ import io.twofold.server.access.Session;
  */
 record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
   /** A smaller request is received whole, and gets its refusal as an ordinary reply. */
-  private static final int MIN_CHECKED_BYTES = 1 << 20;
+  private static final int MIN_CHECKED_BYTES = ByteBudget.MIN_BULK_BYTES;
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -48,7 +48,7 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
       if (Math.min(receivedBytes, Limits.MAX_REQUEST_BYTES)
               > Math.max(MIN_CHECKED_BYTES, reservedBytes)
           && !isRefused) {
-        isRefused = !budget.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.LOW);
+        isRefused = !budget.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.BULK);
         if (isRefused) {
           StatusRuntimeException refusal = GrpcErrors.toGrpc(Session.createOverloadError(true));
           call.close(refusal.getStatus(), refusal.getTrailers());

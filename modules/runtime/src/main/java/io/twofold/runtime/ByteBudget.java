@@ -21,7 +21,9 @@ public final class ByteBudget {
 
   /** How much of the capacity may be in use after a reservation. */
   public enum Priority {
-    /** For arriving requests of megabytes, so that those already accepted can be forwarded and run. */
+    /**
+     * For arriving requests of megabytes, so that those already accepted can be forwarded and run.
+     */
     BULK(25),
     LOW(50),
     /** For a large request that another node has already validated. */

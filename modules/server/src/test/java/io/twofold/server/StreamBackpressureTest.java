@@ -126,15 +126,16 @@ class StreamBackpressureTest {
   void largeRequestsOfAllStreamsShareOneBudget() {
     cluster.script = _ -> new CompletableFuture<>();
     Request large =
-        new Request.OneShot("id", List.of(Operations.putDocument("c", "k", "1".repeat(10 << 20))));
-    for (int index = 0; index < 4; index++) {
+        new Request.OneShot(
+            "id", List.of(Operations.putDocument("c", "k", "1".repeat((10 << 20) - 20_000))));
+    for (int index = 0; index < 5; index++) {
       ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
       stream.request(Integer.MAX_VALUE);
       stream.onNext(createBatch(large, 1));
       stream.onNext(createBatch(new Request.OneShot(null, List.of()), 1));
     }
 
-    waitUntil("every request is handled", () -> replies.size() + cluster.received.size() == 8);
+    waitUntil("every request is handled", () -> replies.size() + cluster.received.size() == 10);
     assertThat(replies)
         .extracting(tagged -> tagged.getReply().getStatus())
         .containsExactly(Proto.Reply.Status.RETRY);

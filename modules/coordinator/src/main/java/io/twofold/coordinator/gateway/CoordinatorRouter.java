@@ -154,7 +154,11 @@ final class CoordinatorRouter {
     int byteCount = reader.remaining();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     ByteBudget budget = context.budgets().requests();
-    if (!budget.tryReserve(byteCount, byteCount <= ByteBudget.SMALL_BUFFER_BYTES ? ByteBudget.Priority.HIGH : ByteBudget.Priority.FORWARDED)) {
+    if (!budget.tryReserve(
+        byteCount,
+        byteCount <= ByteBudget.SMALL_BUFFER_BYTES
+            ? ByteBudget.Priority.HIGH
+            : ByteBudget.Priority.FORWARDED)) {
       // To a request with a handle, RETRY would say that its attempt has ended (R14).
       responder.accept(
           CoordinatorReply.ofError(

@@ -46,7 +46,8 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
     ParsedJson value = validateAndParseValue(operation);
     DocumentCommand command = toCommand(operation, key, value.text());
 
-    ByteWriter writer = new ByteWriter(Math.max(value.text().length, value.canonicalForm().length) + 64);
+    ByteWriter writer =
+        new ByteWriter(Math.max(value.text().length, value.canonicalForm().length) + 64);
     command.encode(writer);
     byte[] commandBytes = writer.toByteArray();
     writer.truncate(0);

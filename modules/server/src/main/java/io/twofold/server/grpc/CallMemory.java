@@ -1,8 +1,11 @@
 package io.twofold.server.grpc;
 
+import static java.util.Objects.requireNonNull;
+
 import io.grpc.Context;
 import io.grpc.Grpc;
 import io.grpc.ServerStreamTracer;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import java.net.SocketAddress;
@@ -33,6 +36,11 @@ final class CallMemory extends ServerStreamTracer {
     this.replyBuffer = new ClientBuffer(replies, ioThread, this::disconnect);
   }
 
+  /** Returns the call's connection, unless another call uses it too. */
+  @Nullable Channel findUnsharedConnection() {
+    return connections.findUnshared(requireNonNull(client));
+  }
+
   /** Returns the size of the last complete message. */
   int getMessageBytes() {
     return messageBytes;
@@ -51,6 +59,7 @@ final class CallMemory extends ServerStreamTracer {
   @Override
   public void serverCallStarted(ServerStreamTracer.ServerCallInfo<?, ?> call) {
     client = call.getAttributes().get(Grpc.TRANSPORT_ATTR_REMOTE_ADDR);
+    connections.addCalls(requireNonNull(client), 1);
   }
 
   @Override
@@ -77,6 +86,9 @@ final class CallMemory extends ServerStreamTracer {
   public void streamClosed(io.grpc.Status status) {
     uploadBuffer.close();
     replyBuffer.close();
+    if (client != null) {
+      connections.addCalls(client, -1);
+    }
     uploadObserver.accept(0);
   }
 

@@ -3,6 +3,7 @@ package io.twofold.server.grpc;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
 import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
+import io.grpc.netty.shaded.io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
 import java.net.SocketAddress;
@@ -15,12 +16,23 @@ import org.jspecify.annotations.Nullable;
  */
 final class ClientConnections extends ChannelInboundHandlerAdapter {
   private final Map<SocketAddress, Channel> channelsByClient = new ConcurrentHashMap<>();
+  private final Map<SocketAddress, Integer> callCountsByClient = new ConcurrentHashMap<>();
 
   /** Returns a listening channel whose connections this object will know. */
   ServerChannel createListener() {
     ServerChannel listener = new NioServerSocketChannel();
     listener.pipeline().addFirst(this);
     return listener;
+  }
+
+  void addCalls(SocketAddress client, int change) {
+    callCountsByClient.merge(
+        client, change, (count, added) -> count + added == 0 ? null : count + added);
+  }
+
+  /** Returns the client's connection if it has exactly one open call. */
+  @Nullable Channel findUnshared(SocketAddress client) {
+    return callCountsByClient.getOrDefault(client, 0) == 1 ? channelsByClient.get(client) : null;
   }
 
   void disconnect(@Nullable SocketAddress client) {
@@ -43,7 +55,18 @@ final class ClientConnections extends ChannelInboundHandlerAdapter {
     Channel channel = (Channel) accepted;
     SocketAddress client = channel.remoteAddress();
     channelsByClient.put(client, channel);
+    channel.pipeline().addFirst(new ReadGate());
     context.fireChannelRead(accepted);
     channel.closeFuture().addListener(_ -> channelsByClient.remove(client, channel));
+  }
+
+  /** Lets a connection be paused. HTTP/2 would otherwise keep reading without auto-read. */
+  private static final class ReadGate extends ChannelOutboundHandlerAdapter {
+    @Override
+    public void read(ChannelHandlerContext context) {
+      if (context.channel().config().isAutoRead()) {
+        context.read();
+      }
+    }
   }
 }

@@ -6,18 +6,27 @@ import io.grpc.ServerCall;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerInterceptor;
 import io.grpc.StatusRuntimeException;
+import io.grpc.netty.shaded.io.netty.channel.Channel;
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.Limits;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.Session;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends a unary call as soon as the received part of its request does not fit the node's budget.
  * Receiving and parsing all of it, only to refuse it, would cost almost as much as running it.
+ *
+ * <p>A call that is alone on its connection first waits unread, so that its client cannot resend in
+ * a tight loop.
  */
 record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
   /** A smaller request is received whole, and gets its refusal as an ordinary reply. */
   private static final int MIN_CHECKED_BYTES = ByteBudget.MIN_BULK_BYTES;
+
+  private static final int MAX_PAUSE_MS = 2_000;
+  private static final int POLL_INTERVAL_MS = 50;
 
   @Override
   public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -27,13 +36,15 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
       return listener;
     }
     Upload<Q> upload = new Upload<>(call, listener, requestBudget);
-    CallMemory.CURRENT.get().observeUpload(upload::onProgress);
+    upload.memory.observeUpload(upload::onProgress);
     return upload;
   }
 
   private static final class Upload<Q> extends SimpleForwardingServerCallListener<Q> {
     private final ServerCall<Q, ?> call;
     private final ByteBudget budget;
+    private final CallMemory memory = CallMemory.CURRENT.get();
+    private @Nullable Channel pausedConnection;
     private long reservedBytes;
     private boolean isRefused;
 
@@ -43,22 +54,65 @@ record UploadAdmission(ByteBudget requestBudget) implements ServerInterceptor {
       this.budget = budget;
     }
 
-    /** The final size is unknown, so this reserves a document's worth at a time. */
     void onProgress(long receivedBytes) {
-      if (Math.min(receivedBytes, Limits.MAX_REQUEST_BYTES)
+      if (receivedBytes == 0) {
+        endUpload();
+      } else if (Math.min(receivedBytes, Limits.MAX_REQUEST_BYTES)
               > Math.max(MIN_CHECKED_BYTES, reservedBytes)
-          && !isRefused) {
-        isRefused = !budget.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.BULK);
-        if (isRefused) {
-          StatusRuntimeException refusal = GrpcErrors.toGrpc(Session.createOverloadError(true));
-          call.close(refusal.getStatus(), refusal.getTrailers());
+          && !isRefused
+          && pausedConnection == null
+          && !tryReserve()) {
+        Channel connection = memory.findUnsharedConnection();
+        if (connection == null) {
+          refuse();
         } else {
-          reservedBytes += Limits.MAX_DOCUMENT_BYTES;
+          pausedConnection = connection;
+          connection.config().setAutoRead(false);
+          awaitBudget(connection, MAX_PAUSE_MS);
         }
       }
-      if (reservedBytes > 0 && (receivedBytes == 0 || isRefused)) {
+    }
+
+    /** The final size is unknown, so this reserves a document's worth at a time. */
+    private boolean tryReserve() {
+      boolean isReserved = budget.tryReserve(Limits.MAX_DOCUMENT_BYTES, ByteBudget.Priority.BULK);
+      reservedBytes += isReserved ? Limits.MAX_DOCUMENT_BYTES : 0;
+      return isReserved;
+    }
+
+    private void awaitBudget(Channel connection, int remainingMs) {
+      Runnable poll =
+          () -> {
+            if (pausedConnection == null || tryReserve()) {
+              resumeReading();
+            } else if (remainingMs > POLL_INTERVAL_MS) {
+              awaitBudget(connection, remainingMs - POLL_INTERVAL_MS);
+            } else {
+              refuse();
+            }
+          };
+      connection.eventLoop().schedule(poll, POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void refuse() {
+      isRefused = true;
+      StatusRuntimeException refusal = GrpcErrors.toGrpc(Session.createOverloadError(true));
+      call.close(refusal.getStatus(), refusal.getTrailers());
+      endUpload();
+    }
+
+    private void endUpload() {
+      if (reservedBytes > 0) {
         budget.release(reservedBytes);
         reservedBytes = 0;
+      }
+      resumeReading();
+    }
+
+    private void resumeReading() {
+      if (pausedConnection != null) {
+        pausedConnection.config().setAutoRead(true);
+        pausedConnection = null;
       }
     }
 

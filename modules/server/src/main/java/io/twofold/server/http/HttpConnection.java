@@ -167,7 +167,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static void reserveBody(Exchange exchange, long totalBytes) {
     if (totalBytes > Limits.MAX_REQUEST_BYTES) {
       exchange.refusal = createTooLargeResponse();
-    } else if (!exchange.bodyBuffer.tryGrowTo(totalBytes, ByteBudget.Priority.ofRequestSize(totalBytes))) {
+    } else if (!exchange.bodyBuffer.tryGrowTo(
+        totalBytes, ByteBudget.Priority.ofRequestSize(totalBytes))) {
       exchange.refusal =
           Response.ofFailure(Session.createOverloadError(Routes.hasHandle(exchange.request)));
     }

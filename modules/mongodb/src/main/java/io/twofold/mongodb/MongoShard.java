@@ -52,6 +52,11 @@ record MongoShard(
   }
 
   @Override
+  public CompletableFuture<Long> readFence(Catalog catalog) {
+    return call(catalog, _ -> database.getFences().readLinearizably(getFenceFilter()));
+  }
+
+  @Override
   public CompletableFuture<ReadResult> read(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     return call(
@@ -89,7 +94,7 @@ record MongoShard(
             BsonArray results = ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
             BsonDocument last = results.getLast().asDocument();
             if (last.getNumber("ok").intValue() == 1) {
-              return toResult(reply, results, indexes, newFence);
+              return toResult(reply, results, indexes);
             }
             // The command has stopped short of the fence, so its earlier writes remain unknown.
             requireExistingRecord(last);
@@ -107,8 +112,7 @@ record MongoShard(
     return bulk;
   }
 
-  private WriteResult toResult(
-      BsonDocument reply, BsonArray results, List<Integer> indexes, long newFence) {
+  private WriteResult toResult(BsonDocument reply, BsonArray results, List<Integer> indexes) {
     BitSet applied = new BitSet();
     boolean isFenceRaised = false;
     for (BsonValue result : results) {
@@ -123,10 +127,7 @@ record MongoShard(
     if (!isFenceRaised) {
       database.forgetCatalog();
     }
-    return new WriteResult(
-        isFenceRaised ? newFence : database.getFences().readLinearizably(getFenceFilter()),
-        applied,
-        reply.getTimestamp("operationTime").getValue());
+    return new WriteResult(isFenceRaised, applied, reply.getTimestamp("operationTime").getValue());
   }
 
   /** Throws unless an operation has failed because it would create a record that exists. */

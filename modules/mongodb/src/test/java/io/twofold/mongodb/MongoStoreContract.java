@@ -187,6 +187,22 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   @Test
+  void logInAnOlderStateDoesNotServeItsDatabase() {
+    write(KEY, replace("1"));
+    Map<ByteKey, byte[]> older = Map.copyOf(durableRecords);
+    startLeader();
+    write(KEY, replace("2"));
+    durableRecords.clear();
+    durableRecords.putAll(older);
+
+    for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
+      startLeader();
+      world.runFor(300);
+      assertThat(store.findOutage()).contains("is ahead of this node");
+    }
+  }
+
+  @Test
   void droppedDatabaseIsNotServedAsEmpty() {
     write(KEY, replace("1"));
     database.drop();

@@ -152,6 +152,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     @Override
+    public CompletableFuture<Long> readFence(Catalog catalog) {
+      return call(() -> history.getLast().fence());
+    }
+
+    @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
       return call(
@@ -181,7 +186,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
             }
             addState(fence, records);
             addState(fence >= minFence && fence < newFence ? newFence : fence, records);
-            return new WriteResult(history.getLast().fence(), applied, lastSnapshotTime);
+            return new WriteResult(
+                history.getLast().fence() == newFence, applied, lastSnapshotTime);
           });
     }
 

@@ -6,14 +6,18 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.databases.LocalDatabases;
 import io.twofold.databases.ServerProcess;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.process.Waiting;
 import java.io.PrintStream;
 import java.time.Duration;
 import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Starts each fault of a database server, and returns what ends it. */
@@ -60,7 +64,7 @@ final class DatabaseFaults {
         databases.mongodb().exclude(server).awaitPrimary();
       }
       case OLD_DATABASE -> {
-        return rollBack(members, scheme);
+        return rollBack(members, hitsMongodb ? Role.DOCUMENT : Role.ROW);
       }
       default -> throw new IllegalArgumentException(fault + " is not a fault of a database");
     }
@@ -71,7 +75,7 @@ final class DatabaseFaults {
   }
 
   /** Copies a database, lets every shard write on, and then runs the database on the copy. */
-  private Runnable rollBack(List<ServerProcess> members, String scheme) {
+  private Runnable rollBack(List<ServerProcess> members, Role role) {
     Runnable swapData =
         () -> {
           members.forEach(ServerProcess::kill);
@@ -82,28 +86,40 @@ final class DatabaseFaults {
     members.parallelStream().forEach(ServerProcess::copyData);
     databases.start();
     cluster.awaitReady();
-    awaitShards("", "serve", state -> state.problem() == null);
+    awaitShards(Set.of(Role.ROW, Role.DOCUMENT), "serve", state -> state.problem() == null);
     swapData.run();
     awaitShards(
-        scheme,
+        Set.of(role),
         "report the loss",
         state -> !state.isServing() && String.valueOf(state.problem()).contains("has lost"));
     return swapData;
   }
 
+  /** Waits until each shard of {@code roles} has met {@code condition} for the stable period. */
   private void awaitShards(
-      String scheme, String expectation, Predicate<ClusterStatus.DatabaseState> condition) {
+      Set<Role> roles, String expectation, Predicate<ClusterStatus.DatabaseState> condition) {
     try (TwofoldClient client = cluster.connect()) {
-      BooleanSupplier isViolated =
+      Map<ShardId, Long> firstMatchNanos = new HashMap<>();
+      Set<ShardId> stableShards = new HashSet<>();
+      Predicate<ClusterStatus.ShardStatus> isUnstable =
+          status -> {
+            ClusterStatus.DatabaseState state = status.database();
+            if (state == null || !condition.test(state)) {
+              firstMatchNanos.remove(status.shard());
+            } else if (System.nanoTime()
+                    - firstMatchNanos.computeIfAbsent(status.shard(), _ -> System.nanoTime())
+                > STABLE_PERIOD.toNanos()) {
+              stableShards.add(status.shard());
+            }
+            return roles.contains(status.shard().role()) && !stableShards.contains(status.shard());
+          };
+      if (!Waiting.waitUntil(
+          STATE_TIMEOUT,
           () ->
               client.await(client.getStatus()).shards().stream()
-                  .map(ClusterStatus.ShardStatus::database)
-                  .anyMatch(
-                      state ->
-                          state != null
-                              && state.name().startsWith(scheme)
-                              && !condition.test(state));
-      if (!Waiting.waitUntil(STATE_TIMEOUT, () -> !Waiting.waitUntil(STABLE_PERIOD, isViolated))) {
+                  .filter(isUnstable)
+                  .toList()
+                  .isEmpty())) {
         throw new CommandException(
             "the shards did not %s within %d s: %s"
                 .formatted(

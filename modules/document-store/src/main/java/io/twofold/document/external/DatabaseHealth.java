@@ -52,11 +52,4 @@ final class DatabaseHealth {
     }
     lastFailure = problem;
   }
-
-  void recordLoss(long foundFence, long expectedFence) {
-    recordFailure(
-        ("it has lost acknowledged writes (its fence is %s, expected at least %s); bring back its"
-                + " latest state, or restore the whole cluster from a backup")
-            .formatted(foundFence, expectedFence));
-  }
 }

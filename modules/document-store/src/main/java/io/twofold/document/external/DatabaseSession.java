@@ -6,7 +6,6 @@ import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.CollectionDirectory;
-import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
 import io.twofold.model.Catalog;
@@ -43,7 +42,6 @@ final class DatabaseSession {
   private static final int MAX_BATCH_COUNT = 250;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
-  private static final byte[] FENCE_KEY = {DocumentFormat.FENCE_KEYSPACE};
 
   /** A call costs the database as much as several writes in it, so a busy shard spaces them. */
   private static final long MIN_BATCH_INTERVAL_MS = 10;
@@ -71,13 +69,13 @@ final class DatabaseSession {
   private final DocumentDatabase database;
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
+  private final Fence fence;
   private final RecordCache cache;
   private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
   private final Queue<QueuedWrite> writes = new ArrayDeque<>();
   private List<Consumer<Outcome>> confirmations = new ArrayList<>();
   private List<QueuedWrite> sentWrites = List.of();
   private long lastVersion;
-  private long fence;
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
   private long lastRoundMs;
@@ -99,17 +97,13 @@ final class DatabaseSession {
     this.database = database;
     this.collections = collections;
     this.health = health;
+    this.fence = new Fence(log);
     this.lastVersion = Versions.getFirstVersion(log.term());
     this.cache = new RecordCache(log.getCache(), lastVersion);
   }
 
   void start() {
-    log.get(
-        FENCE_KEY,
-        stored -> {
-          fence = DocumentFormat.decodeEpoch(stored);
-          sendWrites();
-        });
+    fence.recover(this::checkFence);
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
         () -> {
@@ -166,12 +160,27 @@ final class DatabaseSession {
   }
 
   long getFence() {
-    return fence;
+    return fence.getMin();
   }
 
   /** Returns the time of the last fence, at which the database has every acknowledged write. */
   long getSnapshotTime() {
     return snapshotTime;
+  }
+
+  /** Precedes the first write, whose fence would hide that the database is ahead of the log. */
+  private void checkFence() {
+    await(
+        database.readFence(collections.getCatalog()),
+        found -> {
+          String mismatch = fence.findMismatch(found);
+          if (mismatch == null) {
+            sendWrites();
+          } else {
+            health.recordFailure(mismatch);
+            restart();
+          }
+        });
   }
 
   private void scheduleCalls() {
@@ -199,8 +208,8 @@ final class DatabaseSession {
   }
 
   private void onRead(List<ByteKey> keys, ReadResult result) {
-    if (result.fence() < fence || result.fence() > lastVersion) {
-      // The primary or this leader has been replaced, or data is lost. A write tells which.
+    if (fence.findMismatch(result.fence()) != null) {
+      // A replaced primary may have answered, so only a linearizable read tells.
       restart();
       return;
     }
@@ -227,25 +236,25 @@ final class DatabaseSession {
       scheduleCalls();
       return;
     }
+    fence.issueNext(this::sendBatch);
+  }
+
+  private void sendBatch(long newFence) {
     sentWrites = isVerified ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
-    long newFence = issueVersion();
     lastWriteMs = loop.nowMs();
     await(
         database.write(
             collections.getCatalog(),
             sentWrites.stream().map(QueuedWrite::write).toList(),
-            fence,
+            fence.getMin(),
             newFence),
         result -> {
-          if (result.fence() == newFence) {
-            onWritten(result, confirmationCount);
-            return;
+          if (result.isFenceRaised()) {
+            onWritten(newFence, result, confirmationCount);
+          } else {
+            restart();
           }
-          if (result.fence() < fence) {
-            health.recordLoss(result.fence(), fence);
-          }
-          restart();
         });
   }
 
@@ -262,7 +271,7 @@ final class DatabaseSession {
     return batch;
   }
 
-  private void onWritten(WriteResult result, int confirmationCount) {
+  private void onWritten(long newFence, WriteResult result, int confirmationCount) {
     List<QueuedWrite> batch = sentWrites;
     List<Consumer<Outcome>> confirmed = List.copyOf(confirmations.subList(0, confirmationCount));
     confirmations.subList(0, confirmationCount).clear();
@@ -275,14 +284,13 @@ final class DatabaseSession {
       }
     }
     sentWrites = List.of();
-    fence = result.fence();
     snapshotTime = result.snapshotTime();
     isVerified = true;
     isBusy = false;
     health.recordSuccess();
     scheduleCalls();
-    log.put(FENCE_KEY, DocumentFormat.encodeEpoch(fence));
-    log.whenDurable(
+    fence.advance(
+        newFence,
         () -> {
           for (int index = 0; index < batch.size(); index++) {
             Outcome outcome = result.applied().get(index) ? Outcome.DURABLE : Outcome.UNKNOWN;
@@ -300,7 +308,7 @@ final class DatabaseSession {
     sentWrites = List.of();
     isVerified = false;
     cache.invalidateAll();
-    loop.schedule(RETRY_DELAY_MS, this::sendWrites);
+    loop.schedule(RETRY_DELAY_MS, this::checkFence);
     failed.forEach(callback -> callback.accept(Outcome.UNKNOWN));
   }
 

@@ -62,11 +62,10 @@ public interface DocumentDatabase {
   /**
    * The result of {@link #write}, which is durable.
    *
-   * @param fence the new fence, or else the current one, read linearizably
    * @param applied the indexes of the writes that are known to precede the new fence
    * @param snapshotTime selects the state just after the call
    */
-  record WriteResult(long fence, BitSet applied, long snapshotTime) {}
+  record WriteResult(boolean isFenceRaised, BitSet applied, long snapshotTime) {}
 
   /** Returns the database's URL, without any secret. */
   String getName();
@@ -84,6 +83,9 @@ public interface DocumentDatabase {
 
   /** Returns the limit on the sum of a body's stored size and the length of its attachment. */
   int getMaxRecordSize();
+
+  /** Reads the fence linearizably. */
+  CompletableFuture<Long> readFence(Catalog catalog);
 
   /** Reads durable, but possibly outdated, documents. */
   CompletableFuture<ReadResult> read(Catalog catalog, List<ByteKey> keys, long snapshotTime);

@@ -36,7 +36,7 @@ public abstract class DocumentStoreContract {
 
   protected final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop storeLoop = world.addNode(1, _ -> {}).loop();
-  final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
+  protected final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   protected SimulatedStore records;
   private long term;
   Executor executor = Runnable::run;

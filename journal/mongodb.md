@@ -1,0 +1,68 @@
+# Documents in MongoDB
+
+The document participant needs only get and compare-and-set (CAS), so MongoDB should be one more `DocumentStore`. Three things
+were new: calls fail, the database can be put back to an older state, and BSON is not JSON. All figures here are from
+a machine that ran much else. They compare designs and are no benchmark.
+
+## What the server can do
+
+Before writing the adapter we drove MongoDB 8.3.7, a replica set of one member, with raw commands: 32 writers on 18 cores,
+each batch with 24 intents (half of them inserts), 24 commits by `$push` and one fence update, after one read. One run each.
+
+| Variant | Check-ins/s | Server CPU for each |
+|---|--:|--:|
+| Base, twice | 14,200 and 14,900 | 608 and 612 µs |
+| With a sparse index on the intent | 14,900 | 661 µs |
+| Inserts adjacent in the batch, as in all rows below | 18,700 | 532 µs |
+| Clustered collection | 5,700 | 2,538 µs |
+| `errorsOnly` in place of verbose results | 14,600 | 589 µs |
+| `hint` on the `_id` index | 15,800 | 554 µs |
+| Filter on `_id` alone, which is no CAS | 16,400 | 451 µs |
+| No read; `find` in place of the aggregation | 13,200; 13,600 | 656; 594 µs |
+| Batches of 100 check-ins | 17,900 | 490 µs |
+| Snapshot history of 1 s | 15,000 | 591 µs |
+
+Omitting the read came out slower than having it, so differences under about 20% are noise. Only the clustered collection stands out,
+and we had guessed that it would win by saving an index. No option changes the main result: two writes cost about half a
+millisecond, so 40,000 check-ins a second would need some 20 cores in `mongod` alone.
+
+## One fence answers three questions
+
+Each batch ends by raising a per-shard number in MongoDB, which the shard's log then records.
+
+- **Has the database lost writes?** The fence follows the writes in one ordered command, so any earlier point of the oplog has a lower one.
+  That needs one batch at a time for each shard: with two, a copy could have the later fence and lack the earlier batch.
+- **Is this leader current?** A replaced leader's CAS can still apply, but its fence cannot, so nobody is told of that write.
+- **Is a read linearizable?** We planned the `linearizable` read concern, which serves one key for each call. But writes that nobody
+  was told of can be ordered after a read, so a read, even from the cache, is linearizable once the next fence succeeds.
+
+Two holes turned up on rereading. A collection restored alone leaves the fence intact, so every command now names the collection's
+UUID. And a new leader on an *older* log would have raised the fence past data that it did not know, so the log also holds an upper
+bound, and a leader reads the fence before its first write.
+
+## No tombstones
+
+Other programs should see no trace of an aborted or deleted document. Absence has no version in MongoDB, so a delayed insert could follow
+a later deletion. A record is therefore created only with an intent, never with a body. A late one is an intent that no vote names, and
+is aborted when found. A restore pays for this with two writes for each document.
+
+## Numbers
+
+Storing every fraction as a double would return `1.50` as `1.5`, and storing every one as a decimal would surprise each reader of
+`52.5`. A number gets the first type that returns its digits, so one field can hold both. MongoDB compares and sums across them.
+Edits are applied to the BSON, because a trip through JSON would turn an attached document's small `long` into an `int`.
+
+## Deferred writes
+
+The alternative keeps intents in the shard's log, as the PostgreSQL store keeps prepare records, and sends MongoDB one CAS for each committed
+change. The record takes the version of the last change in it, so a new leader knows exactly what to repeat. Creating a record with its body in
+one write needs tombstones. It is the setting `document_writes=deferred`. It is off because the default should leave MongoDB with the whole
+state and no tombstones, and should show the intent protocol on a store that has nothing but CAS.
+
+## Small batches and overload
+
+At 3,000 check-ins a second, 32 shards that each called as fast as they could sent tiny batches, and `mongod` used about 1,400 µs for each
+check-in. A shard with concurrent callers now starts a round every 10 ms. A lone caller does not wait.
+
+Batches of 1,000 took a starved server over a second, and some passed the 5 s timeout, after which the shard discards its cache. Batches now have
+250 writes, and a shard refuses new work once another full batch is queued. Neither change was measured alone.

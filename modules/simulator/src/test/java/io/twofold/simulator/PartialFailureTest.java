@@ -10,6 +10,8 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import java.util.Collections;
@@ -101,6 +103,39 @@ class PartialFailureTest {
       world.runFor(500);
     }
     assertThat(world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void inquiriesDoNotGrowWithTheBacklogOfAnUnresponsiveCoordinator() {
+    List<Integer> addresses =
+        cluster.config().shardCounts().listShards(Role.COORDINATOR).stream()
+            .map(Endpoint.COORDINATOR::getAddress)
+            .toList();
+    Cancellable lostResponses =
+        world.network().drop(envelope -> addresses.contains(envelope.address()));
+    int backlogSize = 3_000;
+    for (int key = 0; key < backlogSize; key++) {
+      List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
+      var _ =
+          cluster
+              .hosts()
+              .get(GATEWAY)
+              .node()
+              .transactions()
+              .submit(new Request.OneShot("backlog-" + key, operations));
+    }
+    world.runFor(100);
+    COORDINATORS.forEach(nodeId -> world.getNode(nodeId).restart(POWER_LOSS));
+    world.runFor(1_500);
+    assertThat(cluster.sumGauge("twofold.prepared.attempts")).isEqualTo(backlogSize);
+    long inquiryCount = world.getCounter("twofold.participant.inquiries");
+    world.runFor(250);
+    assertThat(world.getCounter("twofold.participant.inquiries") - inquiryCount)
+        .isLessThan(backlogSize);
+
+    lostResponses.cancel();
+    world.runFor(250);
+    assertThat(cluster.sumGauge("twofold.prepared.attempts")).isZero();
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.twofold.transaction;
 
-import io.micrometer.core.instrument.Counter;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
@@ -11,12 +10,11 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.SequenceRing;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +28,7 @@ final class AttemptTable<A extends Attempt> {
   private final EventLoop loop;
   private final ShardId shard;
   private final ShardRouter router;
-  private final Counter inquiryCounter;
+  private final Inquirer inquirer;
 
   /** In the order of their next inquiries. An attempt's first number is its lock token. */
   private final SequenceRing<A> attempts;
@@ -49,9 +47,6 @@ final class AttemptTable<A extends Attempt> {
    */
   private final long[] highestSequences;
 
-  /** Prepared attempts of replaced coordinators. They block others, so every sweep inquires. */
-  private final Set<A> inDoubtAttempts = new LinkedHashSet<>();
-
   /** The highest known term of each coordinator shard. */
   private final long[] coordinatorTerms;
 
@@ -62,7 +57,7 @@ final class AttemptTable<A extends Attempt> {
     this.loop = loop;
     this.shard = shard;
     this.router = context.router();
-    this.inquiryCounter = context.meters().counter("twofold.participant.inquiries");
+    this.inquirer = new Inquirer(loop, shard, context);
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
     this.highestSequences = new long[coordinatorTerms.length];
     this.firstUnindexedNumber = LockToken.getFirst(hostTerm);
@@ -133,9 +128,10 @@ final class AttemptTable<A extends Attempt> {
 
   /** Asks at once about an attempt that another instance prepared. */
   void inquireAboutAdopted(A attempt) {
-    inquire(attempt);
     if (isFenced(attempt.getId())) {
-      inDoubtAttempts.add(attempt);
+      inquirer.addInDoubt(attempt);
+    } else {
+      inquirer.inquire(attempt);
     }
   }
 
@@ -196,11 +192,11 @@ final class AttemptTable<A extends Attempt> {
       hasNewCoordinatorTerm = false;
       fenceAttempts();
     }
-    inDoubtAttempts.removeIf(attempt -> !attempt.isActive());
-    inDoubtAttempts.forEach(this::inquire);
+    List<A> lingeringAttempts = new ArrayList<>();
     while (!attempts.isEmpty() && attempts.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
-      onLingering(attempts.getFirst());
+      onLingering(attempts.getFirst(), lingeringAttempts);
     }
+    inquirer.onSweep(lingeringAttempts);
     if (!attempts.isEmpty()) {
       scheduleSweep();
     }
@@ -210,7 +206,7 @@ final class AttemptTable<A extends Attempt> {
     for (A attempt : List.copyOf(getAll())) {
       if (isFenced(attempt.getId())) {
         if (attempt.isPrepared) {
-          inDoubtAttempts.add(attempt);
+          inquirer.addInDoubt(attempt);
         } else {
           attempt.refuse(createLockLostError());
         }
@@ -218,29 +214,19 @@ final class AttemptTable<A extends Attempt> {
     }
   }
 
-  private void onLingering(A attempt) {
+  private void onLingering(A attempt, List<A> attemptsToAskAbout) {
     postponeInquiry(attempt);
     if (!attempt.isPrepared
         && router.getAvailability(attempt.getId().getCoordinator())
             == ShardRouter.Availability.UNAVAILABLE) {
       attempt.refuse(createLockLostError());
     } else if (attempt.isActive() && !isWaitingForFirstLock(attempt)) {
-      inquire(attempt);
+      attemptsToAskAbout.add(attempt);
     }
   }
 
   /** Such an attempt blocks nobody, and a long queue of them would flood its coordinators. */
   private static boolean isWaitingForFirstLock(Attempt attempt) {
     return attempt.isBusy && !attempt.isPrepared && attempt.getHolds().isEmpty();
-  }
-
-  private void inquire(A attempt) {
-    inquiryCounter.increment();
-    AttemptId id = attempt.getId();
-    router.send(
-        loop,
-        Endpoint.COORDINATOR,
-        id.getCoordinator(),
-        new ParticipantResponse.Inquire(id, shard));
   }
 }

@@ -24,7 +24,7 @@ We expected `MERGE` to beat `INSERT ... ON CONFLICT`, which locks each row first
 | `INSERT ... ON CONFLICT` | 5.0; 5.0; 4.3 |
 | `UPDATE ... FROM` | 5.1; 4.6; 3.4 |
 
-They do not differ. `MERGE` stayed because it also deletes, so a table needs one statement. With `fillfactor = 90`, 99% of the updates stayed in their page.
+They do not differ. `MERGE` stayed because it also deletes, so a table needs one statement. With `fillfactor = 90`, at least 98% of the updates stayed in their page.
 
 ## The fence has no term
 
@@ -55,3 +55,13 @@ The fence does not see `pg_restore --table`, or the restore of one schema. Each 
 
 - A backup's views were opened on the replica's own store, beneath the external rows, and so the backup had no rows. The backup simulation found it once its seeds drew an external store.
 - Deleting a key that contains U+0000 passed the check of values, which saw only written rows. PostgreSQL rejected that flush for ever.
+- [The review of assumptions](library-assumptions.md) found that publications can reject a flush, that subscriptions pass the guard, and that dropped columns take room in a page.
+  Attaching now refuses the first two, and the page limit allows for the third. `transaction_timeout` is reset too.
+
+To see whether the simulator notices faults in this code, we broke it in three ways, and ran 30 seeds each with external rows and both database faults forced on. Unbroken, 100 such seeds passed.
+
+| Mutation | Seeds that failed |
+|---|--:|
+| Serve a fence below the cleared batch | 9 |
+| Clear the rows of a failed flush | 5 |
+| Clear a row that changed during its flush | 2 |

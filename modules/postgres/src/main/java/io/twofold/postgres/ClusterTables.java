@@ -227,6 +227,10 @@ final class ClusterTables {
   private static void beginTransaction(SqlSession session) throws SQLException {
     session.begin();
     session.execute(BEGIN);
+    if (session.queryStrings("SELECT 1 WHERE current_schema() IS NOT NULL").isEmpty()) {
+      throw new SQLException(
+          "no schema of the search path or of currentSchema exists for this role");
+    }
     if (session
         .queryStrings("SELECT nspname FROM pg_namespace WHERE nspname = 'twofold_internal'")
         .isEmpty()) {

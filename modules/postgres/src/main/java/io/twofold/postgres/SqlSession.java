@@ -25,7 +25,8 @@ final class SqlSession {
       SET row_security = off; SET client_min_messages = warning;
       SET default_transaction_isolation = 'read committed';
       SET statement_timeout = 0; SET lock_timeout = '2s';
-      SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30
+      SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30;
+      SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """;
 
   private final Connection connection;

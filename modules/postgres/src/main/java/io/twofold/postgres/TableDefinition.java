@@ -24,8 +24,11 @@ import java.util.TreeMap;
 final class TableDefinition {
   private static final int MAX_NAME_LENGTH = 63;
 
-  /** A heap tuple has at most 8,160 bytes, with its header and its bitmap of nulls. */
-  private static final int MAX_INLINE_BYTES = 8_000;
+  /**
+   * A heap tuple has at most 8,160 bytes, and its header up to 224, since dropped columns stay in
+   * the bitmap of nulls.
+   */
+  private static final int MAX_INLINE_BYTES = 8_160 - 224;
 
   private final SqlSession session;
   private final String qualifiedName;

@@ -40,6 +40,12 @@ final class TableInspector {
       UNION ALL SELECT format('it has the trigger %I', tgname)
         FROM t JOIN pg_trigger ON tgrelid = t.oid WHERE NOT tgisinternal AND tgname <> 'twofold_guard'
       UNION ALL SELECT format('it has the rule %I', rulename) FROM t JOIN pg_rewrite ON ev_class = t.oid
+      UNION ALL SELECT 'it has no replica identity, so a publication would reject its updates'
+        FROM t WHERE relreplident = 'n'
+      UNION ALL SELECT format('publication %I has a row filter or a column list', pubname)
+        FROM t JOIN pg_publication_rel ON prrelid = t.oid JOIN pg_publication p ON p.oid = prpubid
+        WHERE prqual IS NOT NULL OR prattrs IS NOT NULL
+      UNION ALL SELECT DISTINCT 'a subscription writes it' FROM t JOIN pg_subscription_rel ON srrelid = t.oid
       UNION ALL SELECT format('column %I is generated', attname)
         FROM t JOIN pg_attribute ON attrelid = t.oid LEFT JOIN pg_index ON indrelid = t.oid AND indisprimary
         WHERE NOT attisdropped AND (attgenerated <> '' OR attidentity = 'a' AND attnum <> ALL (indkey))

@@ -126,6 +126,8 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY | row-level security
         CREATE TABLE t (id int PRIMARY KEY); CREATE RULE r AS ON DELETE TO t DO NOTHING | rule r
         CREATE TABLE t (id int PRIMARY KEY); CREATE TRIGGER g BEFORE UPDATE ON t EXECUTE FUNCTION suppress_redundant_updates_trigger() | trigger g
+        CREATE TABLE t (id int PRIMARY KEY); ALTER TABLE t REPLICA IDENTITY NOTHING | no replica identity
+        CREATE TABLE t (id int PRIMARY KEY, a int); CREATE PUBLICATION p FOR TABLE t WHERE (a > 0) | publication p
         CREATE TABLE t (id int PRIMARY KEY, a float8); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
         CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2)); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
         CREATE TABLE t (id int PRIMARY KEY, a date); INSERT INTO t VALUES (1, 'infinity') | a row violates "a" BETWEEN

@@ -108,6 +108,12 @@ final class ModelTable {
     int to = random.nextInt(from, values.size()) + 1;
     int firstRank = partition * KEYS_PER_PARTITION;
     int step = isTableScan ? KEYS_PER_PARTITION : 1;
+    boolean isReversed = !isTableScan && random.nextBoolean();
+    List<Map<String, Value>> expected =
+        List.copyOf(
+            expectedRows
+                .subMap(firstRank + Math.max(0, from) * step, firstRank + to * step)
+                .values());
 
     assertThat(
             cluster.scan(
@@ -115,12 +121,10 @@ final class ModelTable {
                 isTableScan ? Map.of() : Map.of(PARTITION, partitions.get(partition)),
                 from < 0 ? Map.of() : Map.of(column, values.get(from)),
                 to == values.size() ? Map.of() : Map.of(column, values.get(to)),
-                random.nextInt(1, 8)))
+                random.nextInt(1, 8),
+                isReversed))
         .as(name)
-        .containsExactlyElementsOf(
-            expectedRows
-                .subMap(firstRank + Math.max(0, from) * step, firstRank + to * step)
-                .values());
+        .containsExactlyElementsOf(isReversed ? expected.reversed() : expected);
   }
 
   private Map<String, Value> toKey(int rank) {

@@ -103,7 +103,7 @@ class PostgresClusterTest extends TestServer {
                 new Operation.RowDelete("depots", nulKey),
                 ADD_ONE))
         .isEqualTo(Result.NONE);
-    assertThat(cluster.scan("depots", Map.of(), nulKey, Map.of(), 10)).hasSize(1);
+    assertThat(cluster.scan("depots", Map.of(), nulKey, Map.of(), 10, false)).hasSize(1);
     assertThat(readFlushedStock()).isEqualTo("1");
   }
 
@@ -134,11 +134,11 @@ class PostgresClusterTest extends TestServer {
    */
   @Test
   void widestTableHoldsItsLargestInlineRow() {
-    cluster.changeSchema(defineTable("wide", 333));
+    cluster.changeSchema(defineTable("wide", 330));
     for (int length : List.of(20, 21, 23, 24, 25, 1_000)) {
       Map<String, Value> row = new HashMap<>();
       Random random = new Random(length);
-      IntStream.range(0, 333)
+      IntStream.range(0, 330)
           .forEach(
               index ->
                   row.put(

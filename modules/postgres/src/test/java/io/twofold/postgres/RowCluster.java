@@ -101,12 +101,14 @@ final class RowCluster implements AutoCloseable {
       Map<String, Value> key,
       Map<String, Value> from,
       Map<String, Value> to,
-      int limit) {
+      int limit,
+      boolean isReversed) {
     List<Map<String, Value>> rows = new ArrayList<>();
     String cursor = null;
     do {
       Result.Rows page =
-          (Result.Rows) commit(new Operation.RowScan(table, key, from, to, limit, cursor));
+          (Result.Rows)
+              commit(new Operation.RowScan(table, key, from, to, limit, cursor, isReversed));
       rows.addAll(page.rows());
       cursor = page.cursor();
     } while (cursor != null);
@@ -114,7 +116,7 @@ final class RowCluster implements AutoCloseable {
   }
 
   List<Map<String, Value>> scanTable(String table) {
-    return scan(table, Map.of(), Map.of(), Map.of(), Limits.MAX_SCAN_ROWS);
+    return scan(table, Map.of(), Map.of(), Map.of(), Limits.MAX_SCAN_ROWS, false);
   }
 
   List<ClusterStatus.DatabaseState> listDatabases() {

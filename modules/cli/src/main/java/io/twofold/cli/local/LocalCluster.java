@@ -204,7 +204,7 @@ public final class LocalCluster implements NodeProcesses {
           };
       if (!Waiting.waitUntil(START_TIMEOUT, isReady)) {
         throw new CommandException(
-            "some shards have no leader after %d s; see `twofold status` and the logs in %s"
+            "some shards do not serve after %d s; see `twofold status` and the logs in %s"
                 .formatted(START_TIMEOUT.toSeconds(), configFile.resolveSibling("logs")));
       }
     }

@@ -26,10 +26,10 @@ Read by a model that did not write `modules/postgres`. Experiments ran on Postgr
 
 | Assumption | What the documentation or an experiment says | Result |
 |---|---|---|
-| Only constraints, indexes, triggers and rules can reject a flush | A publication's row filter may use only columns of the replica identity. With such a filter, and with `REPLICA IDENTITY NOTHING`, an `UPDATE` failed. | **Wrong.** `table attach` accepted such a table. |
-| An `ENABLE ALWAYS` statement trigger sees every writer | The apply process of logical replication fires only row triggers (manual, "Logical Replication: Architecture"). | **Wrong** for a subscribed table. Not reproduced. |
-| 8,000 bytes of values fit a heap page | Dropped columns stay in the null bitmap. 1,000 `int8` columns and 100 dropped ones took 8,168 bytes; the limit is 8,160. | **Wrong** for such a table. |
-| The session's settings disable the server's timeouts | `transaction_timeout`, new in 17, also ends a session. | A role's value could fail a backup, with an error. |
+| Only constraints, indexes, triggers and rules can reject a flush | A publication's row filter may use only columns of the replica identity. With such a filter, and with `REPLICA IDENTITY NOTHING`, an `UPDATE` failed. | **Wrong.** `table attach` accepted such a table. Fixed. |
+| An `ENABLE ALWAYS` statement trigger sees every writer | The apply process of logical replication fires only row triggers (manual, "Logical Replication: Architecture"). | **Wrong** for a subscribed table. Not reproduced. Fixed. |
+| 8,000 bytes of values fit a heap page | Dropped columns stay in the null bitmap. 1,000 `int8` columns and 100 dropped ones took 8,168 bytes; the limit is 8,160. | **Wrong** for such a table. Fixed. |
+| The session's settings disable the server's timeouts | `transaction_timeout`, new in 17, also ends a session. | A role's value could fail a backup, with an error. Fixed. |
 | A cancelled wait for a standby is visible | The commit succeeds with a warning, which pgJDBC adds to the connection. | Holds. |
 | Values survive the driver's switch from text to binary | Nine executions returned the same years 1, 1582 and 9999, -0.0, subnormal doubles, 18-digit decimals, empty and null elements, and text with array syntax. | Holds. |
 | Two keys are never one row | PostgreSQL holds -0.0 and 0.0 equal. | Holds: the key encoding does too. |

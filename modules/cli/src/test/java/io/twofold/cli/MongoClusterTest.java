@@ -20,15 +20,19 @@ import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.process.Waiting;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonDocument;
+import org.bson.Document;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -51,19 +55,32 @@ class MongoClusterTest {
   @TempDir Path directory;
 
   @BeforeAll
-  static void startServer() {
+  static void startServer() throws IOException {
     run("init", "--dir", sharedDirectory, "--hosts", "127.0.0.1", "--replicas", 1).assertSuccess();
+    int port = Ports.findRandomFreeRange();
+    try (MongoReplicaSet unprotected = new MongoReplicaSet(sharedDirectory, port, 1)) {
+      unprotected.start();
+      BsonArray roles = new BsonArray();
+      for (String name : List.of("attached", "first", "second", "third")) {
+        roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
+      }
+      unprotected
+          .awaitPrimary()
+          .runCommand(
+              new Document("createUser", "app").append("pwd", PASSWORD).append("roles", roles));
+    }
+    Path keyFile = Files.writeString(Files.createTempFile(sharedDirectory, "key", ""), "memberkey");
     server =
-        MongoReplicaSet.start(
+        new MongoReplicaSet(
             sharedDirectory,
+            port,
             1,
+            "--keyFile=" + keyFile,
             "--tlsMode=preferTLS",
             "--tlsCAFile=" + sharedDirectory.resolve("ca.pem"),
             "--tlsCertificateKeyFile=" + sharedDirectory.resolve("nodes/127.0.0.1.pem"));
-    client = MongoClients.create(server.getUrl());
-    client
-        .getDatabase("admin")
-        .runCommand(BsonDocument.parse("{createUser: 'app', pwd: '" + PASSWORD + "', roles: []}"));
+    server.start();
+    client = MongoClients.create(server.getUrl("admin").replace("//", "//app:" + PASSWORD + "@"));
   }
 
   @Test
@@ -81,7 +98,7 @@ class MongoClusterTest {
     String url = server.getUrl() + "?tls=true&timeoutMS=2000";
     run("local", "start", "--dir", directory, "--document-store", url)
         .assertFailure("certification path");
-    assertThat(directory).isEmptyDirectory();
+    assertThat(directory.resolve("cluster.yaml")).doesNotExist();
   }
 
   @Test

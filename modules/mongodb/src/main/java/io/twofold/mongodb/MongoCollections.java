@@ -16,6 +16,7 @@ import io.twofold.mongodb.bson.BsonToJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -163,7 +164,8 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   /** Returns how an index could reject a commit (R9) or delete a document, or null. */
   private static @Nullable String findIndexDefect(BsonDocument index) {
     BsonDocument key = index.getDocument("key");
-    if (index.containsKey("unique") && !BsonBoolean.FALSE.equals(index.get("unique"))) {
+    if (Stream.of("unique", "prepareUnique")
+        .anyMatch(option -> !index.get(option, BsonBoolean.FALSE).equals(BsonBoolean.FALSE))) {
       return "is unique, so it could reject a commit";
     }
     if (index.containsKey("expireAfterSeconds")) {
@@ -171,6 +173,9 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
     if (!key.values().stream().allMatch(BsonValue::isNumber)) {
       return "has the key " + key.toJson() + ", a type that rejects some values";
+    }
+    if (key.keySet().stream().anyMatch(field -> field.matches(".*\\.[0-9]+(\\..*)?"))) {
+      return "has a numeric path, which rejects an array whose elements have a member of that name";
     }
     return key.keySet().stream().filter(field -> !field.equals(RecordFormat.ID)).count() > 1
         ? "is compound, so it rejects a document with arrays in two of its fields"

@@ -23,6 +23,7 @@ import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
@@ -47,6 +48,21 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
   private static final String CA_FILE = "tlscafile";
 
   private static final String CERTIFICATE_KEY_FILE = "tlscertificatekeyfile";
+
+  /** The driver ignores any other option, so a misspelt {@code tls} would mean plain text. */
+  private static final Set<String> DRIVER_OPTIONS =
+      Set.of(
+          """
+          appname authmechanism authmechanismproperties authsource compressors connecttimeoutms
+          directconnection heartbeatfrequencyms journal localthresholdms maxconnecting maxidletimems
+          maxlifetimems maxpoolsize maxstalenessseconds minpoolsize proxyhost proxypassword proxyport
+          proxyusername readconcernlevel readpreference readpreferencetags replicaset retryreads
+          retrywrites servermonitoringmode serverselectiontimeoutms sockettimeoutms srvmaxhosts
+          srvservicename ssl tls tlsallowinvalidhostnames tlsinsecure uuidrepresentation w
+          waitqueuetimeoutms timeoutms wtimeoutms zlibcompressionlevel
+          """
+              .strip()
+              .split("\\s+", -1));
 
   /** Connects lazily. Throws {@link IllegalArgumentException} if {@code url} is invalid. */
   static MongoConnection open(String url) {
@@ -118,20 +134,22 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
     String[] parts = url.split("\\?", 2);
     StringJoiner rest = new StringJoiner("&", parts[0] + "?", "").setEmptyValue(parts[0]);
     try {
-      for (String option : parts.length == 1 ? new String[0] : parts[1].split("&", -1)) {
+      for (String option : parts.length == 1 ? new String[0] : parts[1].split("[&;]", -1)) {
         String[] pair = option.split("=", 2);
         String key = pair[0].toLowerCase(Locale.ROOT);
         if (pair.length == 2 && (key.equals(CA_FILE) || key.equals(CERTIFICATE_KEY_FILE))) {
           tlsFiles.put(key, new File(URLDecoder.decode(pair[1].replace("+", "%2B"), UTF_8)));
-        } else {
+        } else if (DRIVER_OPTIONS.contains(key)) {
           rest.add(option);
+        } else if (!option.isEmpty()) {
+          throw new IllegalArgumentException("unknown option");
         }
       }
       return new ConnectionString(rest.toString());
     } catch (IllegalArgumentException | UnsupportedOperationException e) {
       // The driver's message can quote any part of the URL, so it is dropped.
       throw new IllegalArgumentException(
-          "a MongoDB URL is invalid; check its ports, database name and options, and percent-encode"
+          "a MongoDB URL is invalid; check its ports, database name and the spelling of its options, and percent-encode"
               + " any of :/?#[]@% in its user name and password");
     }
   }

@@ -169,6 +169,7 @@ record MongoShard(
                     "collection " + expected.name() + " has been dropped");
               }
             }
+            collections.keySet().removeIf(id -> id >= catalog.nextId());
             return task.apply(collections);
           } catch (MongoException e) {
             database.forgetCatalog();

@@ -166,10 +166,12 @@ record ShardReader(
   }
 
   private List<ByteKey> findKeys(int collectionId, BsonDocument query, String index, int limit) {
+    ManagedCollection collection = requireNonNull(collections.get(collectionId));
     BsonDocument idField = new BsonDocument(RecordFormat.ID, new BsonInt32(1));
     BsonDocument reply =
         runQuery(
-            new BsonDocument("find", getCollectionName(collectionId))
+            new BsonDocument("find", new BsonString(collection.name()))
+                .append("collectionUUID", collection.uuid())
                 .append("filter", query)
                 .append("hint", new BsonString(index))
                 .append("sort", idField)
@@ -201,10 +203,6 @@ record ShardReader(
       readConcern.put("atClusterTime", new BsonTimestamp(snapshotTime));
     }
     return connection.runCommand(command.append("readConcern", readConcern));
-  }
-
-  private BsonString getCollectionName(int collectionId) {
-    return new BsonString(requireNonNull(collections.get(collectionId)).name());
   }
 
   private static BsonDocument createIdQuery(String operator, BsonValue operand) {

@@ -8,9 +8,15 @@ import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoDatabase;
 import io.twofold.databases.MongoReplicaSet;
+import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
 import io.twofold.model.Catalog;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteKey;
 import java.nio.file.Path;
 import java.util.List;
 import org.bson.BsonDocument;
@@ -71,6 +77,8 @@ final class MongoStoreTest {
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, expireAfterSeconds: 9}]} | index i is a TTL
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1, b: 1}}]} | index i is compound
           {createIndexes: 'c', indexes: [{name: 'i', key: {a: '2dsphere'}}]} | 2dsphere
+          {createIndexes: 'c', indexes: [{name: 'i', key: {a: 1}, prepareUnique: true}]} | index i is unique
+          {createIndexes: 'c', indexes: [{name: 'i', key: {'a.0': 1}}]} | index i has a numeric path
           {insert: 'c', documents: [{_id: 7}]} | document 7 (INT32) has an _id that is not a string
           {insert: 'c', documents: [{_id: ''}]} | has an _id that is empty
           {insert: 'c', documents: [{_id: 'k', _twofold: 1}]} | starts with _twofold
@@ -125,6 +133,39 @@ final class MongoStoreTest {
         .hasMessageMatching(".*(authentication failed|URL is invalid).*")
         .hasMessageNotContaining("secret")
         .hasNoCause();
+  }
+
+  @Test
+  void misspeltOptionIsRefused() {
+    assertThatThrownBy(() -> MongoConnection.open(url + "?tsl=true"))
+        .hasMessageContaining("spelling");
+  }
+
+  @Test
+  void snapshotHasTheFenceOfItsOwnTime() {
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    long snapshotTime = shard.write(CATALOG, List.of(), 0, 1).join().snapshotTime();
+    shard.write(CATALOG, List.of(), 1, 2).join();
+
+    List<ByteKey> keys = List.of(DocumentKeys.encode(1, "k"));
+    assertThat(shard.read(CATALOG, keys, snapshotTime).join().fence()).isOne();
+  }
+
+  @Test
+  void scanOfACollectionThatAnotherProgramDroppedFails() {
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    store.applyCatalog(CATALOG).join();
+    runCommand("{drop: 'c'}");
+
+    assertThatThrownBy(
+            shard.scanKeys(
+                    CATALOG,
+                    DocumentKeys.MIN_KEY,
+                    DocumentStore.KeyFilter.WITH_BODY,
+                    1,
+                    DocumentDatabase.LATEST)
+                ::join)
+        .hasMessageContaining("CollectionUUIDMismatch");
   }
 
   private void runCommand(String json) {

@@ -126,6 +126,7 @@ class SelfHealingTest {
   @Test
   void shardThatIsDamagedOnEveryNodeKeepsItsFilesAndDoesNotServe() {
     start(3);
+    forceMetadataCheckpoints();
     forceCheckpoints();
     cluster.hosts().forEach(host -> host.engine().damageDatabases());
     cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
@@ -136,14 +137,7 @@ class SelfHealingTest {
             .filter(shard -> shard.leader() == null)
             .map(shard -> shard.shard().toString())
             .toList();
-    assertThat(stoppedShards).isNotEmpty();
-    if (!stoppedShards.contains(ShardId.METADATA.toString())) {
-      assertThat(
-              cluster
-                  .waitFor("the catalog", cluster.hosts().getFirst().node().cluster().getCatalog())
-                  .collections())
-          .containsKey("items");
-    }
+    assertThat(stoppedShards).contains("metadata-0", "document-0", "document-1");
     for (Host host : cluster.hosts()) {
       assertThat(host.engine().listQuarantinedDatabases())
           .containsExactlyInAnyOrderElementsOf(stoppedShards);
@@ -360,6 +354,13 @@ class SelfHealingTest {
       assertThat(reply.isCommitted()).as(reply.toString()).isTrue();
       world.runFor(100);
     }
+  }
+
+  /** Each change logs the whole metadata, so these too exceed the log's retention size. */
+  private void forceMetadataCheckpoints() {
+    new SplittableRandom(1)
+        .longs(250, 0, Long.MAX_VALUE)
+        .forEach(number -> cluster.changeSchema(new SchemaChange.CreateCollection("c" + number)));
   }
 
   private static String createIncompressibleJson(SplittableRandom random) {

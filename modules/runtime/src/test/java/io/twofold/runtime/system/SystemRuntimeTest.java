@@ -215,6 +215,26 @@ class SystemRuntimeTest {
   }
 
   @Test
+  void countsTheMessagesThatAFullInboxDrops() throws Exception {
+    SystemRuntime runtime = startNode(1);
+    EventLoop loop = runtime.loops().get(1);
+    byte[] payload = new byte[8 << 20];
+    Counter drops = runtime.meters().counter("twofold.network.drops");
+    int sentCount = 24;
+
+    // The receiving loop is the sender, so it cannot drain its inbox meanwhile.
+    loop.execute(
+        () -> {
+          for (int index = 0; index < sentCount; index++) {
+            loop.send(1, ADDRESS, writer -> writer.writeBytes(payload));
+          }
+        });
+
+    assertThat(received.take().payload).hasSameSizeAs(payload);
+    assertThat(sentCount - (int) drops.count()).isBetween(15, 19);
+  }
+
+  @Test
   void dropsMessagesForALoopThatIsStuck() {
     Inbox inbox = new Inbox();
     byte[] payload = new byte[8 << 20];

@@ -1,5 +1,7 @@
 package io.twofold.model;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,15 +92,26 @@ public record Catalog(
     return ids;
   }
 
-  /** Returns a version that lists {@code source} and its own imported catalogs, or this one. */
-  public Catalog withImported(Catalog source) {
+  /**
+   * Returns a version that lists {@code source} and its own imported catalogs, or this one. It omits
+   * the oldest imported catalogs until {@code isWithinLimit} accepts the rest.
+   */
+  public Catalog withImported(Catalog source, Predicate<List<Catalog>> isWithinLimit) {
     Set<Catalog> merged = new LinkedHashSet<>();
-    merged.add(new Catalog(source.version, source.nextId, source.tables, source.collections));
+    merged.add(source.withoutImported());
     merged.addAll(source.importedCatalogs);
     merged.addAll(importedCatalogs);
-    return merged.size() == importedCatalogs.size()
+    List<Catalog> kept = new ArrayList<>(merged);
+    while (!isWithinLimit.test(kept)) {
+      kept.remove(kept.size() - 1);
+    }
+    return importedCatalogs.containsAll(kept)
         ? this
-        : new Catalog(version + 1, nextId, tables, collections, List.copyOf(merged));
+        : new Catalog(version + 1, nextId, tables, collections, kept);
+  }
+
+  public Catalog withoutImported() {
+    return new Catalog(version, nextId, tables, collections);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */

@@ -44,7 +44,7 @@ record OutcomeImporter(Topology topology, Gateway gateway) {
         .updateMetadata(
             metadata ->
                 metadata.withCatalog(
-                    SchemaChanger.requireWithinLimit(metadata.catalog().withImported(source))))
+                    CatalogLimits.addImported(metadata.catalog(), source)))
         .thenCompose(metadata -> gateway.requireCatalogVersion(metadata.catalog().version()));
   }
 

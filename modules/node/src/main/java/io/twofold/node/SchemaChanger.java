@@ -32,18 +32,6 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
     };
   }
 
-  /** The whole catalog travels in one message between nodes. */
-  static Catalog requireWithinLimit(Catalog catalog) {
-    int size = computeEncodedSize(catalog);
-    if (size > Limits.MAX_CATALOG_BYTES) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE,
-          "the schemas would have %d bytes, the limit is %d"
-              .formatted(size, Limits.MAX_CATALOG_BYTES));
-    }
-    return catalog;
-  }
-
   private CompletableFuture<Catalog> recordChange(
       Administration.Change request, SchemaChange change) {
     return externalStores
@@ -54,7 +42,7 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
   private CompletableFuture<Catalog> commitChange(
       Administration.Change request, SchemaChange change) {
     return request
-        .applyOnce(metadata -> metadata.withCatalog(applyWithinLimit(metadata.catalog(), change)))
+        .applyOnce(metadata -> metadata.withCatalog(CatalogLimits.applyChange(metadata.catalog(), change)))
         .thenCompose(this::raiseFence)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
@@ -159,17 +147,5 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
       case SchemaChange.AttachCollection attach -> "collection " + attach.name();
       case SchemaChange.DropCollection drop -> "collection " + drop.name();
     };
-  }
-
-  /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
-  private static Catalog applyWithinLimit(Catalog catalog, SchemaChange change) {
-    Catalog changed = catalog.apply(change);
-    return computeEncodedSize(changed) <= computeEncodedSize(catalog)
-        ? changed
-        : requireWithinLimit(changed);
-  }
-
-  private static int computeEncodedSize(Catalog catalog) {
-    return SchemaProtos.toProto(catalog).getSerializedSize();
   }
 }

@@ -1,0 +1,42 @@
+package io.twofold.node;
+
+import io.twofold.api.SchemaProtos;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TwofoldException;
+
+/**
+ * Bounds the catalog, which travels in one message between nodes. The cluster's own schemas and the
+ * imported catalogs each have {@link Limits#MAX_CATALOG_BYTES}.
+ */
+final class CatalogLimits {
+  private CatalogLimits() {}
+
+  /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
+  static Catalog applyChange(Catalog catalog, SchemaChange change) {
+    Catalog changed = catalog.apply(change);
+    int size = computeOwnSize(changed);
+    if (size > Limits.MAX_CATALOG_BYTES && size > computeOwnSize(catalog)) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "the schemas would have %d bytes, the limit is %d"
+              .formatted(size, Limits.MAX_CATALOG_BYTES));
+    }
+    return changed;
+  }
+
+  /** The ids of an evicted catalog stay decided, but their resends may get ID_CONFLICT. */
+  static Catalog addImported(Catalog catalog, Catalog source) {
+    return catalog.withImported(
+        source,
+        imported ->
+            imported.stream().mapToLong(CatalogLimits::computeOwnSize).sum()
+                <= Limits.MAX_CATALOG_BYTES);
+  }
+
+  private static int computeOwnSize(Catalog catalog) {
+    return SchemaProtos.toProto(catalog.withoutImported()).getSerializedSize();
+  }
+}

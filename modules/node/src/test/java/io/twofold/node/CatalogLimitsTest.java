@@ -1,0 +1,47 @@
+package io.twofold.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class CatalogLimitsTest {
+  private static final SchemaChange CREATION = new SchemaChange.CreateCollection("created");
+  private static final int COLLECTIONS_PER_MEBIBYTE = 15_000;
+
+  @Test
+  void importedCatalogsDoNotCountAgainstTheSchemas() {
+    Catalog catalog = CatalogLimits.addImported(createCatalog(1, 3), createCatalog(2, 3));
+
+    assertThat(CatalogLimits.applyChange(catalog, CREATION).importedCatalogs())
+        .map(Catalog::version)
+        .containsExactly(2L);
+    assertThatThrownBy(() -> CatalogLimits.applyChange(createCatalog(1, 5), CREATION))
+        .hasMessageContaining("the limit is 4194304");
+  }
+
+  @Test
+  void importEvictsTheOldestCatalogsOnce() {
+    Catalog catalog = Catalog.EMPTY;
+    for (int version = 1; version <= 5; version++) {
+      catalog = CatalogLimits.addImported(catalog, createCatalog(version, 1));
+    }
+
+    assertThat(catalog.importedCatalogs()).map(Catalog::version).containsExactly(5L, 4L, 3L);
+    assertThat(CatalogLimits.addImported(catalog, createCatalog(5, 1)).version())
+        .isEqualTo(catalog.version());
+  }
+
+  private static Catalog createCatalog(long version, int sizeMebibytes) {
+    Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
+    for (int id = 1; id <= sizeMebibytes * COLLECTIONS_PER_MEBIBYTE; id++) {
+      String name = "c".repeat(59) + id;
+      collections.put(name, new Catalog.DocumentCollection(id, name));
+    }
+    return new Catalog(version, collections.size() + 1, Map.of(), collections);
+  }
+}

@@ -22,6 +22,10 @@ That alone is wrong after a pause, because the node may learn the new metadata b
 between two of its timers keeps the older version for 3 s, or until the metadata shard shows that nothing has changed. With real processes, a `DELETE` sent to a
 stopped node now gets `STALE_CHANGE` after `SIGCONT`, and the new table keeps its row. A delay outside the node, as in a proxy, still needs a token.
 
+That rule had two faults. A drop, a creation and a write fit into a pause of 45 ms, which no timer shows. So a node also keeps the older version when the
+metadata that it adopts has two new changes to one subject. And on a loaded machine a new cluster refused `create table` followed by `add column` for 2 s, because
+class loading looked like a pause. So a node's own untokened changes advance the version for their subject.
+
 A vouch bypasses the metadata, so its token carries a digest of the nodes' starts instead.
 
 ## Attempts

@@ -1,6 +1,5 @@
 package io.twofold.model;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -10,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -93,8 +93,8 @@ public record Catalog(
   }
 
   /**
-   * Returns a version that lists {@code source} and its own imported catalogs, or this one. It omits
-   * the oldest imported catalogs until {@code isWithinLimit} accepts the rest.
+   * Returns a version that lists {@code source} and its own imported catalogs, or this one. It
+   * omits the oldest imported catalogs until {@code isWithinLimit} accepts the rest.
    */
   public Catalog withImported(Catalog source, Predicate<List<Catalog>> isWithinLimit) {
     Set<Catalog> merged = new LinkedHashSet<>();

@@ -42,9 +42,7 @@ record OutcomeImporter(Topology topology, Gateway gateway) {
     }
     return topology
         .updateMetadata(
-            metadata ->
-                metadata.withCatalog(
-                    CatalogLimits.addImported(metadata.catalog(), source)))
+            metadata -> metadata.withCatalog(CatalogLimits.addImported(metadata.catalog(), source)))
         .thenCompose(metadata -> gateway.requireCatalogVersion(metadata.catalog().version()));
   }
 

@@ -1,12 +1,10 @@
 package io.twofold.node;
 
-import io.twofold.api.SchemaProtos;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Limits;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
@@ -42,7 +40,8 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
   private CompletableFuture<Catalog> commitChange(
       Administration.Change request, SchemaChange change) {
     return request
-        .applyOnce(metadata -> metadata.withCatalog(CatalogLimits.applyChange(metadata.catalog(), change)))
+        .applyOnce(
+            metadata -> metadata.withCatalog(CatalogLimits.applyChange(metadata.catalog(), change)))
         .thenCompose(this::raiseFence)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }

@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
@@ -9,6 +11,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +49,10 @@ public final class Administration {
     arrivalState.start();
   }
 
+  void beforeAdopting(ClusterMetadata newer) {
+    arrivalState.beforeAdopting(newer);
+  }
+
   /** Needs no other node. A stale version only makes the token stricter. */
   public CompletableFuture<ChangeToken> issueToken() {
     return CompletableFuture.supplyAsync(() -> createToken(loop.random().nextLong()), loop);
@@ -66,18 +73,29 @@ public final class Administration {
    * @param subject what the request changes, such as {@code table billing}
    */
   public Change receive(@Nullable ChangeToken token, Object request, String subject) {
-    int requestHash = request.toString().hashCode();
-    CompletableFuture<ChangeToken> arrival = resolveToken(token);
-    return update ->
-        arrival.thenCompose(
-            known ->
-                topology.updateMetadata(
+    long requestHash =
+        UUID.nameUUIDFromBytes(request.toString().getBytes(UTF_8)).getLeastSignificantBits();
+    CompletableFuture<Condition> arrival =
+        resolveToken(token, subject)
+            .thenApply(
+                known ->
                     new Condition(
-                            known.requestId() + requestHash,
-                            known.metadataVersion(),
-                            subject,
-                            token)
-                        .guard(update)));
+                        known.requestId() + requestHash, known.metadataVersion(), subject, token));
+    return update -> arrival.thenCompose(condition -> applyUpdate(condition, update));
+  }
+
+  private CompletableFuture<ClusterMetadata> applyUpdate(
+      Condition condition, UnaryOperator<ClusterMetadata> update) {
+    return topology
+        .updateMetadata(condition.guard(update))
+        .thenApplyAsync(
+            metadata -> {
+              if (condition.token == null) {
+                metadata.changeLog().find(condition.requestId).ifPresent(arrivalState::onApplied);
+              }
+              return metadata;
+            },
+            loop);
   }
 
   /** Receives a request and applies it at once. */
@@ -94,7 +112,7 @@ public final class Administration {
     UnaryOperator<ClusterMetadata> guard(UnaryOperator<ClusterMetadata> update) {
       return current -> {
         ChangeLog log = current.changeLog();
-        if (log.contains(requestId)) {
+        if (log.find(requestId).isPresent()) {
           return current;
         }
         if (knownVersion < log.forgottenVersion() || knownVersion > current.version()) {
@@ -148,7 +166,7 @@ public final class Administration {
               current ->
                   current.withState(sharedSettings.changeSetting(current.state(), key, value)));
       case ClusterChange.VouchForDisk(String name) ->
-          resolveToken(token)
+          resolveToken(token, NODES)
               .thenComposeAsync(
                   known -> {
                     NodeConfig node =
@@ -162,9 +180,10 @@ public final class Administration {
     };
   }
 
-  private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {
+  private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token, String subject) {
     return CompletableFuture.supplyAsync(
-        () -> token != null ? token : arrivalState.createToken(loop.random().nextLong()), loop);
+        () -> token != null ? token : arrivalState.createToken(loop.random().nextLong(), subject),
+        loop);
   }
 
   private ChangeToken createToken(long requestId) {

@@ -2,13 +2,16 @@ package io.twofold.topology;
 
 import io.twofold.model.ChangeToken;
 import io.twofold.runtime.EventLoop;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Stands in for the token of a change that has none: what this node knew when the request can first
  * have arrived. Requests wait in the sockets of a paused node, so for a while after a pause that is
- * what it knew before. Used on the first loop.
+ * what it knew before. A gap between timers shows a long pause, and a skipped change a short one.
+ * Used on the first loop.
  */
 final class ArrivalState {
   private static final int SAMPLE_INTERVAL_MS = 50;
@@ -20,6 +23,10 @@ final class ArrivalState {
   private final EventLoop loop;
   private final Supplier<ChangeToken> currentState;
   private final Supplier<CompletableFuture<ClusterMetadata>> metadataFetcher;
+
+  /** The versions of this node's own changes that are newer than {@link #sample}. */
+  private final Map<String, Long> ownVersionsBySubject = new HashMap<>();
+
   private ChangeToken sample = new ChangeToken(0, 0, 0);
   private long sampledAtMs;
   private long frozenUntilMs;
@@ -40,9 +47,24 @@ final class ArrivalState {
     loop.scheduleRepeating(SAMPLE_INTERVAL_MS, this::takeSample);
   }
 
-  ChangeToken createToken(long requestId) {
+  ChangeToken createToken(long requestId, String subject) {
     takeSample();
-    return new ChangeToken(requestId, sample.metadataVersion(), sample.startsDigest());
+    long version =
+        Math.max(sample.metadataVersion(), ownVersionsBySubject.getOrDefault(subject, 0L));
+    return new ChangeToken(requestId, version, sample.startsDigest());
+  }
+
+  /** Notes a change that applied with a token of {@link #createToken}, so nothing overtook it. */
+  void onApplied(ChangeLog.Entry change) {
+    ownVersionsBySubject.merge(change.subject(), change.version(), Math::max);
+  }
+
+  /** Must precede the node's adoption of {@code newer}. */
+  void beforeAdopting(ClusterMetadata newer) {
+    if (newer.changeLog().hasAnyChangedTwiceSince(currentState.get().metadataVersion())) {
+      takeSample();
+      frozenUntilMs = loop.nowMs() + DRAIN_TIME_MS;
+    }
   }
 
   private void takeSample() {
@@ -50,6 +72,7 @@ final class ArrivalState {
       freezeSample();
     } else if (loop.nowMs() >= frozenUntilMs) {
       sample = currentState.get();
+      ownVersionsBySubject.clear();
     }
     sampledAtMs = loop.nowMs();
   }

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The latest administrative changes, by which a resent or delayed one is recognized (R24).
@@ -18,8 +19,14 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   /** A change, with the metadata version that it created and the name of what it changed. */
   public record Entry(long requestId, long version, String subject) {}
 
-  boolean contains(long requestId) {
-    return entries.stream().anyMatch(entry -> entry.requestId == requestId);
+  Optional<Entry> find(long requestId) {
+    return entries.stream().filter(entry -> entry.requestId == requestId).findAny();
+  }
+
+  boolean hasAnyChangedTwiceSince(long version) {
+    return entries.stream()
+        .anyMatch(
+            entry -> entry.version > version && hasChangedSince(entry.version, entry.subject));
   }
 
   boolean hasChangedSince(long version, String subject) {

@@ -419,6 +419,7 @@ public final class Topology {
   private void adoptIfNewer(ClusterMetadata candidate) {
     if (candidate.version() > metadata.version()) {
       logStateChanges(candidate);
+      administration.beforeAdopting(candidate);
       metadata = candidate;
       hasRequestedMetadata = false;
       identity.advanceLineage(candidate.state());

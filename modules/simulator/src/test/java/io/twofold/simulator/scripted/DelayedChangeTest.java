@@ -45,15 +45,60 @@ final class DelayedChangeTest extends ScriptedCluster {
     waitFor(paused.node().cluster().changeSchema(store.getDrop()));
   }
 
+  @Test
+  void dropThatWaitedThroughAShortPauseSparesTheRecreatedStore() {
+    startCluster(StoreKind.ROWS);
+    Host paused = findGatewayWithoutLeadership();
+    ClusterService service = paused.node().cluster();
+    // The request makes the node take a sample, so that the pause is its whole gap.
+    waitFor(service.changeSchema(store.getCreation()));
+    long startMs = world.nowMs();
+    paused.machine().pause();
+    recreateStoreWithData();
+    paused.machine().resume();
+    assertThat(world.nowMs() - startMs).isLessThan(90);
+
+    world.runFor(20);
+
+    assertRefused(service.changeSchema(store.getDrop()), Status.RETRY);
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void pauseDoesNotMakeANodeRefuseTheSuccessorsOfItsOwnChanges() {
+    startCluster(StoreKind.ROWS);
+    Host paused = findGatewayWithoutLeadership();
+    ClusterService service = paused.node().cluster();
+    CompletableFuture<Catalog> drop = service.changeSchema(store.getDrop());
+    world.runFor(1);
+    paused.machine().pause();
+    cluster.changeSchema(new SchemaChange.CreateCollection("unrelated"));
+    world.runFor(150);
+    paused.machine().resume();
+    waitFor(drop);
+
+    waitFor(service.changeSchema(store.getCreation()));
+
+    assertThat(waitFor(service.changeSchema(store.getDrop())).tables()).isEmpty();
+  }
+
+  @Test
+  void reusedTokenTellsApartNamesWithEqualHashCodes() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    waitFor(service.changeSchema(new SchemaChange.CreateCollection("Aa"), token));
+
+    Catalog catalog = waitFor(service.changeSchema(new SchemaChange.CreateCollection("BB"), token));
+
+    assertThat(catalog.collections()).containsKeys("Aa", "BB");
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"ROWS", "DOCUMENTS"})
   void dropThatCouldNotReachTheMetadataSparesTheRecreatedStore(StoreKind kind) {
     startCluster(kind);
-    Host isolated =
-        cluster.listGateways().stream()
-            .filter(host -> !host.equals(getGateway()) && !host.equals(getLeader(ShardId.METADATA)))
-            .findFirst()
-            .orElseThrow();
+    Host isolated = findGatewayWithoutLeadership();
     Interceptor requests =
         network.hold(matchEndpoint(Endpoint.METADATA, ShardId.METADATA).and(matchSender(isolated)));
     CompletableFuture<Catalog> drop = isolated.node().cluster().changeSchema(store.getDrop());
@@ -129,6 +174,14 @@ final class DelayedChangeTest extends ScriptedCluster {
     assertThatThrownBy(() -> waitFor(service.changeSchema(store.getDrop(), token)))
         .hasMessageContaining("too old");
     assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  private Host findGatewayWithoutLeadership() {
+    List<Host> leaders = List.of(getGateway(), getLeader(ShardId.METADATA), getLeader(COORDINATOR));
+    return cluster.listGateways().stream()
+        .filter(host -> !leaders.contains(host))
+        .findFirst()
+        .orElseThrow();
   }
 
   private void recreateStoreWithData() {

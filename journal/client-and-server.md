@@ -10,8 +10,7 @@ for a transaction that an earlier send may have committed.
 
 - **One thread owns a call.** A dispatcher is an I/O thread with a stream to every coordinator node. Tags, resends and
   timeouts are its own state, so a request costs one queue insertion and no lock or timer.
-- **Batching is self-clocked.** With fewer than 16 requests in flight, a request wakes the I/O thread at once. Above that the
-  thread polls every millisecond, and less often with many streams.
+- **Batching is self-clocked.** At first the I/O thread polled every millisecond once 16 requests were in flight. [The edge's cost](edge-cost.md) has what replaced that.
 - **Nodes announce what they lead.** Polling the status for leader changes would cost every client the whole shard list ten
   times a second. Pushing each node's view of all leaders lets an isolated node's stale view overwrite a fresh one. A node
   therefore claims only its own shards, and its claims end with its stream.

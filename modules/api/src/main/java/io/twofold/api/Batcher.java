@@ -39,6 +39,11 @@ public final class Batcher<T> {
   public interface Sink<T> {
     /** Handles a batch, which may be empty, and returns the number of streams that it wrote to. */
     int accept(List<T> items);
+
+    /** Returns whether the sink has left work for the next batch, which then follows at once. */
+    default boolean isBehind() {
+      return false;
+    }
   }
 
   private final List<T> batch = new ArrayList<>();
@@ -65,7 +70,8 @@ public final class Batcher<T> {
     requestDrain();
   }
 
-  private void requestDrain() {
+  /** Has the sink called soon, even without an item. Thread-safe. */
+  public void requestDrain() {
     if (!isDrainScheduled.get() && isDrainScheduled.compareAndSet(false, true)) {
       try {
         ioThread.execute(this::drain);
@@ -84,27 +90,29 @@ public final class Batcher<T> {
     for (T item; batch.size() < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; ) {
       batch.add(item);
     }
-    boolean isBehind = batch.size() == MAX_ITEMS_PER_DRAIN;
+    boolean isFull = batch.size() == MAX_ITEMS_PER_DRAIN;
     try {
       interval.recordBatch(sink.accept(batch));
     } finally {
       batch.clear();
       // gRPC writes in a task of its own, which must run before the sleep.
-      ioThread.executeAfterEventLoopIteration(() -> endPass(isBehind));
+      ioThread.executeAfterEventLoopIteration(() -> endPass(isFull || sink.isBehind()));
     }
   }
 
   private void endPass(boolean isBehind) {
     long nowNanos = System.nanoTime();
     long intervalNanos = interval.getNanos(nowNanos);
-    if (intervalNanos == 0 || isBehind || ioThread.isShuttingDown()) {
+    if (ioThread.isShuttingDown() || (intervalNanos == 0 && !isBehind)) {
       isDrainScheduled.set(false);
       if (!queue.isEmpty()) {
         requestDrain();
       }
       return;
     }
-    LockSupport.parkNanos(passStartNanos + intervalNanos - nowNanos);
+    if (!isBehind) {
+      LockSupport.parkNanos(passStartNanos + intervalNanos - nowNanos);
+    }
     passStartNanos = System.nanoTime();
     ioThread.execute(this::drain);
   }

@@ -31,6 +31,8 @@ import org.slf4j.LoggerFactory;
 final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final Logger logger = LoggerFactory.getLogger(Dispatcher.class);
   private static final int RECONNECT_TICKS = 250 / NodeStream.TICK_MS;
+  private static final int MIN_SILENCE_TICKS = 400 / NodeStream.TICK_MS;
+  private static final int SILENCE_RESET_TICKS = 5000 / NodeStream.TICK_MS;
   static final TransactionError CLOSED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the client is closed");
 
@@ -54,6 +56,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
   private long tickCount;
+  private int silenceTicks = MIN_SILENCE_TICKS;
+  private long lastSilenceTick;
 
   /** {@code inFlight} counts the calls of all dispatchers. */
   Dispatcher(EventLoop loop, ClientOptions options, InFlightLimit inFlight) {
@@ -235,8 +239,22 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       if (stream.isReady() && stream.isIdle() && !readyStreams.contains(stream)) {
         stream.fail(TwofoldException.unavailable(stream.getAddress() + " is not advertised"));
       } else {
-        stream.checkLiveness(readyStreams.size() > 1);
+        checkLiveness(stream);
       }
+    }
+  }
+
+  /** When one node after another seems silent they are all slow, and resending slows them more. */
+  private void checkLiveness(NodeStream stream) {
+    if (tickCount - lastSilenceTick > SILENCE_RESET_TICKS) {
+      silenceTicks = MIN_SILENCE_TICKS;
+    }
+    boolean wasReady = stream.isReady();
+    // Without another node to turn to, a short silence is no reason to resend.
+    stream.checkLiveness(readyStreams.size() > 1 ? silenceTicks : NodeStream.CONNECT_TICKS);
+    if (wasReady && !stream.isReady()) {
+      silenceTicks = Math.min(2 * silenceTicks, NodeStream.CONNECT_TICKS);
+      lastSilenceTick = tickCount;
     }
   }
 

@@ -34,8 +34,7 @@ import java.util.concurrent.TimeUnit;
 final class NodeStream {
   static final int TICK_MS = 50;
   private static final int PING_TICKS = 2;
-  private static final int SILENCE_TICKS = 400 / TICK_MS;
-  private static final int CONNECT_TICKS = 5000 / TICK_MS;
+  static final int CONNECT_TICKS = 5000 / TICK_MS;
 
   /** A ping queues behind earlier requests. This allows for their upload at 5 MiB/s. */
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
@@ -133,15 +132,14 @@ final class NodeStream {
         });
   }
 
-  /** Runs every tick. Without another node to turn to, a short silence is no reason to resend. */
-  void checkLiveness(boolean hasAlternative) {
+  /** Runs every tick. Fails the stream if it is ready and silent for over {@code silenceTicks}. */
+  void checkLiveness(int silenceTicks) {
     if (isReady && calls.isEmpty() && silentTicks < PING_TICKS) {
       silentTicks = 0;
       return;
     }
     int allowedTicks =
-        (isReady && hasAlternative ? SILENCE_TICKS : CONNECT_TICKS)
-            + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
+        (isReady ? silenceTicks : CONNECT_TICKS) + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
     if (++silentTicks > allowedTicks) {
       fail(
           TwofoldException.unavailable(

@@ -2,6 +2,7 @@ package io.twofold.coordinator;
 
 import io.twofold.coordinator.Calls.Call;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -11,21 +12,30 @@ import java.util.function.IntConsumer;
  * <p>Beyond some concurrency the participants gain no throughput and lose it to lock conflicts and
  * cache misses. Only recently started transactions count against the limit, so those that are stuck
  * on a hot key or a failed shard do not keep the others waiting.
+ *
+ * <p>"Recently" follows the median duration of the transactions that end. With a fixed age, a cold
+ * or slow cluster would take all of its transactions for stuck, and admit more than it can run.
  */
 final class Admission {
   /** The permit of a transaction that does not count. */
   static final long NO_PERMIT = Long.MIN_VALUE;
 
-  private static final int WINDOW_TICKS = 8;
+  private static final int MIN_WINDOW_TICKS = 8;
+  private static final int MAX_WINDOW_TICKS = 128;
+  private static final long WINDOW_PER_MEDIAN = 4;
 
   private final int limit;
   private final Consumer<Call> starter;
   private final ArrayDeque<Call> queue = new ArrayDeque<>();
 
-  /** For each tick of the window, the transactions that started in it and still run. */
-  private final int[] runningCounts = new int[WINDOW_TICKS];
+  /** For each recent tick, the transactions that started in it and still run. */
+  private final int[] runningCounts = new int[MAX_WINDOW_TICKS];
+
+  /** The transactions that have ended since the window was last sized, by their age in ticks. */
+  private final int[] endedCounts = new int[MAX_WINDOW_TICKS];
 
   private IntConsumer queueListener = _ -> {};
+  private int windowTicks = MIN_WINDOW_TICKS;
   private long tick;
   private int runningCount;
 
@@ -64,22 +74,35 @@ final class Admission {
   }
 
   long acquirePermit() {
-    runningCounts[(int) (tick % WINDOW_TICKS)]++;
+    runningCounts[toIndex(tick)]++;
     runningCount++;
     return tick;
   }
 
   void releasePermit(long permit) {
-    if (permit > tick - WINDOW_TICKS) {
-      runningCounts[(int) (permit % WINDOW_TICKS)]--;
+    if (permit == NO_PERMIT) {
+      return;
+    }
+    long ageTicks = tick - permit;
+    endedCounts[(int) Math.min(ageTicks, MAX_WINDOW_TICKS - 1)]++;
+    if (ageTicks < MAX_WINDOW_TICKS) {
+      runningCounts[toIndex(permit)]--;
+    }
+    if (ageTicks < windowTicks) {
       runningCount--;
     }
   }
 
   void onTick() {
-    int oldest = (int) (++tick % WINDOW_TICKS);
-    runningCount -= runningCounts[oldest];
-    runningCounts[oldest] = 0;
+    runningCounts[toIndex(++tick)] = 0;
+    if (tick % MIN_WINDOW_TICKS == 0) {
+      windowTicks =
+          Math.clamp(WINDOW_PER_MEDIAN * takeMedianAgeTicks(), MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
+    }
+    runningCount = 0;
+    for (int ageTicks = 0; ageTicks < windowTicks; ageTicks++) {
+      runningCount += runningCounts[toIndex(tick - ageTicks)];
+    }
   }
 
   void startQueuedCalls() {
@@ -87,5 +110,20 @@ final class Admission {
       queueListener.accept(-1);
       starter.accept(queue.removeFirst());
     }
+  }
+
+  /** Returns 0 if no transaction has ended, so that stuck ones soon make room for others. */
+  private int takeMedianAgeTicks() {
+    int halfCount = (Arrays.stream(endedCounts).sum() + 1) / 2;
+    int ageTicks = 0;
+    for (int count = endedCounts[0]; count < halfCount; count += endedCounts[ageTicks]) {
+      ageTicks++;
+    }
+    Arrays.fill(endedCounts, 0);
+    return ageTicks;
+  }
+
+  private static int toIndex(long tick) {
+    return Math.floorMod(tick, MAX_WINDOW_TICKS);
   }
 }

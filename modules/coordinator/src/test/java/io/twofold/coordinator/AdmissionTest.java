@@ -42,6 +42,27 @@ class AdmissionTest {
     assertThat(started).hasSize(4);
   }
 
+  @Test
+  void slowTransactionsKeepCountingOnceSlownessIsTheRule() {
+    submit(1);
+    advanceTicks(20);
+    admission.releasePermit(permits.getFirst());
+    submit(3);
+    advanceTicks(10);
+    assertThat(admission.getQueueLength()).isEqualTo(1);
+
+    // A whole period in which nothing ends marks them as stuck.
+    advanceTicks(2);
+    assertThat(admission.getQueueLength()).isZero();
+  }
+
+  private void advanceTicks(int count) {
+    for (int tick = 0; tick < count; tick++) {
+      admission.onTick();
+      admission.startQueuedCalls();
+    }
+  }
+
   private List<Call> submit(int count) {
     CoordinatorRequest request =
         new CoordinatorRequest(

@@ -13,13 +13,16 @@ import java.util.random.RandomGenerator;
 
 /** Sends a phase's traffic as Poisson arrivals, whatever the cluster's speed. */
 public final class LoadGenerator {
-  private static final double RATE_PER_THREAD = 150_000;
+  private static final double RATE_PER_THREAD = 100_000;
 
   /** The shortest sleep. It bounds wake-ups, and adds half its length to the mean latency. */
   private static final long TICK_NANOS = 400_000;
 
   /** Bounds the generator's memory. Arrivals beyond it count as failed. */
   private static final long MAX_IN_FLIGHT = 500_000;
+
+  /** Later arrivals count as failed. Otherwise a slow generator would send only expired ones. */
+  private static final long MAX_LAG_NANOS = 2_000_000_000;
 
   private static final int MAX_ARRIVALS_PER_TICK = 256;
   private static final long DRAIN_TIMEOUT_NANOS = 120_000_000_000L;
@@ -91,7 +94,7 @@ public final class LoadGenerator {
       int count = 0;
       for (; nextSeconds <= dueSeconds && count < MAX_ARRIVALS_PER_TICK; count++) {
         long scheduledNanos = startNanos + (long) (nextSeconds * 1e9);
-        if (isBacklogFull) {
+        if (isBacklogFull || nowNanos - scheduledNanos > MAX_LAG_NANOS) {
           measurement.recordDropped(scheduledNanos);
         } else {
           chooseTraffic(phase.traffic(), random.nextDouble(totalRate / phase.rate()))

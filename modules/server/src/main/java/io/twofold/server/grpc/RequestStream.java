@@ -97,7 +97,6 @@ final class RequestStream implements StreamObserver<byte[]> {
     } catch (TwofoldException e) {
       abort(io.grpc.Status.INVALID_ARGUMENT, e.getError().message());
     }
-    scheduler.startWaitingCalls();
     resumeReading();
   }
 
@@ -207,7 +206,7 @@ final class RequestStream implements StreamObserver<byte[]> {
   }
 
   private void tick() {
-    scheduler.startWaitingCalls();
+    scheduler.tick();
     Proto.Leadership current = leadership.getLeadership();
     if (!sender.isReady()) {
       return;

@@ -22,15 +22,20 @@ import java.util.function.BooleanSupplier;
  */
 final class StreamScheduler implements Batcher.Sink<StreamCall> {
   /** Covers a collector pause, and fits in the time that clients allow beyond a timeout. */
-  private static final long MAX_WAIT_NANOS = 150_000_000;
+  private static final long MAX_SATURATED_WAIT_NANOS = 150_000_000;
+
+  /** Applies when only this thread is slow, as with a large batch or cold code. */
+  private static final long MAX_WAIT_NANOS = 2_000_000_000;
+
+  /** Binding a whole backlog at once would delay replies until clients take the node for dead. */
+  private static final long MAX_SLICE_NANOS = 2_000_000;
 
   private static final Reply OVERLOADED =
       Reply.ofError(
           null,
           Status.RETRY,
           new TransactionError(
-              ErrorCode.OVERLOADED,
-              "the node is saturated, and the request did not start within 150 ms"));
+              ErrorCode.OVERLOADED, "the node is saturated, so the request did not start"));
 
   private record WaitingCall(StreamCall call, byte[] batch, int offset, int length) {}
 
@@ -45,27 +50,16 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     answeredCalls = new Batcher<>(ioThread, this);
   }
 
-  /** Runs a new transaction now, or in its turn. The node's budget bounds those that wait. */
+  /** Queues a new transaction. The node's budget bounds the queue. */
   void startTransaction(StreamCall call, byte[] batch, int offset, int length) {
-    if (waitingCalls.isEmpty() && !isSaturated.getAsBoolean()) {
-      call.stream.run(call, batch, offset, length);
-    } else {
-      waitingCalls.add(new WaitingCall(call, batch, offset, length));
-    }
+    waitingCalls.add(new WaitingCall(call, batch, offset, length));
+    answeredCalls.requestDrain();
   }
 
-  /** Runs the waiting calls that the node has room for, and refuses the late and the abandoned. */
-  void startWaitingCalls() {
-    long nowNanos = System.nanoTime();
-    for (WaitingCall waiting; (waiting = waitingCalls.peek()) != null; waitingCalls.remove()) {
-      StreamCall call = waiting.call;
-      if (call.stream.isClosed() || nowNanos - call.arrivalNanos > MAX_WAIT_NANOS) {
-        answer(call, OVERLOADED);
-      } else if (isSaturated.getAsBoolean()) {
-        return;
-      } else {
-        call.stream.run(call, waiting.batch, waiting.offset, waiting.length);
-      }
+  /** Lets waiting calls start or time out while no request or reply arrives. */
+  void tick() {
+    if (!waitingCalls.isEmpty()) {
+      answeredCalls.requestDrain();
     }
   }
 
@@ -89,5 +83,27 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     answeredStreams.forEach(RequestStream::flush);
     startWaitingCalls();
     return answeredStreams.size();
+  }
+
+  @Override
+  public boolean isBehind() {
+    return !waitingCalls.isEmpty() && !isSaturated.getAsBoolean();
+  }
+
+  /** Runs the waiting calls that the node has room for, and refuses the late and the abandoned. */
+  private void startWaitingCalls() {
+    long startNanos = System.nanoTime();
+    for (WaitingCall waiting; (waiting = waitingCalls.peek()) != null; waitingCalls.remove()) {
+      StreamCall call = waiting.call;
+      boolean mustWait = isSaturated.getAsBoolean();
+      long maxWaitNanos = mustWait ? MAX_SATURATED_WAIT_NANOS : MAX_WAIT_NANOS;
+      if (call.stream.isClosed() || startNanos - call.arrivalNanos > maxWaitNanos) {
+        answer(call, OVERLOADED);
+      } else if (mustWait || System.nanoTime() - startNanos > MAX_SLICE_NANOS) {
+        return;
+      } else {
+        call.stream.run(call, waiting.batch, waiting.offset, waiting.length);
+      }
+    }
   }
 }

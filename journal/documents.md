@@ -146,3 +146,39 @@ The first now lists the attachments that are in memory anyway, and the second ru
 
 Binding costs 1.2 to 1.7 µs and 2.5 KB. Reading strings as character arrays instead of `String`s changed nothing
 measurable and was reverted. A hand-written parser in place of Jackson was not tried.
+
+It was tried later. `JsonValidator` checks the bytes and writes the canonical form in one pass: 0.72 µs and 680 bytes for a reading, against 1.14 to 1.40 µs and
+1,616 bytes with Jackson. A cheaper fingerprint was ruled out, since old ones are stored. On a million mutated texts both parsers accepted the same ones and gave the same bytes.
+
+## The append, a third time
+
+These figures are single runs on a loaded machine, where the same code varies by a third.
+
+Attachments now share one transient record for each Raft entry, a committed attempt ends as soon as its write is visible, and heads, intents and callbacks are
+preloaded in groups. At 40,000/s on 6 shards, the work after a write became durable fell from 4.1 to 1.7 µs, and part of it moved to the commit. The loops as a
+whole took 28 and 30 µs, in a second run in which unchanged roles cost 25 to 35% more. So the gain is not resolved, and the aim of 5 µs is far off: the profile is flat.
+
+Shorter commands and heads were not built. Commands are not logged, and compression of log entries removes the repeated paths: 138 bytes an append remain on each replica.
+
+Checkpoints that never rewrite old readings were not built either. In `aged` at 30,000/s with 300,000 vehicles, the threads that write checkpoints took 1.3 µs for each check-in,
+and those that read trips for the 5% of comparing reads took 12.4, since a trip's readings lie in many sorted runs. Less compaction would add runs. That profile
+shows no disk read for an append. It is too short to include a large compaction.
+
+## The remote store
+
+Each call was a message with two timers. Calls now travel in one batch for each loop iteration, under one timer, and resends wait for twice the last latency.
+At 40,000/s the `coordinator` placement took 308 µs for each check-in, and `store` 258 and 320 in two other runs. At 20,000/s it kept full goodput when a document node was killed.
+Overloaded from a cold start it committed 276 a second where `store` committed 13,300. One suspect was the timer, which visited every pending call each 25 ms. It now slows down; the run was not repeated.
+
+## Write groups
+
+A busy document changes hands once for each prepare and decision, so a shorter hold could at best double its rate.
+
+| Option | Verdict |
+|---|---|
+| Appends share the lock, in order of commit | Not serializable: two transactions can order themselves differently on another key. |
+| Appends share the lock, in order of prepare | Needs several intents on one document, and votes that wait for other transactions. It changes R6, R8 and R10. |
+| Waiting transactions share one attempt (chosen) | Participants see one ordinary attempt, and no rule changes. |
+
+With 64 callers, `hot-document` went from 166 to 1,158 appends a second, and their median latency from 332 to 53 ms. A group is as large as the waiters on
+one coordinator shard, so the gain should grow with the callers and shrink with the number of shards.

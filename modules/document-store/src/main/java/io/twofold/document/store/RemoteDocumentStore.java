@@ -24,10 +24,13 @@ public final class RemoteDocumentStore implements DocumentStore {
   private static final int FIRST_RESEND_DELAY_MS = 200;
   private static final int MAX_RESEND_DELAY_MS = 3_200;
   private static final int MIN_WRITE_BYTES_PER_MS = 2_000;
-  private static final int MAX_PENDING_CALLS = 1 << 13;
+  private static final int MAX_PENDING_CALLS = 1 << 12;
   private static final long CONGESTION_REPORT_LIFETIME_MS = 100;
   private static final int MAX_QUICK_BYTES = 64 << 10;
   private static final long NOT_SENT = -1;
+
+  /** Polls become rarer as calls pile up, so that they cannot take over the loop. */
+  private static final int POLLED_CALLS_PER_MS = 20;
 
   private final EventLoop loop;
   private final ShardRouter router;
@@ -163,7 +166,8 @@ public final class RemoteDocumentStore implements DocumentStore {
   private void schedulePoll() {
     if (!isPollScheduled && !pendingCalls.isEmpty()) {
       isPollScheduled = true;
-      loop.schedule(POLL_INTERVAL_MS, this::poll);
+      loop.schedule(
+          Math.max(POLL_INTERVAL_MS, pendingCalls.size() / POLLED_CALLS_PER_MS), this::poll);
     }
   }
 

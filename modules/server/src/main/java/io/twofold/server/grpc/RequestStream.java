@@ -121,7 +121,7 @@ final class RequestStream implements StreamObserver<byte[]> {
 
   /** Keeps room for lock holders to finish while the waiters for their locks fill the stream. */
   private boolean tryAdmit(int byteCount, boolean startsTransaction) {
-    ByteBudget.Priority priority = ByteBudget.Priority.ofSize(byteCount);
+    ByteBudget.Priority priority = ByteBudget.Priority.ofRequestSize(byteCount);
     if (!startsTransaction) {
       return requestMemory.tryReserve(byteCount, priority);
     }

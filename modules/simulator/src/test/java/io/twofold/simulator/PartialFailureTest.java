@@ -1,5 +1,7 @@
 package io.twofold.simulator;
 
+import io.twofold.transaction.deadlock.DeadlockDetector;
+import io.twofold.simulation.Interceptor;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,23 +109,9 @@ class PartialFailureTest {
 
   @Test
   void inquiriesDoNotGrowWithTheBacklogOfAnUnresponsiveCoordinator() {
-    List<Integer> addresses =
-        cluster.config().shardCounts().listShards(Role.COORDINATOR).stream()
-            .map(Endpoint.COORDINATOR::getAddress)
-            .toList();
-    Cancellable lostResponses =
-        world.network().drop(envelope -> addresses.contains(envelope.address()));
-    int backlogSize = 3_000;
-    for (int key = 0; key < backlogSize; key++) {
-      List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
-      var _ =
-          cluster
-              .hosts()
-              .get(GATEWAY)
-              .node()
-              .transactions()
-              .submit(new Request.OneShot("backlog-" + key, operations));
-    }
+Cancellable lostResponses = dropResponsesToCoordinators();
+int backlogSize = 3_000;
+submitBacklog(backlogSize);
     world.runFor(100);
     COORDINATORS.forEach(nodeId -> world.getNode(nodeId).restart(POWER_LOSS));
     world.runFor(1_500);
@@ -138,7 +126,19 @@ class PartialFailureTest {
     assertThat(cluster.sumGauge("twofold.prepared.attempts")).isZero();
   }
 
-  @Test
+  @Test void backlogOfLockWaitsIsReportedToTheDeadlockDetectorOnce() {
+dropResponsesToCoordinators();
+int address = Endpoint.DEADLOCK_DETECTOR.getAddress(DeadlockDetector.SHARD);
+Interceptor reports = world.network().record(envelope -> envelope.address() == address);
+submitBacklog(2_000);
+submitBacklog(2_000);
+world.runFor(1_000);
+long waitCount = world.getCounter("twofold.lock.waits");
+assertThat(waitCount).isGreaterThan(1_000);
+assertThat(reports.messages().stream().mapToLong(envelope -> envelope.payload().length).sum()).isBetween(50 * waitCount, 250 * waitCount);
+}
+
+@Test
   void uniformlySlowNetworkMovesNothing() {
     List<String> leaders = listLeaders();
     world.network().setLatencyUs(60_000, 70_000);
@@ -227,4 +227,17 @@ class PartialFailureTest {
         .map(shard -> shard.leader())
         .toList();
   }
+
+private Cancellable dropResponsesToCoordinators() {
+List<Integer> addresses = cluster.config().shardCounts().listShards(Role.COORDINATOR).stream().map(Endpoint.COORDINATOR::getAddress).toList();
+return world.network().drop(envelope -> addresses.contains(envelope.address()));
+}
+
+private void submitBacklog(int keyCount) {
+for (int key = 0; key < keyCount; key++) {
+List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
+Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
+var _ = cluster.hosts().get(GATEWAY).node().transactions().submit(request);
+}
+}
 }

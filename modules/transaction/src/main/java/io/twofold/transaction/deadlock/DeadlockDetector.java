@@ -29,7 +29,6 @@ public final class DeadlockDetector implements LeaderService {
   /** Searches become rarer as the graph grows, so that they cannot take over the loop. */
   private static final int SEARCHED_CONTENDERS_PER_MS = 200;
 
-  private static final long REPORT_LIFETIME_MS = 3 * WaitReporter.REFRESH_INTERVAL_MS;
   private static final int MAX_KEYS_IN_MESSAGE = 8;
 
   private final ClusterContext context;
@@ -45,12 +44,10 @@ public final class DeadlockDetector implements LeaderService {
         .register(Endpoint.DEADLOCK_DETECTOR.getAddress(SHARD), new ReportHandler(store.loop()));
   }
 
-  private record ReceivedReport(List<Conflict> conflicts, long receiveTimeMs) {}
-
   private final class ReportHandler implements MessageHandler {
     private final EventLoop loop;
     private final Victims victims;
-    private final Map<ShardId, ReceivedReport> reports = new LinkedHashMap<>();
+    private final ReportedConflicts reports = new ReportedConflicts();
     private boolean isSearchScheduled;
     private long searchDelayMs = 1;
 
@@ -62,12 +59,7 @@ public final class DeadlockDetector implements LeaderService {
     @Override
     public void onMessage(int senderNodeId, ByteReader reader) {
       WaitReport report = WaitReport.decode(reader);
-      if (report.conflicts().isEmpty()) {
-        reports.remove(report.participant());
-        return;
-      }
-      reports.put(report.participant(), new ReceivedReport(report.conflicts(), loop.nowMs()));
-      if (!isSearchScheduled) {
+      reports.applyReport(report, loop.nowMs()); boolean hasNoConflict = report.isComplete() && report.addedConflicts().isEmpty(); if (!isSearchScheduled && !hasNoConflict) {
         isSearchScheduled = true;
         loop.schedule(searchDelayMs, this::breakDeadlocks);
       }
@@ -76,9 +68,7 @@ public final class DeadlockDetector implements LeaderService {
     private void breakDeadlocks() {
       isSearchScheduled = false;
       victims.removeExpired();
-      reports.values().removeIf(report -> loop.nowMs() - report.receiveTimeMs > REPORT_LIFETIME_MS);
-      List<Conflict> conflicts = new ArrayList<>();
-      reports.values().forEach(report -> conflicts.addAll(report.conflicts));
+      List<Conflict> conflicts = reports.listConflicts(loop.nowMs());
       searchDelayMs = 1L + Conflict.countContenders(conflicts) / SEARCHED_CONTENDERS_PER_MS;
       for (WaitForGraph.Deadlock deadlock :
           WaitForGraph.findDeadlocks(conflicts, victims::contains)) {

@@ -7,15 +7,19 @@ import io.twofold.runtime.Message;
 import io.twofold.transaction.lock.Conflict;
 import java.util.List;
 
-/** All current conflicts of one participant. It replaces that participant's previous report. */
-record WaitReport(ShardId participant, List<Conflict> conflicts) implements Message {
+/**
+ * The change in one participant's conflicts since its previous report.
+ *
+ * @param isComplete whether all earlier conflicts are void
+ * @param firstNumber the number of the first of {@code addedConflicts}; the others follow it
+ */
+record WaitReport(ShardId participant, boolean isComplete, List<Long> removedNumbers, long firstNumber, List<Conflict> addedConflicts) implements Message {
   static WaitReport decode(ByteReader reader) {
-    return new WaitReport(
-        ShardId.fromCode(reader.readVarintAsInt()), reader.readList(Conflict::decode));
+    return new WaitReport(ShardId.fromCode(reader.readVarintAsInt()), reader.readBoolean(), reader.readList(ByteReader::readVarint), reader.readVarint(), reader.readList(Conflict::decode));
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(participant.code()).writeList(conflicts, Conflict::encode);
+    writer.writeVarint(participant.code()).writeBoolean(isComplete).writeList(removedNumbers, (number, output) -> output.writeVarint(number)).writeVarint(firstNumber).writeList(addedConflicts, Conflict::encode);
   }
 }

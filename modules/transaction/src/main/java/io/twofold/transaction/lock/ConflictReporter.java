@@ -6,7 +6,7 @@ import java.util.List;
 /** Tells the deadlock policy of a lock table's conflicts, for as long as it has any. */
 final class ConflictReporter {
   private static final long MIN_REPORT_INTERVAL_MS = 2;
-  private static final long MAX_REPORT_INTERVAL_MS = 50;
+  private static final long MAX_REPORT_INTERVAL_MS = 200;
 
   /** Reports become rarer as they grow, so that long queues cannot take over the loop. */
   private static final int REPORTED_CONTENDERS_PER_MS = 50;

@@ -9,6 +9,7 @@ import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.inspection.InspectionOrder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -53,7 +54,10 @@ final class CommitDelivery {
     /** The newest delivery that {@link #resendTimer} covers. */
     private long lastTimedNumber;
 
-    /** The numbers of deliveries by attempt. Inquiries fill it, and each tick discards it. */
+    /**
+     * The numbers of deliveries by attempt. Inquiries fill it, and a tick discards it once it is
+     * mostly stale.
+     */
     private @Nullable Map<AttemptId, Long> numbersByAttempt;
 
     private long firstUnindexedNumber;
@@ -84,7 +88,11 @@ final class CommitDelivery {
     }
 
     void onTick() {
-      numbersByAttempt = null;
+      if (numbersByAttempt != null
+          && (deliveries.getFirstNumber() - firstUnindexedNumber >= 0
+              || numbersByAttempt.size() > 2 * deliveries.size())) {
+        numbersByAttempt = null;
+      }
       long latestStartTimeMs = links.nowMs() - ResendTimer.MIN_AGE_MS;
       if (deliveries.isEmpty() || deliveries.getFirst().startTimeMs > latestStartTimeMs) {
         return;
@@ -93,10 +101,12 @@ final class CommitDelivery {
         lastTimedNumber = deliveries.getFirstNumber();
         resendTimer = new ResendTimer(deliveries.getFirst().startTimeMs);
       }
+      boolean hasNewLeader = links.hasLeaderChangedSince(participant, resendTimer.getSentAtMs());
       if (resendTimer.restartIfDue(links, List.of(participant))) {
         deliveries.forEach(
             (delivery, number) -> {
-              if (delivery.startTimeMs <= latestStartTimeMs) {
+              if (delivery.startTimeMs <= latestStartTimeMs
+                  && (hasNewLeader || links.hasResendBudget())) {
                 links.resend(participant, createRequest(delivery, number));
                 lastTimedNumber = number;
               }
@@ -154,6 +164,8 @@ final class CommitDelivery {
   }
 
   void onTick() {
+    // In rotation, so that an unreachable participant cannot take the whole resend budget.
+    Collections.rotate(streams, 1);
     streams.forEach(CommitStream::onTick);
   }
 

@@ -344,6 +344,7 @@ public final class Coordinator {
         transaction.onTick();
       }
     }
+    links.refillResendBudget();
     commitDelivery.onTick();
     admission.onTick();
     admission.startQueuedCalls();

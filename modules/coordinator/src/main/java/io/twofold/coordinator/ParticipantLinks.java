@@ -14,6 +14,11 @@ import java.util.stream.Stream;
 
 /** Sends requests to participants, and notices when their leaders change. */
 final class ParticipantLinks {
+  /**
+   * Bounds the resends that only a timeout justifies, which an overload would otherwise multiply.
+   */
+  private static final int TIMEOUT_RESENDS_PER_TICK = 24;
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final Counter resendCounter;
@@ -23,6 +28,8 @@ final class ParticipantLinks {
   private final long[] leaderTerms;
 
   private final long[] leaderChangeTimesMs;
+
+  private int resendBudget;
 
   ParticipantLinks(EventLoop loop, ClusterContext context) {
     this.loop = loop;
@@ -55,7 +62,12 @@ final class ParticipantLinks {
 
   void resend(ShardId participant, Message request) {
     resendCounter.increment();
+    resendBudget--;
     send(participant, request);
+  }
+
+  boolean hasResendBudget() {
+    return resendBudget > 0;
   }
 
   ShardRouter.Availability getAvailability(ShardId participant) {
@@ -66,7 +78,12 @@ final class ParticipantLinks {
     return leaderChangeTimesMs[participant.code()] >= timeMs;
   }
 
+  void refillResendBudget() {
+    resendBudget = TIMEOUT_RESENDS_PER_TICK;
+  }
+
   void onTick() {
+    refillResendBudget();
     for (ShardId participant : participants) {
       long term = router.getLeaderTerm(Endpoint.PARTICIPANT, participant);
       if (term != leaderTerms[participant.code()]) {

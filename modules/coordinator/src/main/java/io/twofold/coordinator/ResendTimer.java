@@ -29,6 +29,10 @@ final class ResendTimer {
     delayMs += (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
   }
 
+  long getSentAtMs() {
+    return sentAtMs;
+  }
+
   /** Returns whether the requests to {@code participants} are due. If so, the timer restarts. */
   boolean restartIfDue(ParticipantLinks links, List<ShardId> participants) {
     boolean hasNewLeader = false;
@@ -37,7 +41,8 @@ final class ResendTimer {
       hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs);
       areAllElecting &= links.getAvailability(participant) == Availability.ELECTING;
     }
-    if (!hasNewLeader && (areAllElecting || links.nowMs() - sentAtMs < delayMs)) {
+    if (!hasNewLeader
+        && (areAllElecting || !links.hasResendBudget() || links.nowMs() - sentAtMs < delayMs)) {
       return false;
     }
     delayMs = hasNewLeader ? FIRST_DELAY_MS : Math.min(2 * delayMs, MAX_DELAY_MS);

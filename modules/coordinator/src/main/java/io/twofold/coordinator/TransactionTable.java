@@ -5,8 +5,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.AttemptId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,7 +28,9 @@ final class TransactionTable {
   private final int shardIndex;
   private final long term;
   private long lastSequence;
-  private long tickCount;
+
+  /** The rest of the present round of {@link #listForTick}, some of which may have ended. */
+  private final ArrayDeque<Transaction> unvisited = new ArrayDeque<>();
 
   TransactionTable(int shardIndex, long term) {
     this.shardIndex = shardIndex;
@@ -50,16 +51,17 @@ final class TransactionTable {
    * thousands wait for locks they take turns, so that their ticks do not delay the lock holders.
    */
   List<Transaction> listForTick(long timeMs) {
-    int turnCount = 1 + size() / MAX_VISITS_PER_TICK;
-    long turn = tickCount++ % turnCount;
-    List<Transaction> transactions = new ArrayList<>();
-    for (Long2ObjectMap.Entry<Transaction> entry : Long2ObjectMaps.fastIterable(bySequence)) {
-      if (entry.getLongKey() % turnCount == turn) {
-        if (entry.getValue().attempt.createdAtMs > timeMs) {
+    if (unvisited.isEmpty()) {
+      for (Transaction transaction : bySequence.values()) {
+        if (transaction.attempt.createdAtMs > timeMs) {
           break;
         }
-        transactions.add(entry.getValue());
+        unvisited.add(transaction);
       }
+    }
+    List<Transaction> transactions = new ArrayList<>();
+    while (transactions.size() < MAX_VISITS_PER_TICK && !unvisited.isEmpty()) {
+      transactions.add(unvisited.remove());
     }
     return transactions;
   }

@@ -1,7 +1,5 @@
 package io.twofold.simulator;
 
-import io.twofold.transaction.deadlock.DeadlockDetector;
-import io.twofold.simulation.Interceptor;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +13,9 @@ import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Settings;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.transaction.deadlock.DeadlockDetector;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -109,9 +109,9 @@ class PartialFailureTest {
 
   @Test
   void inquiriesDoNotGrowWithTheBacklogOfAnUnresponsiveCoordinator() {
-Cancellable lostResponses = dropResponsesToCoordinators();
-int backlogSize = 3_000;
-submitBacklog(backlogSize);
+    Cancellable lostResponses = dropResponsesToCoordinators();
+    int backlogSize = 3_000;
+    submitBacklog(backlogSize);
     world.runFor(100);
     COORDINATORS.forEach(nodeId -> world.getNode(nodeId).restart(POWER_LOSS));
     world.runFor(1_500);
@@ -126,19 +126,21 @@ submitBacklog(backlogSize);
     assertThat(cluster.sumGauge("twofold.prepared.attempts")).isZero();
   }
 
-  @Test void backlogOfLockWaitsIsReportedToTheDeadlockDetectorOnce() {
-dropResponsesToCoordinators();
-int address = Endpoint.DEADLOCK_DETECTOR.getAddress(DeadlockDetector.SHARD);
-Interceptor reports = world.network().record(envelope -> envelope.address() == address);
-submitBacklog(2_000);
-submitBacklog(2_000);
-world.runFor(1_000);
-long waitCount = world.getCounter("twofold.lock.waits");
-assertThat(waitCount).isGreaterThan(1_000);
-assertThat(reports.messages().stream().mapToLong(envelope -> envelope.payload().length).sum()).isBetween(50 * waitCount, 250 * waitCount);
-}
+  @Test
+  void backlogOfLockWaitsIsReportedToTheDeadlockDetectorOnce() {
+    dropResponsesToCoordinators();
+    int address = Endpoint.DEADLOCK_DETECTOR.getAddress(DeadlockDetector.SHARD);
+    Interceptor reports = world.network().record(envelope -> envelope.address() == address);
+    submitBacklog(2_000);
+    submitBacklog(2_000);
+    world.runFor(1_000);
+    long waitCount = world.getCounter("twofold.lock.waits");
+    assertThat(waitCount).isGreaterThan(1_000);
+    assertThat(reports.messages().stream().mapToLong(envelope -> envelope.payload().length).sum())
+        .isBetween(50 * waitCount, 250 * waitCount);
+  }
 
-@Test
+  @Test
   void uniformlySlowNetworkMovesNothing() {
     List<String> leaders = listLeaders();
     world.network().setLatencyUs(60_000, 70_000);
@@ -228,16 +230,19 @@ assertThat(reports.messages().stream().mapToLong(envelope -> envelope.payload().
         .toList();
   }
 
-private Cancellable dropResponsesToCoordinators() {
-List<Integer> addresses = cluster.config().shardCounts().listShards(Role.COORDINATOR).stream().map(Endpoint.COORDINATOR::getAddress).toList();
-return world.network().drop(envelope -> addresses.contains(envelope.address()));
-}
+  private Cancellable dropResponsesToCoordinators() {
+    List<Integer> addresses =
+        cluster.config().shardCounts().listShards(Role.COORDINATOR).stream()
+            .map(Endpoint.COORDINATOR::getAddress)
+            .toList();
+    return world.network().drop(envelope -> addresses.contains(envelope.address()));
+  }
 
-private void submitBacklog(int keyCount) {
-for (int key = 0; key < keyCount; key++) {
-List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
-Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
-var _ = cluster.hosts().get(GATEWAY).node().transactions().submit(request);
-}
-}
+  private void submitBacklog(int keyCount) {
+    for (int key = 0; key < keyCount; key++) {
+      List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
+      Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
+      var _ = cluster.hosts().get(GATEWAY).node().transactions().submit(request);
+    }
+  }
 }

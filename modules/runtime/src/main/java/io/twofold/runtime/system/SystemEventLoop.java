@@ -31,7 +31,10 @@ final class SystemEventLoop implements EventLoop {
   private static final long NS_PER_MS = 1_000_000;
 
   /** A backlog is handled in slices, so that heartbeats and the first replies leave meanwhile. */
-  private static final long MESSAGE_SLICE_NS = 10 * NS_PER_MS;
+  private static final long MIN_SLICE_NS = 25 * NS_PER_MS;
+
+  private static final long MAX_SLICE_NS = 200 * NS_PER_MS;
+  private static final int SLICE_TO_GAP_RATIO = 4;
 
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
@@ -50,6 +53,10 @@ final class SystemEventLoop implements EventLoop {
   private final AtomicLong busyNs = new AtomicLong();
   private long nowMs = LoopThread.readClockNs() / NS_PER_MS;
   private final TimerWheel timers = new TimerWheel(nowMs);
+
+  /** The end of the last slice if that left a backlog, or else 0. */
+  private long backlogSinceNs;
+
   private volatile @Nullable LoopThread owner;
   private volatile @Nullable LoopThread nextOwner;
 
@@ -182,12 +189,25 @@ final class SystemEventLoop implements EventLoop {
       tasks.remove().run();
     }
     urgentInbox.drainTo(receiver, Long.MAX_VALUE);
-    inbox.drainTo(receiver, LoopThread.readClockNs() + MESSAGE_SLICE_NS);
+    drainInbox();
     timers.advanceTo(nowMs);
     for (Runnable task = iterationEndTasks.poll(); task != null; task = iterationEndTasks.poll()) {
       task.run();
     }
     outbox.flush();
+  }
+
+  /** The slice grows with the time between slices, or new work and timers would starve replies. */
+  private void drainInbox() {
+    if (!inbox.isEmpty()) {
+      long startNs = LoopThread.readClockNs();
+      long gapNs = backlogSinceNs == 0 ? 0 : startNs - backlogSinceNs;
+      long deadlineNs =
+          startNs + Math.clamp(SLICE_TO_GAP_RATIO * gapNs, MIN_SLICE_NS, MAX_SLICE_NS);
+      inbox.drainTo(receiver, deadlineNs);
+      long endNs = LoopThread.readClockNs();
+      backlogSinceNs = endNs < deadlineNs ? 0 : endNs;
+    }
   }
 
   private void deliver(int senderNodeId, int address, ByteReader payload) {

@@ -10,10 +10,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.lock.Conflict;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Joins the participants' reports into one wait-for graph and wounds the youngest attempt of each
@@ -59,7 +56,9 @@ public final class DeadlockDetector implements LeaderService {
     @Override
     public void onMessage(int senderNodeId, ByteReader reader) {
       WaitReport report = WaitReport.decode(reader);
-      reports.applyReport(report, loop.nowMs()); boolean hasNoConflict = report.isComplete() && report.addedConflicts().isEmpty(); if (!isSearchScheduled && !hasNoConflict) {
+      reports.applyReport(report, loop.nowMs());
+      boolean hasNoConflict = report.isComplete() && report.addedConflicts().isEmpty();
+      if (!isSearchScheduled && !hasNoConflict) {
         isSearchScheduled = true;
         loop.schedule(searchDelayMs, this::breakDeadlocks);
       }

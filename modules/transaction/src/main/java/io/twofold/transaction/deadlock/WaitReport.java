@@ -13,13 +13,29 @@ import java.util.List;
  * @param isComplete whether all earlier conflicts are void
  * @param firstNumber the number of the first of {@code addedConflicts}; the others follow it
  */
-record WaitReport(ShardId participant, boolean isComplete, List<Long> removedNumbers, long firstNumber, List<Conflict> addedConflicts) implements Message {
+record WaitReport(
+    ShardId participant,
+    boolean isComplete,
+    List<Long> removedNumbers,
+    long firstNumber,
+    List<Conflict> addedConflicts)
+    implements Message {
   static WaitReport decode(ByteReader reader) {
-    return new WaitReport(ShardId.fromCode(reader.readVarintAsInt()), reader.readBoolean(), reader.readList(ByteReader::readVarint), reader.readVarint(), reader.readList(Conflict::decode));
+    return new WaitReport(
+        ShardId.fromCode(reader.readVarintAsInt()),
+        reader.readBoolean(),
+        reader.readList(ByteReader::readVarint),
+        reader.readVarint(),
+        reader.readList(Conflict::decode));
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(participant.code()).writeBoolean(isComplete).writeList(removedNumbers, (number, output) -> output.writeVarint(number)).writeVarint(firstNumber).writeList(addedConflicts, Conflict::encode);
+    writer
+        .writeVarint(participant.code())
+        .writeBoolean(isComplete)
+        .writeList(removedNumbers, (number, output) -> output.writeVarint(number))
+        .writeVarint(firstNumber)
+        .writeList(addedConflicts, Conflict::encode);
   }
 }

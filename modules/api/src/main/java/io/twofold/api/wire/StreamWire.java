@@ -1,5 +1,6 @@
 package io.twofold.api.wire;
 
+import io.twofold.model.TwofoldException;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Drainable;

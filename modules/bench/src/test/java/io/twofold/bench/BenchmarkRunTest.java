@@ -125,6 +125,32 @@ class BenchmarkRunTest {
         .hasMessageContaining("one report from each of 2 generators");
   }
 
+  @Test
+  void findMaxRefusesAWorkloadWhoseExtraLoadItWouldOmit() {
+    BenchmarkOptions options =
+        new BenchmarkOptions(
+            "deadlock",
+            100,
+            1,
+            0,
+            40,
+            7,
+            true,
+            50,
+            true,
+            "test",
+            0,
+            1,
+            null,
+            BenchmarkOptions.Fault.PAUSE,
+            null,
+            Pattern.compile(""));
+    FakeCluster cluster = new FakeCluster(NONE);
+    BenchmarkTarget target = new BenchmarkTarget(cluster, cluster, () -> 0, null);
+    assertThatThrownBy(() -> new Benchmark(options, target, System.err))
+        .hasMessage("find-max does not apply to deadlock");
+  }
+
   private static FakeCluster.Defect omitOperation(int index) {
     return (cluster, checkIn) -> {
       List<Operation> operations = new ArrayList<>(checkIn.operations());

@@ -1,6 +1,5 @@
 package io.twofold.api.wire;
 
-import io.twofold.model.TwofoldException;
 import static java.util.Objects.requireNonNull;
 
 import io.grpc.Drainable;
@@ -9,6 +8,7 @@ import io.grpc.MethodDescriptor;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.Reply;
+import io.twofold.model.TwofoldException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -21,6 +21,9 @@ public final class Benchmark {
   public Benchmark(BenchmarkOptions options, BenchmarkTarget target, PrintStream progress) {
     this.options = options;
     workload = Workloads.create(options.workload());
+    if (options.findsMax() && !workload.isSteady()) {
+      throw new IllegalArgumentException("find-max does not apply to " + options.workload());
+    }
     run = new BenchmarkRun(options, target, workload.getDepotLayout(), progress);
   }
 

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Finds the highest rate that meets the limits, by geometric growth and then bisection. */
@@ -19,6 +20,8 @@ record RateSearch(BenchmarkRun benchmark, Workload workload) {
   private static final double PRECISION = 1.06;
   private static final double MIN_RATE = 10;
   private static final int LATER_WARM_UP_SECONDS = 3;
+  private static final Set<String> STEP_FIELDS =
+      Set.of("committed_per_second", "p99_ms", "failed_fraction", "cpu_cores");
 
   /** Returns the figures of the best passing step, or of the last step if none passed. */
   Map<String, Object> run() {
@@ -35,10 +38,13 @@ record RateSearch(BenchmarkRun benchmark, Workload workload) {
       PhaseResult result =
           benchmark.runPhase(new Phase(rate, warmUpSeconds, options.durationSeconds(), traffic));
       boolean passed = result.meetsLimits(options.maxP99Ms());
-      double p99Ms = result.measurement().getCheckIns().getPercentileMs(99);
-      steps.add(new TreeMap<>(Map.of("rate", rate, "p99_ms", p99Ms, "passed", passed)));
+      Map<String, Object> figures = result.summarize();
+      Map<String, Object> step = new TreeMap<>(figures);
+      step.keySet().retainAll(STEP_FIELDS);
+      step.putAll(Map.of("rate", rate, "passed", passed));
+      steps.add(step);
       if (passed || passingRate == 0) {
-        report.putAll(result.summarize());
+        report.putAll(figures);
       }
       passingRate = passed ? rate : passingRate;
       failingRate = passed ? failingRate : rate;

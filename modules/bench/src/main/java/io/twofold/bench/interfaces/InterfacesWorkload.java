@@ -39,6 +39,11 @@ public final class InterfacesWorkload implements Workload {
   }
 
   @Override
+  public boolean isSteady() {
+    return false;
+  }
+
+  @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
     ClusterStatus.NodeStatus node = run.listCoordinatorNodes().getFirst();
     try (UnaryGrpcCaller grpc = new UnaryGrpcCaller(node);

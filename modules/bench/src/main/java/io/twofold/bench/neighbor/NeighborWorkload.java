@@ -11,6 +11,11 @@ public record NeighborWorkload(Neighbor neighbor) implements Workload {
   private static final int SECOND_WARM_UP_SECONDS = 2;
 
   @Override
+  public boolean isSteady() {
+    return false;
+  }
+
+  @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
     int warmUpSeconds = run.getOptions().warmUpSeconds();
     run.runPhase(new Phase(rate, warmUpSeconds, 0, createTraffic(run)));

@@ -34,6 +34,11 @@ public final class DeadlockWorkload implements Workload {
   }
 
   @Override
+  public boolean isSteady() {
+    return false;
+  }
+
+  @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
     int seconds = run.getOptions().durationSeconds();
     List<CompletableFuture<Void>> sessions = new ArrayList<>();

@@ -20,6 +20,11 @@ public final class FailoverWorkload implements Workload {
   private record FaultActions(Runnable begin, Runnable end) {}
 
   @Override
+  public boolean isSteady() {
+    return false;
+  }
+
+  @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
     BenchmarkOptions options = run.getOptions();
     if (options.durationSeconds() < 6) {

@@ -22,6 +22,11 @@ public final class OverloadWorkload implements Workload {
   private static final int RECOVERY_SECONDS = 12;
 
   @Override
+  public boolean isSteady() {
+    return false;
+  }
+
+  @Override
   public Map<String, Object> measure(BenchmarkRun run, double rate) {
     FleetTransactions transactions = run.getTransactions();
     List<Traffic> normal = createTraffic(run);

@@ -32,6 +32,11 @@ public interface Workload {
     return run.runPhase(run.createPhase(rate, createTraffic(run))).summarize();
   }
 
+  /** Returns whether {@link #createTraffic} is the whole load, as a search for its rate needs. */
+  default boolean isSteady() {
+    return true;
+  }
+
   /** Audits the data that {@link #load} added, and adds violations to the ledger. */
   default void audit(BenchmarkRun run) {}
 }

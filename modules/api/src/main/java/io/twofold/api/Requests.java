@@ -1,11 +1,28 @@
 package io.twofold.api;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Request;
+import io.twofold.model.TwofoldException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the fields that several kinds of {@link Request} share. */
 public final class Requests {
   private Requests() {}
+
+  /** Returns a whole transaction, or a read of {@code snapshot} if there is one. */
+  public static Request createTransaction(
+      @Nullable String id, @Nullable String snapshot, List<Operation> operations, int timeoutMs) {
+    if (snapshot == null) {
+      return new Request.OneShot(id, operations, timeoutMs);
+    }
+    if (id != null) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, "a transaction on a snapshot only reads, and takes no id");
+    }
+    return new Request.ReadSnapshot(snapshot, operations, timeoutMs);
+  }
 
   /** Returns the id that the request names itself, not the one inside a handle. */
   public static @Nullable String getId(Request request) {
@@ -41,6 +58,9 @@ public final class Requests {
     }
     if (request instanceof Request.Execute execute) {
       return execute.timeoutMs();
+    }
+    if (request instanceof Request.ReadSnapshot read) {
+      return read.timeoutMs();
     }
     return request instanceof Request.Commit commit ? commit.timeoutMs() : 0;
   }

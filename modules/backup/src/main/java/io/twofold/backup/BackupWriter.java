@@ -2,43 +2,37 @@ package io.twofold.backup;
 
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.ViewAddress;
-import io.twofold.coordinator.CommitRecord;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Retention;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.model.Catalog;
+import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
-import io.twofold.replication.ReplicatedStore;
-import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteKey;
 import io.twofold.storage.Directories;
 import io.twofold.storage.KeyValue;
-import io.twofold.transaction.AttemptId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
-/** Takes a backup of a running cluster: one data file for each shard, and last the manifest. */
+/** Writes a snapshot of a running cluster: one data file for each shard, and last the manifest. */
 public final class BackupWriter {
   private final CutReader reader;
   private final Cut cut;
   private final Path directory;
   private final Progress progress;
-  private final Map<ShardId, Map<AttemptId, byte[]>> committedVotes = new HashMap<>();
+
   private final AtomicInteger copiedShardCount = new AtomicInteger();
   private volatile boolean hasFailed;
   private Retention.State retention = new Retention.State(0, 0, 0);
@@ -82,9 +76,10 @@ public final class BackupWriter {
   }
 
   private Manifest writeFiles(Executor executor) throws IOException {
+    Catalog catalog = reader.readCatalog();
     for (ViewAddress view : cut.views()) {
       if (view.shard().role() == Role.COORDINATOR) {
-        readTransientLog(view, CoordinatorKeys.COMMIT_RECORD).forEach(this::addCommitRecord);
+
         reader.readKeyspace(view, CoordinatorKeys.RETENTION, this::addRetention);
       }
     }
@@ -101,28 +96,9 @@ public final class BackupWriter {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
     List<DataFile> files = copies.stream().map(copy -> copy.join().orElseThrow()).toList();
-    Manifest manifest = new Manifest(cut.timeMs(), cut.catalog(), retention, files);
+    Manifest manifest = new Manifest(cut.timeMs(), catalog, retention, files);
     manifest.write(directory);
     return manifest;
-  }
-
-  private List<ReplicatedStore.Entry> readTransientLog(ViewAddress view, byte keyspace)
-      throws IOException {
-    List<ReplicatedStore.Entry> entries = new ArrayList<>();
-    reader.readKeyspace(
-        view,
-        keyspace,
-        entry -> entries.add(new ReplicatedStore.Entry(entry.key(), entry.value())));
-    return TransientLog.decodeRecords(keyspace, entries);
-  }
-
-  private void addCommitRecord(ReplicatedStore.Entry entry) {
-    CommitRecord commit = CommitRecord.decode(entry);
-    commit.forEachVote(
-        (participant, token) ->
-            committedVotes
-                .computeIfAbsent(participant, _ -> new HashMap<>())
-                .put(commit.getAttempt(), token));
   }
 
   /** Keeps the highest watermark, since below it some shard may have dropped outcomes (R17). */
@@ -150,19 +126,11 @@ public final class BackupWriter {
 
   private DataFile copyShard(ViewAddress view) throws IOException {
     ShardId shard = view.shard();
-    Map<AttemptId, byte[]> votes = committedVotes.getOrDefault(shard, Map.of());
+
     try (DataFileWriter file = new DataFileWriter(directory, shard)) {
       switch (shard.role()) {
-        case ROW -> {
-          RowSettlement settlement = new RowSettlement(cut.catalog(), votes);
-          readTransientLog(view, RowKeys.PREPARE_KEYSPACE).forEach(settlement::addPrepared);
-          copySettled(view, settlement, file);
-        }
-        case DOCUMENT -> {
-          DocumentSettlement settlement = new DocumentSettlement(cut.catalog(), votes);
-          reader.readKeyspace(view, settlement.getPreparedKeyspace(), settlement::addPrepared);
-          copySettled(view, settlement, file);
-        }
+        case ROW -> reader.readKeyspace(view, RowKeys.ROW_KEYSPACE, file::write);
+        case DOCUMENT -> reader.readKeyspace(view, DocumentFormat.BODY_KEYSPACE, file::write);
         case COORDINATOR -> {
           reader.readKeyspace(view, CoordinatorKeys.TIMED_OUTCOME, file::write);
           reader.readKeyspace(view, CoordinatorKeys.PERMANENT_OUTCOME, file::write);
@@ -172,35 +140,6 @@ public final class BackupWriter {
       reader.closeView(view);
       progress.onShardCopied(copiedShardCount.incrementAndGet(), cut.views().size());
       return file.finish();
-    }
-  }
-
-  /** Writes the stored keys merged with those that exist only in prepared attempts. */
-  private void copySettled(ViewAddress view, ShardSettlement settlement, DataFileWriter file)
-      throws IOException {
-    TreeSet<ByteKey> changedKeys = new TreeSet<>(settlement.getChangedKeys());
-    reader.readKeyspace(
-        view,
-        settlement.getValueKeyspace(),
-        entry -> {
-          ByteKey storedKey = new ByteKey(entry.key());
-          changedKeys.remove(storedKey);
-          while (!changedKeys.isEmpty() && changedKeys.first().compareTo(storedKey) < 0) {
-            writeSettled(settlement, changedKeys.removeFirst().bytes(), null, file);
-          }
-          writeSettled(settlement, entry.key(), entry.value(), file);
-        });
-    for (ByteKey key : changedKeys) {
-      writeSettled(settlement, key.bytes(), null, file);
-    }
-  }
-
-  private static void writeSettled(
-      ShardSettlement settlement, byte[] key, byte @Nullable [] storedValue, DataFileWriter file)
-      throws IOException {
-    byte[] value = settlement.settleValue(key, storedValue);
-    if (value != null) {
-      file.write(new KeyValue(key, value));
     }
   }
 }

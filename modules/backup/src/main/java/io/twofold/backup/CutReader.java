@@ -6,10 +6,14 @@ import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ShardRequest.Kind;
 import io.twofold.backup.cut.ShardResponse;
 import io.twofold.backup.cut.ViewAddress;
+import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
+import io.twofold.topology.CatalogCodec;
+import io.twofold.transaction.ScanPage;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -29,42 +33,47 @@ final class CutReader implements AutoCloseable {
     this.cut = Cut.decode(call(new DriverRequest.TakeCut()));
   }
 
+  Catalog readCatalog() {
+    return CatalogCodec.decode(
+        callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG)));
+  }
+
   Cut getCut() {
     return cut;
   }
 
   void readKeyspace(ViewAddress view, int keyspace, EntryHandler handler) throws IOException {
     KeyRange range = KeyRange.ofKeyspace(keyspace);
-    while (true) {
+    for (byte[] fromKey = range.from(); fromKey != null; ) {
       if (pageCount.incrementAndGet() % PAGES_PER_RENEWAL == 0) {
-        call(
-            new DriverRequest.Broadcast(
-                cut.views(), new ShardRequest(Kind.RENEW, cut.backupId(), 0)));
+        call(new DriverRequest.Broadcast(cut.views(), cut.createRequest(Kind.RENEW)));
       }
-      ShardRequest request = new ShardRequest(Kind.READ, cut.backupId(), view.viewToken(), range);
-      ShardResponse response = ShardResponse.decode(call(new DriverRequest.Call(view, request)));
-      if (response.failure() != null) {
-        throw new BackupException(
-            "cannot back up shard " + view.shard() + ": " + response.failure());
+      ScanPage page = readPage(view, fromKey, range.to());
+      for (ReplicatedStore.Entry entry : page.entries()) {
+        handler.accept(new KeyValue(entry.key(), entry.value()));
       }
-      for (KeyValue entry : response.entries()) {
-        handler.accept(entry);
-      }
-      if (!response.hasMore()) {
-        return;
-      }
-      range = range.startAfter(response.entries().getLast().key());
+      fromKey = page.resumeKey();
     }
   }
 
   void closeView(ViewAddress view) {
-    sendClose(new DriverRequest.Call(view, new ShardRequest(Kind.CLOSE, cut.backupId(), 0)));
+    sendClose(new DriverRequest.Call(view, cut.createRequest(Kind.CLOSE)));
   }
 
   @Override
   public void close() {
-    sendClose(
-        new DriverRequest.Broadcast(cut.views(), new ShardRequest(Kind.CLOSE, cut.backupId(), 0)));
+    sendClose(new DriverRequest.Broadcast(cut.views(), cut.createRequest(Kind.CLOSE)));
+  }
+
+  private ScanPage readPage(ViewAddress view, byte[] fromKey, byte[] toKey) {
+    return ScanPage.decode(
+        callView(
+            view,
+            cut.createRequest(Kind.READ, writer -> writer.writeBytes(fromKey).writeBytes(toKey))));
+  }
+
+  private ByteReader callView(ViewAddress view, ShardRequest request) {
+    return ShardResponse.decodeBody(call(new DriverRequest.Call(view, request)));
   }
 
   private void sendClose(DriverRequest request) {

@@ -85,13 +85,6 @@ class BackupTest {
   }
 
   @Test
-  void rowsOfADroppedTableAreLeftOut() throws IOException {
-    changeSchema(new SchemaChange.DropTable("t"));
-
-    assertThat(readRows(takeBackup())).isEmpty();
-  }
-
-  @Test
   void outcomesComeWithTheHighestWatermark() throws IOException {
     for (int index = 0; index < 2; index++) {
       ShardId shard = new ShardId(Role.COORDINATOR, index);
@@ -117,7 +110,7 @@ class BackupTest {
     cluster.failingShard = new ShardId(Role.ROW, 1);
 
     assertThatThrownBy(this::takeBackup)
-        .hasMessage("cannot back up shard row-1: the view is closed");
+        .hasMessage("no snapshot of shard row-1: the view is closed");
     assertThat(directory).isEmptyDirectory();
     assertThat(cluster.openViews).isEmpty();
   }

@@ -2,14 +2,18 @@ package io.twofold.backup;
 
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.Lease;
 import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ShardResponse;
 import io.twofold.backup.cut.ViewAddress;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
-import io.twofold.storage.KeyValue;
+import io.twofold.topology.CatalogCodec;
+import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -47,8 +51,8 @@ final class FakeCluster implements UnaryOperator<byte[]> {
       case DriverRequest.TakeCut _ -> {
         openViews.addAll(shards.keySet());
         List<ViewAddress> views =
-            shards.keySet().stream().map(shard -> new ViewAddress(shard, 0, 0)).toList();
-        yield new Cut(1, 1_000, catalog, views).toBytes();
+            shards.keySet().stream().map(shard -> new ViewAddress(shard, 0)).toList();
+        yield new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views).toBytes();
       }
       case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();
       case DriverRequest.Broadcast broadcast -> {
@@ -64,15 +68,19 @@ final class FakeCluster implements UnaryOperator<byte[]> {
       openViews.remove(shard);
     }
     if (shard.equals(failingShard) || !openViews.contains(shard)) {
-      return new ShardResponse("the view is closed", 0, List.of(), false);
+      return ShardResponse.ofFailure(
+          ShardResponse.createError(ErrorCode.SNAPSHOT_LOST, shard, "the view is closed"));
     }
-    Map<byte[], byte[]> range =
-        shards.get(shard).subMap(request.range().from(), request.range().to());
-    List<KeyValue> page =
+    if (request.kind() != ShardRequest.Kind.READ) {
+      return ShardResponse.ofSuccess(writer -> CatalogCodec.encode(catalog, writer));
+    }
+    ByteReader bounds = new ByteReader(request.body());
+    Map<byte[], byte[]> range = shards.get(shard).subMap(bounds.readBytes(), bounds.readBytes());
+    List<ReplicatedStore.Entry> entries =
         range.entrySet().stream()
-            .limit(PAGE_ENTRIES)
-            .map(entry -> new KeyValue(entry.getKey(), entry.getValue()))
+            .map(entry -> new ReplicatedStore.Entry(entry.getKey(), entry.getValue()))
             .toList();
-    return new ShardResponse(null, 0, page, range.size() > PAGE_ENTRIES);
+    return ShardResponse.ofSuccess(
+        ScanPage.merge(List.of(new ScanPage(entries, null)), PAGE_ENTRIES, false));
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.cli;
 import io.twofold.backup.BackupException;
 import io.twofold.cli.admin.CollectionCommand;
 import io.twofold.cli.admin.InspectCommand;
+import io.twofold.cli.admin.SnapshotCommand;
 import io.twofold.cli.admin.StatusCommand;
 import io.twofold.cli.admin.TableCommand;
 import io.twofold.cli.admin.TransactionCommand;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
       NodeCommand.class,
       StatusCommand.class,
       TransactionCommand.class,
+      SnapshotCommand.class,
       TableCommand.class,
       CollectionCommand.class,
       InspectCommand.class,

@@ -111,7 +111,12 @@ final class VerifyCommand implements Callable<Integer> {
           new FaultInjector(
               cluster, databases, temporary.getDirectory().resolve("image"), seed, System.err);
       Verification.Report report =
-          new Verification(cluster, seed, rate, WORKLOAD, System.err)
+          new Verification(
+                  cluster,
+                  seed,
+                  rate,
+                  WORKLOAD.withExternalDocuments(!urls.documentStores().isEmpty()),
+                  System.err)
               .run(
                   () ->
                       injector.injectRandomFaults(

@@ -156,6 +156,31 @@ class AdminCommandsTest {
   }
 
   @Test
+  void snapshotKeepsItsDocumentsUntilItIsClosed(@TempDir Path directory) throws Exception {
+    cluster.client.transact(
+        "before",
+        Operations.putDocument("trips", "9/1", "{\"n\":null}"),
+        Operations.putDocument("trips", "9/2", "{}"));
+    String snapshot = runCommand(0, "snapshot", "open").strip();
+    cluster.client.transact("after", Operations.deleteDocument("trips", "9/1"));
+    String scan =
+        writeJson(
+            directory,
+            "scan",
+            "{'operations':[{'op':'document.scan','collection':'trips','prefix':'9/','path':'/n'}]}");
+
+    assertThat(
+            runJsonCommand("snapshot", "read", snapshot, scan)
+                .at("/results/0")
+                .toString()
+                .replace('"', '\''))
+        .isEqualTo(
+            "{'documents':[{'key':'9/1','value':null},{'key':'9/2','value':null,'absent':true}],'cursor':null}");
+    runCommand(0, "snapshot", "close", snapshot);
+    assertThat(runCommand(1, "snapshot", "read", snapshot, scan)).contains("SNAPSHOT_LOST");
+  }
+
+  @Test
   void statusListsNodesAndShards() {
     assertThat(runCommand(0, "status", "--shards"))
         .contains("7 of 7 shards have a leader")

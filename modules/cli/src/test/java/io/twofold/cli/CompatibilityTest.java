@@ -95,7 +95,7 @@ class CompatibilityTest {
       ShardRequest holdDecisions = new ShardRequest(ShardRequest.Kind.OPEN, 1, 0);
       DriverRequest request =
           new DriverRequest.Call(
-              new ViewAddress(new ShardId(Role.COORDINATOR, 0), 0, 0), holdDecisions);
+              new ViewAddress(new ShardId(Role.COORDINATOR, 0), 0), holdDecisions);
       cluster.getService().exchangeBackupMessage(request.toBytes()).join();
       CompletableFuture<Reply> inDoubt = cluster.submit(IN_DOUBT_ID, createInDoubtOperations());
       Thread.sleep(1000);

@@ -8,6 +8,8 @@ import static io.twofold.client.Operations.putRow;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.client.Operations;
+import io.twofold.client.Snapshot;
 import io.twofold.client.Transaction;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ErrorCode;
@@ -61,6 +63,29 @@ class JavaClientTest {
               });
       assertThat(reply.status()).isEqualTo(Status.INVALID);
       assertThat(readStock(1)).isEqualTo(10);
+    }
+  }
+
+  @Test
+  void snapshotStreamsDocumentsThatFitNoSingleReply() {
+    String json = '"' + "x".repeat(12 << 20) + '"';
+    List<String> keys = List.of("large/1", "large/2", "large/3");
+    keys.forEach(key -> client.transact(key, putDocument("trips", key, json)));
+
+    try (Snapshot snapshot = client.openSnapshot()) {
+      assertThat(
+              snapshot
+                  .streamDocuments("trips", "large/")
+                  .filter(document -> json.equals(document.json()))
+                  .map(Result.ScannedDocument::key))
+          .isEqualTo(keys);
+      Operation[] gets =
+          keys.stream()
+              .map(key -> Operations.getDocument("trips", key, ""))
+              .toArray(Operation[]::new);
+      assertThatThrownBy(() -> snapshot.read(gets)).hasMessageContaining("results exceed");
+      assertThatThrownBy(() -> snapshot.read(Operations.checkDocument("trips", "large/4", "", "1")))
+          .hasMessage("document 'large/4' of collection trips does not exist");
     }
   }
 

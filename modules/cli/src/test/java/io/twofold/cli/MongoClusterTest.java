@@ -8,6 +8,9 @@ import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.security.SecretFiles;
+import io.twofold.client.Operations;
+import io.twofold.client.Snapshot;
+import io.twofold.client.TwofoldClient;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -112,6 +115,17 @@ class MongoClusterTest {
       TableSchema table =
           new TableSchema("t", List.of("k"), List.of(), List.of(Column.of("k", ColumnType.INT64)));
       cluster.getService().changeSchema(new SchemaChange.CreateTable(table)).join();
+
+      List<Operation> scan = List.of(Operations.scanDocuments("trips", "", 0, null));
+      assertThat(cluster.submit("scan", scan.getFirst()).join().error().message())
+          .contains("only on a snapshot");
+      try (TwofoldClient twofold = TwofoldClient.connect(List.of(address));
+          Snapshot snapshot = twofold.openSnapshot()) {
+        cluster.commit("later", new Operation.DocumentPut("trips", "later", "{}"));
+        assertThat(snapshot.streamDocuments("trips", ""))
+            .containsExactly(new Result.ScannedDocument("k", "{\"a\":[1]}"));
+        cluster.commit("undo", new Operation.DocumentDelete("trips", "later"));
+      }
 
       server.members().getFirst().kill();
       waitUntil(() -> countServingShards(cluster) == 0);

@@ -28,7 +28,8 @@ class NeighborWorkloadsTest {
             "large-puts",
             "large-edit",
             "sparse-scan",
-            "bulk-read");
+            "bulk-read",
+            "snapshot");
     try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
       BenchmarkTarget target = new BenchmarkTarget(cluster.client, cluster.client, () -> 0, null);
       for (String workload : workloads) {

@@ -11,6 +11,7 @@ import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.security.SecretFiles;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.Operations;
+import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
@@ -116,6 +117,9 @@ class SecurityTest {
           () -> writer.await(writer.changeCluster(new ClusterChange.VouchForDisk("any"))),
           ErrorCode.PERMISSION_DENIED);
       assertThat(reader.read(GET)).hasSize(1);
+      try (Snapshot snapshot = reader.openSnapshot()) {
+        assertThat(snapshot.read(GET)).isEqualTo(reader.read(GET));
+      }
       assertThat(reader.transact("by-reader", PUT).error().code())
           .isEqualTo(ErrorCode.PERMISSION_DENIED);
       assertThat(reader.getOutcome("by-reader").status()).isEqualTo(Status.UNDECIDED);

@@ -61,6 +61,7 @@ final class Call {
     int timeoutMs = Requests.getTimeoutMs(request);
     boolean hasOperations =
         request instanceof Request.OneShot
+            || request instanceof Request.ReadSnapshot
             || request instanceof Request.Execute
             || request instanceof Request.Commit;
     nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
@@ -115,8 +116,10 @@ final class Call {
       mayHaveCommitted |= canCommit;
       return true;
     }
-    // A refused step has ended its attempt, and only a new Begin helps.
-    return reply.status() == Status.RETRY && !hasHandle;
+    // A refused step needs a new Begin, and a lost snapshot a new OpenSnapshot.
+    return reply.status() == Status.RETRY
+        && !hasHandle
+        && (lastError == null || lastError.code() != ErrorCode.SNAPSHOT_LOST);
   }
 
   /** Records that a send will get no reply. */

@@ -149,6 +149,12 @@ public final class Operations {
         collection, key, path, false, new Operation.ArraySlice(start, count));
   }
 
+  /** Reads a page of the whole documents whose keys start with {@code prefix}. */
+  public static Operation scanDocuments(
+      String collection, String prefix, int limit, @Nullable String cursor) {
+    return new Operation.DocumentScan(collection, prefix, "", "", "", limit, cursor);
+  }
+
   public static Operation insertDocument(String collection, String key, String json) {
     return new Operation.DocumentInsert(collection, key, json);
   }

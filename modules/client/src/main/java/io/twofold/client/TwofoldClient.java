@@ -31,6 +31,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -154,7 +155,25 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
    * @throws TwofoldException if it did not commit
    */
   public List<Result> read(Operation... operations) {
-    Reply reply = call(new Request.OneShot(null, List.of(operations)));
+    return callForResults(new Request.OneShot(null, List.of(operations)));
+  }
+
+  /** Opens a snapshot with the default lease of 60 s, or throws {@link TwofoldException}. */
+  public Snapshot openSnapshot() {
+    return openSnapshot(Duration.ZERO);
+  }
+
+  /** Opens a snapshot that ends once it has not been read for {@code lease}. */
+  public Snapshot openSnapshot(Duration lease) {
+    Reply reply = call(new Request.OpenSnapshot(Math.toIntExact(lease.toMillis())));
+    if (reply.status() != Status.ACTIVE) {
+      throw Transaction.toException(reply);
+    }
+    return new Snapshot(this, requireNonNull(reply.handle()));
+  }
+
+  List<Result> callForResults(Request request) {
+    Reply reply = call(request);
     if (!reply.isCommitted()) {
       throw Transaction.toException(reply);
     }

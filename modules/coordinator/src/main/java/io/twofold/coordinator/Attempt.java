@@ -40,6 +40,9 @@ final class Attempt {
 
     void onVoted(ShardId participant);
 
+    /** Returns a number that changes whenever a cut stops holding decisions back. */
+    int getEndedHoldCount();
+
     /** All operations ran and are confirmed. After the last step, all writes are prepared. */
     void onStepSucceeded(List<ShardResult> results);
 
@@ -79,6 +82,10 @@ final class Attempt {
   private int awaitedCount;
   private @Nullable ResendTimer resendTimer;
   private boolean isStepConfirmed;
+  private int endedHoldCountAtConfirm;
+
+  /** The last step's results, while its reads are confirmed again. */
+  private @Nullable List<ShardResult> votedResults;
 
   /**
    * The size of the results that the step has received. If less is reserved, they were discarded.
@@ -175,6 +182,25 @@ final class Attempt {
     return listAwaited().stream().map(ShardId::toString).toList();
   }
 
+  /**
+   * Confirms a voted attempt's reads again if a cut may have fallen since their Confirm was sent,
+   * and returns whether it does. The step then succeeds a second time, with {@code results}.
+   *
+   * <p>The cut lacks this attempt. If a read's lock was lost meanwhile, the cut may hold the
+   * transaction that overwrote it, which would have to follow this one.
+   */
+  boolean reconfirmAfterCut(List<ShardResult> results) {
+    if (requestNumber == 1
+        || endedHoldCountAtConfirm == listener.getEndedHoldCount()
+        || commitRecord.getVoteCount() == 0
+        || !hasUnconfirmedRead()) {
+      return false;
+    }
+    votedResults = results;
+    startRound(Phase.CONFIRMING);
+    return true;
+  }
+
   /** Ends the attempt with the intention to commit, and returns the record to log. */
   CommitRecord endForCommit() {
     Invariants.check(
@@ -254,6 +280,9 @@ final class Attempt {
 
   private void startRound(Phase roundPhase) {
     phase = roundPhase;
+    if (phase == Phase.CONFIRMING) {
+      endedHoldCountAtConfirm = listener.getEndedHoldCount();
+    }
     requestNumber++;
     resendTimer = new ResendTimer(loop.nowMs());
     resendTimer.allowForTransfer(
@@ -388,7 +417,7 @@ final class Attempt {
 
   private void finishStep() {
     phase = Phase.IDLE;
-    List<ShardResult> results = takeResults();
+    List<ShardResult> results = votedResults != null ? votedResults : takeResults();
     work = Work.NONE;
     if (rejection != null) {
       listener.onRejected(rejection);

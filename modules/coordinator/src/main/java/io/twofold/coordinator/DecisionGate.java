@@ -3,12 +3,13 @@ package io.twofold.coordinator;
 import java.util.ArrayDeque;
 
 /**
- * Lets a backup delay a coordinator shard's commit decisions. A delayed attempt has all its votes
- * but no commit record, so it keeps its locks and can still abort.
+ * Lets a cut delay a coordinator shard's commit decisions. A delayed attempt has all its votes but
+ * no commit record, so it keeps its locks and can still abort.
  */
 public final class DecisionGate {
   private final ArrayDeque<Runnable> delayedDecisions = new ArrayDeque<>();
   private int holdCount;
+  private int endedHoldCount;
 
   DecisionGate() {}
 
@@ -19,9 +20,14 @@ public final class DecisionGate {
 
   public void release() {
     holdCount--;
+    endedHoldCount++;
     while (!isHeld() && !delayedDecisions.isEmpty()) {
       delayedDecisions.remove().run();
     }
+  }
+
+  int getEndedHoldCount() {
+    return endedHoldCount;
   }
 
   boolean isHeld() {

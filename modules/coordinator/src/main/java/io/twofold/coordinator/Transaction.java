@@ -115,6 +115,11 @@ abstract sealed class Transaction implements Attempt.Listener
             : StageTimers.Stage.DOCUMENT_VOTE);
   }
 
+  @Override
+  public final int getEndedHoldCount() {
+    return coordinator.decisionGate.getEndedHoldCount();
+  }
+
   private void recordStage(StageTimers.Stage stage) {
     coordinator.stageTimers.recordIfSampled(
         attempt.id, stage, coordinator.loop.nowMs() - stageStartMs);
@@ -172,7 +177,8 @@ abstract sealed class Transaction implements Attempt.Listener
     if (endIfExpired()
         || endIfSchemaChanged()
         || restartIfInvalidated()
-        || endIfResultsCouldBeLost(results)) {
+        || endIfResultsCouldBeLost(results)
+        || attempt.reconfirmAfterCut(results)) {
       return;
     }
     CommitRecord commit = attempt.endForCommit();

@@ -140,6 +140,13 @@ public record Work(
     return listParts().stream().mapToLong(part -> Command.countBytes(part.decodeCommands())).sum();
   }
 
+  /** Returns each shard's commands in request order. */
+  public Map<ShardId, List<Command>> decodeCommandsByShard() {
+    Map<ShardId, List<Command>> commands = new TreeMap<>();
+    listParts().forEach(part -> commands.put(part.shard, part.decodeCommands()));
+    return commands;
+  }
+
   List<Part> listParts() {
     List<Part> list = new ArrayList<>(4);
     ByteReader reader = new ByteReader(parts);

@@ -30,5 +30,8 @@ public enum ErrorCode {
   UNAUTHENTICATED,
   PERMISSION_DENIED,
   // INVALID for a change with a token, and RETRY for one without.
-  STALE_CHANGE
+  STALE_CHANGE,
+
+  // RETRY, on another snapshot.
+  SNAPSHOT_LOST
 }

@@ -43,4 +43,15 @@ public final class Limits {
     }
     return true;
   }
+
+  /**
+   * Returns a timeout or lease, for which 0 means {@code defaultMs}, or throws if it is INVALID.
+   */
+  public static int resolveDuration(int valueMs, int defaultMs, String fieldName) {
+    if (valueMs < 0 || valueMs > MAX_TIMEOUT_MS) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED, fieldName + " is " + valueMs + ", expected 1 to " + MAX_TIMEOUT_MS);
+    }
+    return valueMs == 0 ? defaultMs : valueMs;
+  }
 }

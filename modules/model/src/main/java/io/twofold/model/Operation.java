@@ -16,7 +16,15 @@ public sealed interface Operation {
         || this instanceof RowScan
         || this instanceof RowCheck
         || this instanceof DocumentGet
+        || this instanceof DocumentScan
         || this instanceof DocumentCheck);
+  }
+
+  /** Returns whether the operation writes, or reads for update. */
+  default boolean needsWriteLock() {
+    return isWrite()
+        || (this instanceof RowGet row && row.forUpdate())
+        || (this instanceof DocumentGet document && document.forUpdate());
   }
 
   /** An operation on the row store. */
@@ -106,6 +114,30 @@ public sealed interface Operation {
    * Up to {@code count} elements from index {@code start}, which if negative counts from the end.
    */
   record ArraySlice(int start, int count) {}
+
+  /**
+   * Reads a page of documents in the order of their keys' UTF-8 bytes.
+   *
+   * @param prefix what every key starts with; empty for any key
+   * @param from the inclusive lower bound; empty for none
+   * @param to the exclusive upper bound; empty for none
+   * @param limit the most documents in the page, or 0 for the default
+   * @param cursor the cursor of the previous page
+   */
+  record DocumentScan(
+      String collection,
+      String prefix,
+      String from,
+      String to,
+      String path,
+      int limit,
+      @Nullable String cursor)
+      implements DocumentOperation {
+    @Override
+    public String key() {
+      return prefix;
+    }
+  }
 
   /** Writes a whole document, which must be absent. */
   record DocumentInsert(String collection, String key, String json) implements DocumentOperation {}

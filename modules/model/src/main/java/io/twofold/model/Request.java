@@ -54,4 +54,22 @@ public sealed interface Request {
 
   /** Returns an id's outcome and changes nothing. */
   record GetOutcome(String id) implements Request {}
+
+  /** A call about a snapshot: a read-only view of both stores at one moment, without locks. */
+  sealed interface SnapshotRequest extends Request {}
+
+  /**
+   * Opens a snapshot that holds every commit acknowledged before this call. The reply is ACTIVE,
+   * and its handle names the snapshot.
+   *
+   * @param leaseMs the longest pause between reads, or 0 for the default
+   */
+  record OpenSnapshot(int leaseMs) implements SnapshotRequest {}
+
+  /** Runs reads and checks on a snapshot, and renews its lease. */
+  record ReadSnapshot(String snapshot, List<Operation> operations, int timeoutMs)
+      implements SnapshotRequest {}
+
+  /** Frees a snapshot. The reply is COMMITTED, also if the snapshot had ended. */
+  record CloseSnapshot(String snapshot) implements SnapshotRequest {}
 }

@@ -18,4 +18,10 @@ public sealed interface Result {
   record Rows(List<Map<String, Value>> rows, @Nullable String cursor) implements Result {}
 
   record Document(String json) implements Result {}
+
+  /** A page of a document scan. {@code cursor} is null after the last page. */
+  record Documents(List<ScannedDocument> documents, @Nullable String cursor) implements Result {}
+
+  /** A document of a page. {@code json} is null if the document has no value at the scan's path. */
+  record ScannedDocument(String key, @Nullable String json) {}
 }

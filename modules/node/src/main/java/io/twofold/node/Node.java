@@ -2,7 +2,11 @@ package io.twofold.node;
 
 import io.twofold.backup.cut.BackupDriver;
 import io.twofold.backup.cut.BackupSettings;
-import io.twofold.backup.cut.ShardViews;
+import io.twofold.backup.cut.CutScheduler;
+import io.twofold.backup.cut.ViewClient;
+import io.twofold.backup.snapshot.SnapshotService;
+import io.twofold.backup.view.ShardViews;
+import io.twofold.backup.view.ViewResources;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
@@ -47,6 +51,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -80,6 +85,11 @@ public final class Node implements AutoCloseable {
               TopologySettings.DOCUMENT_STORE_SERVERS),
           List.of(CoordinatorSettings.OUTCOME_RETENTION));
 
+  private static final int MAX_VIEW_COUNT = 64;
+
+  /** A view of external rows holds a connection to their database. */
+  private static final int MAX_DATABASE_VIEW_COUNT = 2;
+
   private static final int DISK_POLL_INTERVAL_MS = 100;
 
   private static final int COMPILER_POLL_INTERVAL_MS = 500;
@@ -94,6 +104,8 @@ public final class Node implements AutoCloseable {
   private final ExternalStores externalStores;
   private final ShardCreations shardCreations;
   private final Gateway gateway;
+  private final SnapshotService snapshotService;
+  private final ViewResources viewResources;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
   private final ReplicaHost replicaHost;
@@ -134,7 +146,7 @@ public final class Node implements AutoCloseable {
     }
     externalStores = new ExternalStores(storesByRole);
     RowBinder rowBinder = new RowBinder(shardCounts);
-    DocumentBinder documentBinder = new DocumentBinder(shardCounts);
+    DocumentBinder documentBinder = new DocumentBinder(shardCounts, externalDocuments == null);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =
@@ -143,11 +155,24 @@ public final class Node implements AutoCloseable {
             context,
             new OperationCodec(rowBinder, documentBinder),
             catalogFetcher);
+    firstLoop = runtime.loops().getFirst();
+    Executor snapshotWorker = runtime.createWorker("snapshot-reader", 2);
+    ViewClient viewClient = new ViewClient(firstLoop);
+    CutScheduler cutScheduler = new CutScheduler(firstLoop, context, viewClient, catalogFetcher);
+    snapshotService =
+        new SnapshotService(
+            gateway,
+            firstLoop,
+            context,
+            viewClient,
+            cutScheduler,
+            new OperationCodec(rowBinder, new DocumentBinder(shardCounts)),
+            snapshotWorker);
     BackupDriver backupDriver =
         new BackupDriver(
-            runtime.loops().getFirst(),
-            context,
-            catalogFetcher,
+            firstLoop,
+            viewClient,
+            cutScheduler,
             new OutcomeImporter(topology, gateway)::importBatch);
     clusterService =
         new NodeClusterService(
@@ -160,8 +185,9 @@ public final class Node implements AutoCloseable {
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
     replicaHost = ReplicaHost.open(runtime, engine, config.settings());
+    viewResources =
+        new ViewResources(snapshotWorker, replicaHost::isShortOfSpace, runtime.meters());
     replicas = new LocalReplicas(runtime, replicaHost, topology, this::createService);
-    firstLoop = runtime.loops().getFirst();
   }
 
   /**
@@ -185,7 +211,7 @@ public final class Node implements AutoCloseable {
   }
 
   public TransactionService transactions() {
-    return gateway;
+    return snapshotService;
   }
 
   public BufferBudgets budgets() {
@@ -235,7 +261,14 @@ public final class Node implements AutoCloseable {
 
   /** Returns everything that runs on a shard's leader. */
   private LeaderService createService(ShardId shard, EventLoop loop) {
-    ShardViews views = new ShardViews(loop, context, gateway::findDecisionGate);
+    ShardViews views =
+        new ShardViews(
+            loop,
+            shard,
+            context,
+            viewResources,
+            externalRows == null ? MAX_VIEW_COUNT : MAX_DATABASE_VIEW_COUNT,
+            gateway::findDecisionGate);
     List<LeaderService> services = new ArrayList<>();
     switch (shard.role()) {
       case ROW ->

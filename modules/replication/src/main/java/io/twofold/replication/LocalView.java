@@ -2,6 +2,7 @@ package io.twofold.replication;
 
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
+import io.twofold.storage.ScanOrder;
 import io.twofold.storage.state.StoreView;
 import java.util.List;
 import java.util.function.Consumer;
@@ -9,16 +10,18 @@ import java.util.function.Consumer;
 /** The {@link ShardView} of a replica's own storage. */
 record LocalView(StoreView view) implements ShardView {
   @Override
-  public void scan(
-      byte[] fromKey,
-      byte[] toKey,
-      int maxBytes,
-      Consumer<ShardView.Page> onPage,
-      Consumer<String> onFailure) {
+  public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
     view.scan(
-        new KeyRange(fromKey, toKey),
-        maxBytes,
+        new KeyRange(query.fromKey(), query.toKey()),
+        query.isReversed() ? ScanOrder.DESCENDING : ScanOrder.ASCENDING,
+        query.maxCount(),
+        query.maxBytes(),
         page -> onPage.accept(new ShardView.Page(toEntries(page.getEntries()), page.isFull())));
+  }
+
+  @Override
+  public Cost getCost() {
+    return new Cost(view.getPinnedBytes(), view.getWrittenBytes());
   }
 
   @Override

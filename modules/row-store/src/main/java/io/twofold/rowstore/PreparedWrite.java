@@ -3,6 +3,7 @@ package io.twofold.rowstore;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.AttemptId;
@@ -10,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One row change of a stored prepare record, for a backup that settles it outside the shard. */
+/** One row change of a stored prepare record, for a snapshot that settles it. */
 public final class PreparedWrite {
   private final PrepareRecord.Stored prepare;
   private final ByteKey rowKey;

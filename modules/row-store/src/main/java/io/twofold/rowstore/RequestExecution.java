@@ -11,6 +11,7 @@ import io.twofold.transaction.Command;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.Participant;
+import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;

@@ -5,7 +5,6 @@ import io.twofold.transaction.Attempt;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
-import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +25,8 @@ final class RowAttempt extends Attempt {
   /** An estimate of the memory that its locks and locked rows use. */
   long lockedBytes;
 
-  /** The row that it will write once a scanned range is free, or null. */
-  byte @Nullable [] awaitedRowKey;
-
-  /**
-   * Returns whether it has a pending write from {@code fromKey} up to but excluding {@code toKey}.
-   */
-  boolean isWritingIn(byte[] fromKey, byte[] toKey) {
-    for (Hold hold : getHolds()) {
-      byte[] key = hold.getLock().getKey().bytes();
-      if (hold.getAttachment() != null
-          && Arrays.compareUnsigned(key, fromKey) >= 0
-          && Arrays.compareUnsigned(key, toKey) < 0) {
-        return true;
-      }
-    }
-    return false;
+  @Override
+  protected boolean isWriting(Hold hold) {
+    return hold.getAttachment() != null;
   }
 }

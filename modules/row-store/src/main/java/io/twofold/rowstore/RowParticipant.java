@@ -19,6 +19,7 @@ import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
+import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
@@ -121,7 +122,7 @@ final class RowParticipant implements Participant<RowAttempt> {
         (entry, handle) -> {
           RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);
           attempt.prepareHandle = handle;
-          scannedRanges.restore(attempt);
+          restoreScannedRanges(attempt);
           loadEscrowRows(attempt, onReadDone);
         },
         () -> {
@@ -294,5 +295,14 @@ final class RowParticipant implements Participant<RowAttempt> {
     return RowKeys.isRangeLockKey(key.bytes())
         ? "a scanned range of table " + layout.getName()
         : layout.describeKey(key.bytes());
+  }
+
+  private void restoreScannedRanges(RowAttempt attempt) {
+    for (Hold hold : attempt.getHolds()) {
+      ByteKey lockKey = hold.getLock().getKey();
+      if (RowKeys.isRangeLockKey(lockKey.bytes()) && hold.getMode() == LockMode.SHARED) {
+        scannedRanges.restore(attempt, lockKey, RowKeys.openRangeLockKey(lockKey.bytes()));
+      }
+    }
   }
 }

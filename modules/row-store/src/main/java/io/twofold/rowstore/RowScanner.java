@@ -2,15 +2,13 @@ package io.twofold.rowstore;
 
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.Hold;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's page of a scan, with the attempt's own writes. */
 final class RowScanner {
@@ -34,8 +32,11 @@ final class RowScanner {
         entries -> {
           if (attempt.isActive()) {
             boolean isCut = entries.size() == maxCount || countBytes(entries) >= scan.maxBytes();
-            byte[] resumeKey = isCut ? getResumeKey(entries.getLast().key(), scan.reverse()) : null;
-            ownWrites.keySet().removeIf(key -> !isExamined(key, resumeKey, scan.reverse()));
+            byte[] resumeKey =
+                isCut ? ScanPage.getResumeKey(entries.getLast().key(), scan.reverse()) : null;
+            ownWrites
+                .keySet()
+                .removeIf(key -> !ScanPage.isExamined(key, resumeKey, scan.reverse()));
             onRead.accept(
                 new ScanPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey));
           }
@@ -47,26 +48,12 @@ final class RowScanner {
     }
   }
 
-  static Comparator<byte[]> getOrder(boolean reverse) {
-    Comparator<byte[]> ascending = Arrays::compareUnsigned;
-    return reverse ? ascending.reversed() : ascending;
-  }
-
-  /** Returns the {@link ScanPage#resumeKey} of a page that ends with {@code lastKey}. */
-  static byte[] getResumeKey(byte[] lastKey, boolean reverse) {
-    return reverse ? lastKey : KeyCodec.getSuccessor(lastKey);
-  }
-
-  static boolean isExamined(byte[] key, byte @Nullable [] resumeKey, boolean reverse) {
-    return resumeKey == null || (Arrays.compareUnsigned(key, resumeKey) >= 0) == reverse;
-  }
-
   private static List<Entry> applyOwnWrites(
       List<Entry> entries, NavigableMap<byte[], Hold> ownWrites, boolean reverse) {
     if (ownWrites.isEmpty()) {
       return entries;
     }
-    NavigableMap<byte[], Entry> rows = new TreeMap<>(getOrder(reverse));
+    NavigableMap<byte[], Entry> rows = new TreeMap<>(ScanPage.getOrder(reverse));
     entries.forEach(entry -> rows.put(entry.key(), entry));
     ownWrites.forEach(
         (key, hold) -> {

@@ -1,7 +1,9 @@
 package io.twofold.rowstore;
 
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.LockMode;
 import java.util.Arrays;
 import java.util.Objects;
@@ -55,7 +57,9 @@ final class ScanExecution {
       }
       endKey = Objects.requireNonNullElse(page.resumeKey(), endKey);
       ByteKey rangeKey =
-          participant.getScannedRanges().add(attempt, scan.key(), scan.fromKey(), endKey);
+          participant
+              .getScannedRanges()
+              .add(attempt, RowKeys.startRangeLockKey(scan.key()), scan.fromKey(), endKey);
       lockKey = rangeKey != null ? rangeKey : new ByteKey(scan.key());
     }
     if (!isLocked) {
@@ -83,7 +87,7 @@ final class ScanExecution {
         scan.withToKey(endKey),
         read -> {
           boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());
-          page = endsEarly ? new ScanPage(read.rows(), endKey) : read;
+          page = endsEarly ? new ScanPage(read.entries(), endKey) : read;
           continuation.run();
         });
   }

@@ -24,6 +24,8 @@ import io.twofold.rowstore.format.RowCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.ScannedRanges;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

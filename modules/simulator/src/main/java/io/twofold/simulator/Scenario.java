@@ -56,11 +56,13 @@ record Scenario(
             choices.pick(1, 2, 4, 8),
             choices.pick(0, 30, 600),
             choices.pick(200, 700, 1_500));
+    ClusterConfig config = drawConfig(choices);
     return new Scenario(
-        drawConfig(choices),
+        config,
         choices.pick(1, 2, 3),
         choices.pick(300, 2_000, 10_000),
-        workload,
+        workload.withExternalDocuments(
+            config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0),
         drawFaults(choices),
         choices.pick(0, 0, 2, 8),
         choices.pick(200, 700, 2_000),

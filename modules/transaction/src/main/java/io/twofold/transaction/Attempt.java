@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Cancellable;
 import io.twofold.transaction.lock.Contender;
+import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,9 @@ public abstract class Attempt extends LockOwner {
   @Nullable List<byte[]> withheldResults;
 
   @Nullable Cancellable resultExpiry;
+
+  /** The key that it will write once one of the {@link ScannedRanges} is free, or null. */
+  byte @Nullable [] awaitedKey;
 
   private @Nullable ParticipantServer<?> server;
   private @Nullable AttemptId id;
@@ -116,6 +121,21 @@ public abstract class Attempt extends LockOwner {
   protected final boolean isPreemptible() {
     return isPreemptible;
   }
+
+  /** Returns whether it writes a key from {@code fromKey} up to but excluding {@code toKey}. */
+  public final boolean isWritingIn(byte[] fromKey, byte[] toKey) {
+    for (Hold hold : getHolds()) {
+      byte[] key = hold.getLock().getKey().bytes();
+      if (isWriting(hold)
+          && Arrays.compareUnsigned(key, fromKey) >= 0
+          && Arrays.compareUnsigned(key, toKey) < 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  protected abstract boolean isWriting(Hold hold);
 
   /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */
   public final boolean reserveData(long byteCount) {

@@ -6,6 +6,7 @@ import static io.twofold.api.v1.Proto.Operation.DOCUMENT_DELETE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_INSERT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_PUT_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Operation.DOCUMENT_SCAN_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_SET_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_UNSET_FIELD_NUMBER;
 
@@ -24,6 +25,10 @@ final class DocumentOperationWire {
   private static final int EXISTS = 7;
   private static final int LENGTH = 8;
   private static final int SLICE = 9;
+  private static final int FROM = 10;
+  private static final int TO = 11;
+  private static final int LIMIT = 12;
+  private static final int CURSOR = 13;
   private static final int SLICE_START = 1;
   private static final int SLICE_COUNT = 2;
 
@@ -48,6 +53,12 @@ final class DocumentOperationWire {
         writer.writeVarint(SLICE_COUNT, slice.count());
         writer.endMessage(sliceStart);
       }
+    } else if (operation instanceof Operation.DocumentScan scan) {
+      start = begin(writer, DOCUMENT_SCAN_FIELD_NUMBER, scan, scan.path(), null);
+      writer.writeString(FROM, scan.from());
+      writer.writeString(TO, scan.to());
+      writer.writeUnlessZero(LIMIT, scan.limit());
+      writer.writeString(CURSOR, scan.cursor());
     } else if (operation instanceof Operation.DocumentInsert insert) {
       start = begin(writer, DOCUMENT_INSERT_FIELD_NUMBER, insert, null, insert.json());
     } else if (operation instanceof Operation.DocumentPut put) {
@@ -92,6 +103,10 @@ final class DocumentOperationWire {
     Boolean exists = null;
     Integer length = null;
     Operation.ArraySlice slice = null;
+    String from = "";
+    String to = "";
+    int limit = 0;
+    String cursor = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case COLLECTION -> collection = reader.readName();
@@ -103,6 +118,10 @@ final class DocumentOperationWire {
         case EXISTS -> exists = reader.readBoolean();
         case LENGTH -> length = reader.readInt();
         case SLICE -> slice = readSlice(reader);
+        case FROM -> from = reader.readString();
+        case TO -> to = reader.readString();
+        case LIMIT -> limit = reader.readInt();
+        case CURSOR -> cursor = reader.readString();
         default -> throw reader.createUnknownFieldException("the document operation");
       }
     }
@@ -110,6 +129,8 @@ final class DocumentOperationWire {
     return switch (kind) {
       case DOCUMENT_GET_FIELD_NUMBER ->
           new Operation.DocumentGet(collection, key, path, forUpdate, slice);
+      case DOCUMENT_SCAN_FIELD_NUMBER ->
+          new Operation.DocumentScan(collection, key, from, to, path, limit, cursor);
       case DOCUMENT_INSERT_FIELD_NUMBER -> new Operation.DocumentInsert(collection, key, json);
       case DOCUMENT_PUT_FIELD_NUMBER -> new Operation.DocumentPut(collection, key, json);
       case DOCUMENT_SET_FIELD_NUMBER ->

@@ -120,6 +120,8 @@ public final class ReplyWire {
       page.rows().forEach(row -> writeRow(writer, Proto.Page.ROWS_FIELD_NUMBER, row));
       writer.writeString(Proto.Page.CURSOR_FIELD_NUMBER, page.cursor());
       writer.endMessage(start);
+    } else if (result instanceof Result.Documents page) {
+      DocumentPageWire.write(writer, page);
     }
   }
 
@@ -136,6 +138,7 @@ public final class ReplyWire {
       switch (field) {
         case Proto.Result.ROW_FIELD_NUMBER -> result = new Result.Row(readRow(reader));
         case Proto.Result.PAGE_FIELD_NUMBER -> result = readPage(reader);
+        case Proto.Result.DOCUMENT_PAGE_FIELD_NUMBER -> result = DocumentPageWire.read(reader);
         case Proto.Result.DOCUMENT_JSON_FIELD_NUMBER ->
             result = new Result.Document(reader.readString());
         default -> reader.skipField();

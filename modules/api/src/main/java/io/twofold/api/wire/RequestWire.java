@@ -2,9 +2,11 @@ package io.twofold.api.wire;
 
 import static io.twofold.api.v1.Proto.Request.ABANDON_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.BEGIN_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Request.CLOSE_SNAPSHOT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.COMMIT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.EXECUTE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.GET_OUTCOME_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Request.OPEN_SNAPSHOT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.RESOLVE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.ROLLBACK_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.TRANSACT_FIELD_NUMBER;
@@ -31,6 +33,7 @@ public final class RequestWire {
   private static final int STEP = 5;
   private static final int LEASE_MS = 6;
   private static final int FINGERPRINT = 7;
+  private static final int SNAPSHOT = 8;
 
   private static final ThreadLocal<WireWriter> WRITERS =
       ThreadLocal.withInitial(() -> new WireWriter(512, 4096));
@@ -69,6 +72,16 @@ public final class RequestWire {
       start = writer.beginMessage(ROLLBACK_FIELD_NUMBER);
     } else if (request instanceof Request.Abandon) {
       start = writer.beginMessage(ABANDON_FIELD_NUMBER);
+    } else if (request instanceof Request.ReadSnapshot read) {
+      start = writer.beginMessage(TRANSACT_FIELD_NUMBER);
+      writer.writeString(SNAPSHOT, read.snapshot());
+      writeOperations(writer, read.operations());
+    } else if (request instanceof Request.OpenSnapshot open) {
+      start = writer.beginMessage(OPEN_SNAPSHOT_FIELD_NUMBER);
+      writer.writeUnlessZero(LEASE_MS, open.leaseMs());
+    } else if (request instanceof Request.CloseSnapshot close) {
+      start = writer.beginMessage(CLOSE_SNAPSHOT_FIELD_NUMBER);
+      writer.writeString(SNAPSHOT, close.snapshot());
     } else {
       start =
           writer.beginMessage(
@@ -139,6 +152,7 @@ public final class RequestWire {
     int step = 0;
     int leaseMs = 0;
     String fingerprint = null;
+    String snapshot = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID -> id = reader.readString();
@@ -148,16 +162,20 @@ public final class RequestWire {
         case STEP -> step = reader.readInt();
         case LEASE_MS -> leaseMs = reader.readInt();
         case FINGERPRINT -> fingerprint = reader.readString();
+        case SNAPSHOT -> snapshot = reader.readString();
         default -> throw reader.createUnknownFieldException("the request");
       }
     }
     return switch (kind) {
-      case TRANSACT_FIELD_NUMBER -> new Request.OneShot(id, operations, timeoutMs);
+      case TRANSACT_FIELD_NUMBER -> Requests.createTransaction(id, snapshot, operations, timeoutMs);
       case BEGIN_FIELD_NUMBER -> new Request.Begin(id, leaseMs, fingerprint);
       case EXECUTE_FIELD_NUMBER -> new Request.Execute(handle, step, operations, timeoutMs);
       case COMMIT_FIELD_NUMBER -> new Request.Commit(handle, step, operations, timeoutMs);
       case ROLLBACK_FIELD_NUMBER -> new Request.Rollback(handle);
       case ABANDON_FIELD_NUMBER -> new Request.Abandon(handle);
+      case OPEN_SNAPSHOT_FIELD_NUMBER -> new Request.OpenSnapshot(leaseMs);
+      case CLOSE_SNAPSHOT_FIELD_NUMBER ->
+          new Request.CloseSnapshot(snapshot == null ? "" : snapshot);
       case RESOLVE_FIELD_NUMBER -> new Request.Resolve(id == null ? "" : id);
       case GET_OUTCOME_FIELD_NUMBER -> new Request.GetOutcome(id == null ? "" : id);
       default -> throw WireReader.malformed("Request has the unknown field " + kind);

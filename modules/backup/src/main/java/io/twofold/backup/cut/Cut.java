@@ -1,30 +1,49 @@
 package io.twofold.backup.cut;
 
-import io.twofold.model.Catalog;
+import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
-import io.twofold.topology.CatalogCodec;
 import java.util.List;
 
 /**
- * The open views of one backup, one for each shard but the metadata shard.
+ * Open views, one for each shard but the metadata shard, and one reader's lease on them.
  *
  * @param timeMs the Unix time of the cut, for operators
  */
-public record Cut(long backupId, long timeMs, Catalog catalog, List<ViewAddress> views)
+public record Cut(long id, Lease lease, long timeMs, long catalogVersion, List<ViewAddress> views)
     implements Message {
   public static Cut decode(ByteReader reader) {
     return new Cut(
         reader.readLong(),
+        Lease.decode(reader),
         reader.readLong(),
-        CatalogCodec.decode(reader),
+        reader.readVarint(),
         reader.readList(ViewAddress::decode));
+  }
+
+  /** Returns the shards of a cut, in the order of its views. */
+  public static List<ShardId> listShards(ShardCounts shardCounts) {
+    return shardCounts.listAllShards().stream()
+        .filter(shard -> shard.role() != Role.METADATA)
+        .sorted()
+        .toList();
+  }
+
+  /** Returns a request under the lease. */
+  public ShardRequest createRequest(ShardRequest.Kind kind, Message body) {
+    return new ShardRequest(kind, id, lease.id(), body.toBytes());
+  }
+
+  public ShardRequest createRequest(ShardRequest.Kind kind) {
+    return new ShardRequest(kind, id, lease.id());
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    CatalogCodec.encode(catalog, writer.writeLong(backupId).writeLong(timeMs));
-    writer.writeList(views, ViewAddress::encode);
+    lease.encode(writer.writeLong(id));
+    writer.writeLong(timeMs).writeVarint(catalogVersion).writeList(views, ViewAddress::encode);
   }
 }

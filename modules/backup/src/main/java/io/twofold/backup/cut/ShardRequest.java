@@ -3,47 +3,97 @@ package io.twofold.backup.cut;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
-import io.twofold.storage.KeyRange;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.Command;
+import io.twofold.transaction.ScanPage;
+import java.util.List;
 
 /**
- * A request to a replica of one shard, about its view for one backup.
+ * A request to a replica of one shard, about its view in one cut.
  *
- * @param viewToken from the response to OPEN. A replayed OPEN makes a view with another token.
- * @param range the keys to READ
+ * @param token for RELEASE and SETTLE the view's token from the response to OPEN, since a replayed
+ *     OPEN makes another view; afterwards the id of a {@link Lease}
  */
-public record ShardRequest(Kind kind, long backupId, long viewToken, KeyRange range)
-    implements Message {
+public record ShardRequest(Kind kind, long cutId, long token, byte[] body) implements Message {
   private static final Kind[] KINDS = Kind.values();
 
   /** What is asked. */
   public enum Kind {
-    /** Succeeds if an OPEN could. */
+    /** Succeeds if an OPEN could. The body says whether the cut is for a backup. */
     PROBE,
-    /** Opens the view. A coordinator shard first holds its commit decisions back. */
+    /**
+     * Opens the view, and returns its token and catalog version. A coordinator shard first holds
+     * its commit decisions back.
+     */
     OPEN,
-    /** Ends that hold. Succeeds if the shard has decided no commit since the view. */
+    /**
+     * Ends that hold. Returns the view's commit records if the shard has decided no commit since.
+     */
     RELEASE,
+    /** Makes the view readable. The body is a {@link Settlement}. */
+    SETTLE,
+    /** Closes the view of a cut that has failed. */
+    CANCEL,
+    GET_CATALOG,
+    /** Returns a {@link ScanPage} of committed records. The body holds the range's two keys. */
     READ,
-    /** Extends the view's lease. */
+    /** Runs the {@link Reads} in the body. Returns their results, or none if they are too large. */
+    EXECUTE,
     RENEW,
+    /** Ends a lease, and with the last one the view. */
     CLOSE
   }
 
-  public ShardRequest(Kind kind, long backupId, long viewToken) {
-    this(kind, backupId, viewToken, KeyRange.USER_KEYS);
+  /** The vote of a committed attempt whose commit the shard may not have applied. */
+  public record Vote(AttemptId attempt, byte[] token) {}
+
+  /** The shard's votes in the commit records of the cut, and those who will read it. */
+  public record Settlement(List<Vote> votes, List<Lease> leases) implements Message {
+    public static Settlement decode(ByteReader reader) {
+      return new Settlement(
+          reader.readList(input -> new Vote(AttemptId.decode(input), input.readBytes())),
+          reader.readList(Lease::decode));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeList(
+          votes,
+          (vote, output) -> {
+            vote.attempt.encode(output);
+            output.writeBytes(vote.token);
+          });
+      writer.writeList(leases, Lease::encode);
+    }
   }
 
-  static ShardRequest decode(ByteReader reader) {
+  /** Commands that only read, bound to the catalog of the cut. */
+  public record Reads(long catalogVersion, List<Command> commands, long maxResultBytes)
+      implements Message {
+    public static Reads decode(ByteReader reader) {
+      return new Reads(reader.readVarint(), Command.decodeList(reader), reader.readVarint());
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeVarint(catalogVersion)
+          .writeList(commands, Command::encode)
+          .writeVarint(maxResultBytes);
+    }
+  }
+
+  public ShardRequest(Kind kind, long cutId, long token) {
+    this(kind, cutId, token, new byte[0]);
+  }
+
+  public static ShardRequest decode(ByteReader reader) {
     return new ShardRequest(
-        reader.readEnum(KINDS),
-        reader.readLong(),
-        reader.readLong(),
-        new KeyRange(reader.readBytes(), reader.readBytes()));
+        reader.readEnum(KINDS), reader.readLong(), reader.readLong(), reader.readBytes());
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeEnum(kind).writeLong(backupId).writeLong(viewToken);
-    writer.writeBytes(range.from()).writeBytes(range.to());
+    writer.writeEnum(kind).writeLong(cutId).writeLong(token).writeBytes(body);
   }
 }

@@ -7,18 +7,17 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 
 /** Where the view of a shard is: on the node that led the shard during the cut. */
-public record ViewAddress(ShardId shard, int nodeId, long viewToken) implements Message {
+public record ViewAddress(ShardId shard, int nodeId) implements Message {
   static ViewAddress decode(ByteReader reader) {
     int shardCode = reader.readVarintAsInt();
     if (shardCode >= 1 << ShardId.CODE_BITS) {
       throw new DecodingException("shard code " + shardCode + " is out of range");
     }
-    return new ViewAddress(
-        ShardId.fromCode(shardCode), reader.readVarintAsInt(), reader.readLong());
+    return new ViewAddress(ShardId.fromCode(shardCode), reader.readVarintAsInt());
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(shard.code()).writeVarint(nodeId).writeLong(viewToken);
+    writer.writeVarint(shard.code()).writeVarint(nodeId);
   }
 }

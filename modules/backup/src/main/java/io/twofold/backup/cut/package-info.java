@@ -1,7 +1,7 @@
 /**
- * The cluster's side of a backup: a cut, which is one view of every shard such that all of them
- * agree on the set of committed transactions. {@link io.twofold.backup.cut.BackupDriver} has the
- * argument. Everything here runs on event loops.
+ * Takes cuts. A cut is one view of every shard such that all of them agree on the set of committed
+ * transactions; {@link io.twofold.backup.cut.CutDriver} has the argument. Runs on one event loop of
+ * each node.
  */
 @NullMarked
 package io.twofold.backup.cut;

@@ -9,6 +9,7 @@ import io.twofold.bench.neighbor.HotDocument;
 import io.twofold.bench.neighbor.LargeEdit;
 import io.twofold.bench.neighbor.LargePuts;
 import io.twofold.bench.neighbor.NeighborWorkload;
+import io.twofold.bench.neighbor.SnapshotReport;
 import io.twofold.bench.neighbor.SparseScan;
 import io.twofold.bench.neighbor.WriteBurst;
 import io.twofold.bench.workload.AgedWorkload;
@@ -44,6 +45,7 @@ public final class Workloads {
     FACTORIES.put("large-edit", () -> new NeighborWorkload(new LargeEdit()));
     FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));
     FACTORIES.put("bulk-read", () -> new NeighborWorkload(new BulkRead()));
+    FACTORIES.put("snapshot", () -> new NeighborWorkload(new SnapshotReport()));
     FACTORIES.put("interfaces", InterfacesWorkload::new);
   }
 

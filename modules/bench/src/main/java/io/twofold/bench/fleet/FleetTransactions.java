@@ -16,6 +16,7 @@ import io.twofold.model.TransactionService;
 import io.twofold.model.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -56,6 +57,14 @@ public final class FleetTransactions {
     Reply reply = call.apply(createCheckIn(vehicle, reading, Arrival.TIMEOUT_MS));
     recordCheckIn(vehicle, reading, reply);
     return reply;
+  }
+
+  /** Sends an untimed check-in of one vehicle. */
+  public CompletableFuture<Void> submitCheckIn(int vehicle) {
+    Reading reading = issueReading(vehicle);
+    return service
+        .submit(createCheckIn(vehicle, reading, Arrival.TIMEOUT_MS))
+        .thenAccept(reply -> recordCheckIn(vehicle, reading, reply));
   }
 
   /** Sends a check-in twice, as an at-least-once queue may. At most one copy may apply. */

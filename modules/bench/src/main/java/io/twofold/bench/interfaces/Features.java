@@ -93,6 +93,14 @@ final class Features {
             "reverse_scan_10000_rows",
             FEW_CALLERS,
             (caller, random) -> scanLastDays(caller, random, InvoiceTable.DAY_COUNT)),
+        new Feature(
+            "scan_11_documents",
+            MANY_CALLERS,
+            (caller, random) -> scanDocuments(caller, "small-" + random.nextInt(10, 100), 11)),
+        new Feature(
+            "scan_1000_documents",
+            FEW_CALLERS,
+            (caller, _) -> scanDocuments(caller, "small-", SMALL_DOCUMENT_COUNT)),
         new Feature("add_decimal", MANY_CALLERS, (caller, random) -> addPrices(caller, random, 1)),
         new Feature(
             "add_1000_decimals",
@@ -239,6 +247,17 @@ final class Features {
   private Reply getSmallDocument(Caller caller, RandomGenerator random) {
     return getJson(
         caller, "small-" + random.nextInt(SMALL_DOCUMENT_COUNT), "", SMALL_DOCUMENT::equals);
+  }
+
+  private Reply scanDocuments(Caller caller, String prefix, int expectedCount) {
+    return read(
+        caller,
+        List.of(Operations.scanDocuments(storeName, prefix, 0, null)),
+        result ->
+            result instanceof Result.Documents page
+                && page.documents().size() == expectedCount
+                && page.documents().stream()
+                    .allMatch(found -> SMALL_DOCUMENT.equals(found.json())));
   }
 
   private Reply getLastElement(Caller caller, RandomGenerator random) {

@@ -29,7 +29,7 @@ final class HttpBatchCaller implements Caller {
 
   @Override
   public Reply call(Request request) {
-    if (!(request instanceof Request.OneShot)) {
+    if (!(request instanceof Request.OneShot || request instanceof Request.ReadSnapshot)) {
       return http.call(request);
     }
     Pending pending = new Pending(request, new CompletableFuture<>());

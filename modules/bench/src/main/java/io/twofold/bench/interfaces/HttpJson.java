@@ -28,6 +28,8 @@ final class HttpJson {
       case Request.Begin _ -> "/v1/transactions/begin";
       case Request.Execute _ -> "/v1/transactions/execute";
       case Request.Commit _ -> "/v1/transactions/commit";
+      case Request.OpenSnapshot _ -> "/v1/snapshots";
+      case Request.CloseSnapshot _ -> "/v1/snapshots/close";
       default -> "/v1/transactions";
     };
   }
@@ -37,6 +39,10 @@ final class HttpJson {
     switch (request) {
       case Request.OneShot oneShot ->
           addOperations(json.put("id", oneShot.id()), oneShot.operations());
+      case Request.OpenSnapshot open -> json.put("lease_ms", open.leaseMs());
+      case Request.ReadSnapshot read ->
+          addOperations(json.put("snapshot", read.snapshot()), read.operations());
+      case Request.CloseSnapshot close -> json.put("snapshot", close.snapshot());
       case Request.Begin begin -> json.put("id", begin.id());
       case Request.Execute step ->
           addOperations(
@@ -61,7 +67,7 @@ final class HttpJson {
             : null,
         json.path("duplicate").asBoolean(),
         json.path("results_omitted").asBoolean(),
-        json.path("handle").textValue(),
+        json.path(json.has("snapshot") ? "snapshot" : "handle").textValue(),
         null);
   }
 
@@ -74,7 +80,8 @@ final class HttpJson {
     if (operation instanceof Operation.RowOperation row) {
       addColumns(json.put("table", row.table()), "key", row.key());
     } else if (operation instanceof Operation.DocumentOperation document) {
-      json.put("collection", document.collection()).put("key", document.key());
+      json.put("collection", document.collection())
+          .put(document instanceof Operation.DocumentScan ? "prefix" : "key", document.key());
     }
     return switch (operation) {
       case Operation.RowGet get -> json.put("op", "row.get").put("for_update", get.forUpdate());
@@ -83,6 +90,8 @@ final class HttpJson {
       case Operation.RowAdd add -> addColumns(json.put("op", "row.add"), "deltas", add.deltas());
       case Operation.DocumentGet get ->
           json.put("op", "document.get").put("path", get.path()).putPOJO("slice", get.slice());
+      case Operation.DocumentScan scan ->
+          json.put("op", "document.scan").put("limit", scan.limit());
       case Operation.DocumentPut put ->
           json.put("op", "document.put").putRawValue("value", new RawValue(put.json()));
       case Operation.DocumentSet set ->
@@ -114,6 +123,17 @@ final class HttpJson {
     if (json.has("rows")) {
       return new Result.Rows(
           json.get("rows").valueStream().map(HttpJson::decodeRow).toList(), null);
+    }
+    if (json.has("documents")) {
+      return new Result.Documents(
+          json.get("documents")
+              .valueStream()
+              .map(
+                  document ->
+                      new Result.ScannedDocument(
+                          document.get("key").asText(), document.get("value").toString()))
+              .toList(),
+          null);
     }
     if (json.has("value")) {
       return new Result.Document(json.get("value").toString());

@@ -54,8 +54,10 @@ public final class InterfacesWorkload implements Workload {
       callers.put("http", http);
       callers.put("http_batch", new HttpBatchCaller(http));
       Map<String, Object> report = new LinkedHashMap<>();
+      SnapshotFeatures snapshots = new SnapshotFeatures(run.getTarget().transactions());
       List<Feature> selected =
-          requireNonNull(features).list().stream()
+          snapshots
+              .appendTo(requireNonNull(features).list())
               .filter(feature -> run.getOptions().featurePattern().matcher(feature.name()).find())
               .toList();
       double share = 1.0 / (selected.size() * callers.size());
@@ -65,6 +67,7 @@ public final class InterfacesWorkload implements Workload {
             (name, caller) -> figures.put(name, measureFeature(run, feature, name, caller, share)));
         report.put(feature.name(), figures);
       }
+      snapshots.closeSnapshot();
       report.put("idle_cpu_cores", measureIdleCores(run));
       return report;
     }
@@ -90,7 +93,7 @@ public final class InterfacesWorkload implements Workload {
     figures.put("p99_ms", loaded.statistics.getPercentileMs(99));
     figures.put("node_cpu_microseconds", loaded.nodeCpuMicros / Math.max(1, commitCount));
     figures.put("failed", unloaded.getFailedCount() + loaded.statistics.getFailedCount());
-    run.getProgress().printf("%-27s %-12s %s%n", feature.name(), interfaceName, figures);
+    run.getProgress().printf("%-29s %-12s %s%n", feature.name(), interfaceName, figures);
     return figures;
   }
 

@@ -34,7 +34,9 @@ public final class UnaryGrpcCaller implements Caller, AutoCloseable {
     Proto.Request proto = RequestWire.toProto(request);
     return ReplyWire.fromProto(
         switch (request) {
-          case Request.OneShot _ -> stub.transact(proto.getTransact());
+          case Request.OpenSnapshot _ -> stub.openSnapshot(proto.getOpenSnapshot());
+          case Request.CloseSnapshot _ -> stub.closeSnapshot(proto.getCloseSnapshot());
+          case Request.OneShot _, Request.ReadSnapshot _ -> stub.transact(proto.getTransact());
           case Request.Begin _ -> stub.begin(proto.getBegin());
           case Request.Execute _ -> stub.execute(proto.getExecute());
           case Request.Commit _ -> stub.commit(proto.getCommit());

@@ -2,7 +2,7 @@ package io.twofold.bench.neighbor;
 
 import java.util.Map;
 
-/** A contended or heavy load that shares no key with the fleet. */
+/** A contended or heavy load that shares no lock with the fleet. */
 public interface Neighbor {
   /** Loads the neighbor's data, after the warm-up and just before the measured window. */
   void load(NeighborRun run);

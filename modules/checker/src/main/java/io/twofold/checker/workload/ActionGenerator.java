@@ -22,6 +22,7 @@ final class ActionGenerator {
   private final RandomGenerator random;
   private final int keyCount;
   private final int maxActionCount;
+  private final boolean scansDocumentsUnderLocks;
   private final Payloads payloads;
   private final Lists lists;
   private final Registers registers;
@@ -31,6 +32,7 @@ final class ActionGenerator {
   ActionGenerator(RandomGenerator random, WorkloadOptions options, Counters counters) {
     this.random = random;
     this.keyCount = options.keyCount();
+    this.scansDocumentsUnderLocks = options.scansDocumentsUnderLocks();
     this.payloads = new Payloads(options.maxPaddingBytes());
     this.lists = new Lists(payloads, keyCount);
     this.registers = new Registers(payloads, keyCount);
@@ -43,6 +45,14 @@ final class ActionGenerator {
 
   /** Draws at least one write unless {@code readOnly}, because only writes log an outcome. */
   List<Action> drawActions(boolean readOnly) {
+    return drawActions(readOnly, scansDocumentsUnderLocks);
+  }
+
+  List<Action> drawSnapshotReads() {
+    return drawActions(true, true);
+  }
+
+  private List<Action> drawActions(boolean readOnly, boolean scansDocuments) {
     List<Action> actions = new ArrayList<>();
     Set<String> writtenKeys = new HashSet<>();
     int minCount = 1 + random.nextInt(maxActionCount);
@@ -62,8 +72,10 @@ final class ActionGenerator {
                     ? List.of(drawScan(index))
                     : drawRegisterActions(drawRow(index), writing, readOnly, writtenKeys);
             case DOCUMENT_REGISTER ->
-                drawRegisterActions(
-                    new DocumentRegister(payloads, index), writing, readOnly, writtenKeys);
+                !writing && scansDocuments && random.nextInt(3) == 0
+                    ? List.of(drawDocumentScan(index))
+                    : drawRegisterActions(
+                        new DocumentRegister(payloads, index), writing, readOnly, writtenKeys);
           });
     }
     if (!readOnly && actions.stream().allMatch(action -> action.writes().isEmpty())) {
@@ -127,6 +139,13 @@ final class ActionGenerator {
     int fromSlot = random.nextInt(2);
     int toSlot = RowRegister.SLOT_COUNT - random.nextInt(2);
     return registers.scanPartition(partition, fromSlot, toSlot, random.nextInt(3));
+  }
+
+  private Action drawDocumentScan(int index) {
+    return registers.scanDocuments(
+        new DocumentRegister(payloads, index).key(),
+        random.nextBoolean() ? "" : new DocumentRegister(payloads, index + random.nextInt(4)).key(),
+        random.nextInt(1, 6));
   }
 
   private Register drawRow(int partition) {

@@ -1,11 +1,14 @@
 package io.twofold.checker.workload;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.checker.Access;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +18,9 @@ import java.util.stream.Stream;
 
 /** The actions on registers of either store. */
 final class Registers {
+  /** A register in a page. */
+  private record Found(String key, Result result) {}
+
   private final Payloads payloads;
   private final int keyCount;
 
@@ -77,28 +83,62 @@ final class Registers {
         result -> toReads((Result.Rows) result, range));
   }
 
-  Stream<Action> readAll() {
-    Stream<Register> documents =
-        IntStream.range(0, keyCount).mapToObj(index -> new DocumentRegister(payloads, index));
-    return Stream.concat(documents, listAllRows()).map(register -> read(register, true));
+  /** Scans the documents from {@code fromKey} up to {@code toKey}, which is exclusive or empty. */
+  Action scanDocuments(String fromKey, String toKey, int limit) {
+    List<DocumentRegister> range =
+        listDocuments()
+            .filter(
+                register ->
+                    register.key().compareTo(fromKey) >= 0
+                        && (toKey.isEmpty() || register.key().compareTo(toKey) < 0))
+            .sorted(Comparator.comparing(Register::key))
+            .toList();
+    return Action.ofRead(
+        new Operation.DocumentScan(
+            DocumentRegister.COLLECTION, "", fromKey, toKey, "", limit, null),
+        result -> {
+          Result.Documents page = (Result.Documents) result;
+          return toReads(
+              page.documents().stream()
+                  .map(
+                      document ->
+                          new Found(
+                              document.key(), new Result.Document(requireNonNull(document.json()))))
+                  .toList(),
+              page.cursor() == null,
+              range);
+        });
   }
 
-  /** Returns a read of every row in a page, and of every absent row that the page covers. */
+  Stream<Action> readAll() {
+    return Stream.<Register>concat(listDocuments(), listAllRows())
+        .map(register -> read(register, true));
+  }
+
   private List<Access> toReads(Result.Rows page, List<RowRegister> range) {
+    return toReads(
+        page.rows().stream()
+            .map(row -> new Found(RowRegister.ofRow(payloads, row).key(), new Result.Row(row)))
+            .toList(),
+        page.cursor() == null,
+        range);
+  }
+
+  /** Returns a read of every register in a page, and of every absent one that the page covers. */
+  private List<Access> toReads(List<Found> page, boolean isLast, List<? extends Register> range) {
+    List<String> keys = range.stream().map(Register::key).toList();
     List<Access> reads = new ArrayList<>();
     int nextIndex = 0;
-    for (Map<String, Value> row : page.rows()) {
-      RowRegister register = RowRegister.ofRow(payloads, row);
-      int index = range.indexOf(register);
+    for (Found found : page) {
+      int index = keys.indexOf(found.key);
       if (index < nextIndex) {
-        throw new IllegalArgumentException(
-            register.key() + " is repeated, unsorted or not in range");
+        throw new IllegalArgumentException(found.key + " is repeated, unsorted or not in range");
       }
       range.subList(nextIndex, index).forEach(absent -> reads.add(toRead(absent, Result.NONE)));
-      reads.add(toRead(register, new Result.Row(row)));
+      reads.add(toRead(range.get(index), found.result));
       nextIndex = index + 1;
     }
-    if (page.cursor() == null) {
+    if (isLast) {
       range
           .subList(nextIndex, range.size())
           .forEach(absent -> reads.add(toRead(absent, Result.NONE)));
@@ -110,6 +150,10 @@ final class Registers {
     long value = register.decodeValue(result);
     lastReadValues.put(register.key(), value);
     return new Access.RegisterRead(register.key(), value);
+  }
+
+  private Stream<DocumentRegister> listDocuments() {
+    return IntStream.range(0, keyCount).mapToObj(index -> new DocumentRegister(payloads, index));
   }
 
   private Stream<RowRegister> listAllRows() {

@@ -33,6 +33,16 @@ final class TransactionRecorder {
     accesses.addAll(interpretResults(actions, reply));
   }
 
+  /** Records that everything the transaction will read is fixed by now. */
+  void addSnapshotOpening() {
+    lastObservedAt = session.advanceTime();
+  }
+
+  /** Records reads that must fit the time at which their snapshot was opened. */
+  void addSnapshotReads(List<Action> actions, Reply reply) {
+    accesses.addAll(interpretResults(actions, reply));
+  }
+
   /** Compares what two replies say about the keys. Their rows may differ by an added column. */
   boolean hasSameResults(List<Action> actions, Reply first, Reply second) {
     return interpretResults(actions, first).equals(interpretResults(actions, second));

@@ -36,6 +36,7 @@ public final class Workload {
           new SchemaChange.CreateCollection(DocumentRegister.COLLECTION),
           new SchemaChange.CreateCollection(Lists.COLLECTION));
 
+  private static final int SNAPSHOT_CLIENT_COUNT = 2;
   private static final int FINAL_READ_BATCH_SIZE = 50;
   private static final int FINAL_READ_TIMEOUT_MS = 3_000;
   private static final int SLOW_TRANSACTION_MS = 100;
@@ -71,6 +72,9 @@ public final class Workload {
         0,
         () -> {
           counters.createRows(options.keyCount());
+          for (int i = 0; i < SNAPSHOT_CLIENT_COUNT; i++) {
+            new SnapshotClient(session, generator).scheduleOpen();
+          }
           for (int i = 0; i < options.clientCount(); i++) {
             scheduleTransaction();
           }

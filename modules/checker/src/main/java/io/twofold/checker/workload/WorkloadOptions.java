@@ -8,9 +8,30 @@ package io.twofold.checker.workload;
  * @param keyCount the number of lists, counters, document registers and row partitions in use
  * @param maxPaddingBytes bounds the filler in each written value
  * @param requestTimeoutMs the timeout of requests and the lease of interactive transactions
+ * @param scansDocumentsUnderLocks false for a store that scans documents on snapshots only
  */
 public record WorkloadOptions(
-    int clientCount, int maxThinkTimeMs, int keyCount, int maxPaddingBytes, int requestTimeoutMs) {
+    int clientCount,
+    int maxThinkTimeMs,
+    int keyCount,
+    int maxPaddingBytes,
+    int requestTimeoutMs,
+    boolean scansDocumentsUnderLocks) {
   /** Enough contention for a cluster of real processes. */
   public static final WorkloadOptions DEFAULTS = new WorkloadOptions(64, 2, 32, 64, 2_000);
+
+  public WorkloadOptions(
+      int clientCount,
+      int maxThinkTimeMs,
+      int keyCount,
+      int maxPaddingBytes,
+      int requestTimeoutMs) {
+    this(clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, true);
+  }
+
+  /** Returns these options for a cluster whose documents are external or not. */
+  public WorkloadOptions withExternalDocuments(boolean areExternal) {
+    return new WorkloadOptions(
+        clientCount, maxThinkTimeMs, keyCount, maxPaddingBytes, requestTimeoutMs, !areExternal);
+  }
 }

@@ -106,7 +106,7 @@ public final class TransactionCommand {
     return OUTCOMES.contains(reply.status()) ? 0 : 1;
   }
 
-  private static void printReply(AdminOptions options, Reply reply) {
+  static void printReply(AdminOptions options, Reply reply) {
     List<String> lines = new ArrayList<>();
     lines.add(
         reply.status()

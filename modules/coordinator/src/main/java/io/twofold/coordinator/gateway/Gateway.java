@@ -41,7 +41,7 @@ import org.jspecify.annotations.Nullable;
  * leader of its coordinator shard run it.
  */
 public final class Gateway implements TransactionService {
-  private static final TransactionError OVERSIZE_RESULTS =
+  public static final TransactionError OVERSIZE_RESULTS =
       new TransactionError(
           ErrorCode.TOO_LARGE,
           "the column names and defaults in the results exceed "

@@ -38,7 +38,7 @@ public final class OperationCodec {
   }
 
   /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
-  Work bind(List<Operation> operations, Catalog catalog) {
+  public Work bind(List<Operation> operations, Catalog catalog) {
     if (operations.size() > Limits.MAX_OPERATIONS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
@@ -84,7 +84,7 @@ public final class OperationCodec {
   }
 
   /** Returns one result for each operation, or null if they would not fit a reply. */
-  @Nullable List<Result> decodeResults(
+  public @Nullable List<Result> decodeResults(
       List<Operation> operations, Catalog catalog, List<ShardResult> shardResults) {
     if (shardResults.isEmpty()) {
       return Collections.nCopies(operations.size(), Result.NONE);

@@ -64,6 +64,8 @@ final class RequestBinder {
           bindStep(Kind.ABANDON, handle, 0, List.of(), 0, catalog);
       case Request.Resolve(String id) -> bindQuery(Kind.RESOLVE, id);
       case Request.GetOutcome(String id) -> bindQuery(Kind.GET_OUTCOME, id);
+      case Request.SnapshotRequest _ ->
+          throw new IllegalArgumentException("no coordinator shard serves " + request);
     };
   }
 
@@ -133,7 +135,7 @@ final class RequestBinder {
   private BoundRequest bindOneShot(Request.OneShot request, Catalog catalog, boolean isBatched) {
     require(!request.operations().isEmpty(), "operations is empty");
     Work work = bindWork(request.id(), request.operations(), catalog);
-    int timeoutMs = bindDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
+    int timeoutMs = Limits.resolveDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
     String loggedId = work.writes() ? request.id() : null;
     return new BoundRequest(
         request.id(),
@@ -158,7 +160,7 @@ final class RequestBinder {
       byte[] description = ("description:" + request.fingerprint()).getBytes(UTF_8);
       fingerprint = OperationCodec.computeFingerprint(description, description.length);
     }
-    int leaseMs = bindDuration(request.leaseMs(), DEFAULT_LEASE_MS, "lease_ms");
+    int leaseMs = Limits.resolveDuration(request.leaseMs(), DEFAULT_LEASE_MS, "lease_ms");
     return new BoundRequest(
         request.id(),
         List.of(),
@@ -204,7 +206,7 @@ final class RequestBinder {
             id,
             toAttemptId(handle),
             step,
-            bindDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
+            Limits.resolveDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
             ANY_FINGERPRINT,
             bindWork(id, operations, catalog).withStoreIds(listStoreIds(operations, catalog))));
   }
@@ -246,15 +248,6 @@ final class RequestBinder {
             "id has " + byteCount + " bytes, expected 1 to " + Limits.MAX_ID_BYTES);
       }
     }
-  }
-
-  private static int bindDuration(int valueMs, int defaultMs, String fieldName) {
-    if (valueMs < 0 || valueMs > Limits.MAX_TIMEOUT_MS) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED,
-          fieldName + " is " + valueMs + ", expected 1 to " + Limits.MAX_TIMEOUT_MS);
-    }
-    return valueMs == 0 ? defaultMs : valueMs;
   }
 
   private static void require(boolean condition, String message) {

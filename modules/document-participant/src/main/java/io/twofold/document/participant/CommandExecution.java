@@ -58,6 +58,9 @@ final class CommandExecution {
   private boolean isRunning;
   private boolean isResumed;
 
+  /** False for a scan's read, whose value counts as a part of the page. */
+  boolean countsResults = true;
+
   CommandExecution(
       DocumentParticipant participant,
       DocumentAttempt attempt,
@@ -122,7 +125,16 @@ final class CommandExecution {
       refuse(ErrorCode.UNAVAILABLE, key, "is unavailable: " + outage);
       return;
     }
+    if (command instanceof DocumentCommand.Scan scan) {
+      new ScanExecution(participant, attempt, scan, page -> completeGet(key, page, page.length))
+          .start();
+      return;
+    }
     boolean isExclusive = command.isExclusive() || exclusiveKeys.contains(key);
+    if (isExclusive
+        && !participant.scannedRanges().lockForWrite(attempt, key.bytes(), resumeTask)) {
+      return;
+    }
     LockMode mode = isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED;
     Hold hold = participant.lockTable().acquire(attempt, key, mode, resumeTask);
     if (hold == null) {
@@ -191,6 +203,7 @@ final class CommandExecution {
               () -> access.draft.read(read.path()),
               value -> completeRead(read, value));
       case DocumentCommand.Read _ -> loadBody(access);
+      case DocumentCommand.Scan _ -> throw new IllegalArgumentException("a scan has no draft");
     }
   }
 
@@ -299,8 +312,7 @@ final class CommandExecution {
     if (violation == null) {
       completeCommand(NO_RESULT);
     } else {
-      String location = check.path().isEmpty() ? "" : "at path '" + check.path() + "' ";
-      reject(ErrorCode.CHECK_FAILED, check.key(), location + violation);
+      reject(ErrorCode.CHECK_FAILED, check.key(), violation);
     }
   }
 
@@ -313,16 +325,14 @@ final class CommandExecution {
           violation -> completeCheck(check, violation));
       return;
     }
-    Operation.ArraySlice slice = ((DocumentCommand.Get) read).slice();
+    DocumentCommand.Get get = (DocumentCommand.Get) read;
+    Operation.ArraySlice slice = get.slice();
     if (value == null) {
       completeCommand(NO_RESULT);
     } else if (slice == null) {
       completeGet(read.key(), value, value.length);
     } else if (value[0] != '[') {
-      reject(
-          ErrorCode.TYPE_MISMATCH,
-          read.key(),
-          "has no array to slice at path '" + read.path() + "'");
+      reject(ErrorCode.TYPE_MISMATCH, read.key(), get.describeMissingArray());
     } else {
       compute(
           value.length,
@@ -332,7 +342,7 @@ final class CommandExecution {
   }
 
   private void completeGet(ByteKey key, byte[] result, long byteCount) {
-    boolean isKept = attempt.addResult(byteCount);
+    boolean isKept = !countsResults || attempt.addResult(byteCount);
     if (attempt.getResultBytes() > Limits.MAX_RESULT_BYTES) {
       reject(
           ErrorCode.TOO_LARGE, key, "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes");

@@ -2,11 +2,13 @@ package io.twofold.document.participant;
 
 import io.twofold.document.json.Draft;
 import io.twofold.document.store.Document;
+import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Attempt;
 import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +39,11 @@ final class DocumentAttempt extends Attempt {
     }
   }
 
+  /** Keys that a scan has covered, and the version of its {@link RangeLister.Listing}. */
+  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version) {}
+
+  List<ScannedRange> scannedRanges = List.of();
+
   /** The documents that the attempt has read or written, in locking order. */
   final List<Access> accesses = new ArrayList<>(1);
 
@@ -53,6 +60,18 @@ final class DocumentAttempt extends Attempt {
 
   /** Each with its timeout. */
   private @Nullable Map<Runnable, Cancellable> endListeners;
+
+  void addScannedRange(ScannedRange range) {
+    if (scannedRanges.isEmpty()) {
+      scannedRanges = new ArrayList<>();
+    }
+    scannedRanges.add(range);
+  }
+
+  @Override
+  protected boolean isWriting(Hold hold) {
+    return hold.getMode() == LockMode.EXCLUSIVE;
+  }
 
   long getWaitDeadlineMs() {
     return getLockDeadlineMs();

@@ -7,11 +7,13 @@ import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.ParsedJson;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.RangeLister;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
@@ -30,7 +32,15 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
 
   private final ShardCounts shardCounts;
 
+  private final boolean allowsScans;
+
   public DocumentBinder(ShardCounts shardCounts) {
+    this(shardCounts, true);
+  }
+
+  /** Creates a binder that refuses scans unless {@code allowsScans}; see {@link RangeLister}. */
+  public DocumentBinder(ShardCounts shardCounts, boolean allowsScans) {
+    this.allowsScans = allowsScans;
     this.shardCounts = shardCounts;
   }
 
@@ -42,6 +52,14 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
   /** The meaning is the command with the canonical form in place of the value's text. */
   @Override
   public BoundOperation bind(Operation.DocumentOperation operation, Catalog catalog) {
+    if (operation instanceof Operation.DocumentScan scan) {
+      if (!allowsScans) {
+        throw TwofoldException.invalid(
+            ErrorCode.MALFORMED,
+            "with an external document store, document.scan runs only on a snapshot");
+      }
+      return ScanBinder.bind(scan, catalog, shardCounts.listShards(Role.DOCUMENT));
+    }
     ByteKey key = encodeKey(operation.collection(), operation.key(), catalog);
     ParsedJson value = validateAndParseValue(operation);
     DocumentCommand command = toCommand(operation, key, value.text());
@@ -62,6 +80,9 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
   @Override
   public Result decodeResult(
       Operation.DocumentOperation operation, Catalog catalog, List<byte[]> shardResults) {
+    if (operation instanceof Operation.DocumentScan scan) {
+      return ScanBinder.mergePages(scan, shardResults);
+    }
     byte[] text = shardResults.getFirst();
     return text.length == 0 ? Result.NONE : new Result.Document(new String(text, UTF_8));
   }
@@ -71,13 +92,17 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
     if (name.isEmpty()) {
       throw TwofoldException.invalid(ErrorCode.MALFORMED, "document key is empty");
     }
+    return encodeBound(collectionId, name, "document key");
+  }
+
+  static ByteKey encodeBound(int collectionId, String name, String fieldName) {
     // A character takes at most three bytes, so only a long key is worth measuring.
     if (name.length() > Limits.MAX_KEY_BYTES / 3
         && name.getBytes(UTF_8).length > Limits.MAX_KEY_BYTES) {
       throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE, "document key has more than " + Limits.MAX_KEY_BYTES + " bytes");
+          ErrorCode.TOO_LARGE, fieldName + " has more than " + Limits.MAX_KEY_BYTES + " bytes");
     }
-    return DocumentKeys.encode(collectionId, Limits.requireWellFormed(name, "document key"));
+    return DocumentKeys.encode(collectionId, Limits.requireWellFormed(name, fieldName));
   }
 
   /** A path fixes the depth of its value, so the nesting limit needs no stored document. */
@@ -108,7 +133,7 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
         }
         yield NO_VALUE;
       }
-      case Operation.DocumentDelete _ -> NO_VALUE;
+      case Operation.DocumentDelete _, Operation.DocumentScan _ -> NO_VALUE;
     };
   }
 
@@ -147,6 +172,7 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
           new DocumentCommand.Write(key, Precondition.NONE, new Edit.Unset(unset.path()));
       case Operation.DocumentDelete _ ->
           new DocumentCommand.Write(key, Precondition.NONE, new Edit.Delete());
+      case Operation.DocumentScan _ -> throw new IllegalArgumentException("a scan has no key");
     };
   }
 

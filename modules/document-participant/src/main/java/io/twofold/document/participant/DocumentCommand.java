@@ -36,6 +36,10 @@ sealed interface DocumentCommand extends Message {
         writer.writeSignedVarint(slice.start()).writeVarint(slice.count());
       }
     }
+
+    String describeMissingArray() {
+      return "has no array to slice at path '" + path + "'";
+    }
   }
 
   /** Requires each condition that is not null. {@code value} is compact text. */
@@ -64,6 +68,13 @@ sealed interface DocumentCommand extends Message {
 
     /** Describes the first condition that {@code actual} violates, or returns null. */
     @Nullable String findViolation(byte @Nullable [] actual) {
+      String violation = compareValue(actual);
+      return violation == null || path.isEmpty()
+          ? violation
+          : "at path '" + path + "' " + violation;
+    }
+
+    private @Nullable String compareValue(byte @Nullable [] actual) {
       if (actual == null) {
         boolean needsValue = value != null || length != null || Boolean.TRUE.equals(exists);
         return needsValue ? "does not exist" : null;
@@ -82,6 +93,34 @@ sealed interface DocumentCommand extends Message {
         return "is a scalar, expected an array or object of length " + length;
       }
       return actualLength == length ? null : "has length " + actualLength + ", expected " + length;
+    }
+  }
+
+  /** Reads one shard's first documents from {@code key} up to but excluding {@code toKey}. */
+  record Scan(ByteKey key, ByteKey toKey, String path, int maxCount, int maxBytes)
+      implements DocumentCommand {
+    @Override
+    public boolean isExclusive() {
+      return false;
+    }
+
+    /**
+     * Returns whether a page may grow to {@code pageBytes} with a document. Only the very first key
+     * of the range may exceed the limit, since all shards' pages must fit one reply.
+     */
+    boolean admits(ByteKey documentKey, long pageBytes) {
+      return pageBytes <= maxBytes || documentKey.equals(key);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeByte(4)
+          .writeBytes(key.bytes())
+          .writeBytes(toKey.bytes())
+          .writeString(path)
+          .writeVarint(maxCount)
+          .writeVarint(maxBytes);
     }
   }
 
@@ -137,6 +176,13 @@ sealed interface DocumentCommand extends Message {
               reader.readOptional(ByteReader::readBytes),
               reader.readOptional(ByteReader::readVarintAsInt));
       case 2 -> new Write(key, reader.readEnum(Precondition.VALUES), Edit.decode(reader, paths));
+      case 4 ->
+          new Scan(
+              key,
+              new ByteKey(reader.readBytes()),
+              reader.readString(),
+              reader.readVarintAsInt(),
+              reader.readVarintAsInt());
       default -> throw new DecodingException("unknown document command type " + type);
     };
   }

@@ -20,6 +20,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
+import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   private final CollectionDirectory collections;
   private final PathCache paths = new PathCache();
   private final ParticipantServer<DocumentAttempt> server;
+  private final ScannedRanges scannedRanges;
   private final Counter inheritedIntentCounter;
   private final Counter conflictCounter;
 
@@ -58,6 +60,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
     this.server = new ParticipantServer<>(loop, shard, hostTerm, context, this);
+    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
   }
 
   /**
@@ -100,35 +103,9 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     new CommandExecution(this, attempt, commands, onExecuted).resume();
   }
 
-  /** Checks the version of each document that no intent of the attempt protects (R12, R13). */
   @Override
   public void confirm(DocumentAttempt attempt, Runnable onConfirmed) {
-    List<ByteKey> changedKeys = new ArrayList<>();
-    Countdown.runAll(
-        attempt.accesses,
-        (access, onChecked) -> {
-          if (access.isPrepared) {
-            onChecked.run();
-            return;
-          }
-          store.get(
-              access.key,
-              null,
-              DocumentStore.Consistency.LINEARIZABLE,
-              document -> {
-                if (document.version() != access.version) {
-                  changedKeys.add(access.key);
-                }
-                onChecked.run();
-              });
-        },
-        () -> {
-          if (changedKeys.isEmpty()) {
-            onConfirmed.run();
-          } else {
-            attempt.refuse(createConflictError(changedKeys.getFirst()));
-          }
-        });
+    new Confirmation(this, attempt).run(onConfirmed);
   }
 
   @Override
@@ -151,7 +128,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
 
   private void castVote(DocumentAttempt attempt, Consumer<Vote> onPrepared) {
     ByteWriter voteToken = new ByteWriter(48);
-    boolean needsConfirmation = false;
+    boolean needsConfirmation = !attempt.scannedRanges.isEmpty();
     for (Access access : attempt.accesses) {
       if (access.isPrepared) {
         new IntentToken(access.key, access.intentVersion).encode(voteToken);
@@ -298,7 +275,22 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   @Override
   public String describeKey(ByteKey key) {
     String collection = collections.getName(DocumentKeys.getCollectionId(key));
+    return ScanExecution.isRangeLockKey(key)
+        ? "a scanned range of collection " + collection
+        : describeDocument(key, collection);
+  }
+
+  @Override
+  public boolean isLeafKey(ByteKey key) {
+    return !ScanExecution.isRangeLockKey(key);
+  }
+
+  static String describeDocument(ByteKey key, String collection) {
     return "document '" + DocumentKeys.getName(key) + "' of collection " + collection;
+  }
+
+  ScannedRanges scannedRanges() {
+    return scannedRanges;
   }
 
   EventLoop loop() {

@@ -45,19 +45,14 @@ record DatabaseView(
 
   /** The range must lie within one keyspace. */
   @Override
-  public void scan(
-      byte[] fromKey,
-      byte[] toKey,
-      int maxBytes,
-      Consumer<Page> onPage,
-      Consumer<String> onFailure) {
+  public void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure) {
     if (snapshotTime == NOT_READY) {
       onFailure.accept("its leader is still connecting or restoring to " + database.getName());
       return;
     }
     DatabaseCalls.await(
         loop,
-        readPage(fromKey[0], DocumentFormat.toDocumentKey(fromKey), toKey, maxBytes),
+        readPage(query, DocumentFormat.toDocumentKey(query.fromKey())),
         onPage,
         problem -> onFailure.accept(database.getName() + ": " + problem));
   }
@@ -65,13 +60,14 @@ record DatabaseView(
   @Override
   public void close() {}
 
-  private CompletableFuture<Page> readPage(
-      byte keyspace, ByteKey fromKey, byte[] toKey, int maxBytes) {
+  private CompletableFuture<Page> readPage(Query query, ByteKey fromKey) {
+    byte keyspace = query.fromKey()[0];
+    byte[] toKey = query.toKey();
     byte[] secondKey = DocumentFormat.toRecordKey(keyspace, DocumentKeys.getSuccessor(fromKey));
     boolean isSingleKey = Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
-            : listKeys(keyspace, fromKey))
+            : listKeys(keyspace, fromKey, Math.min(PAGE_KEYS, query.maxCount())))
         .thenCompose(
             keys ->
                 database
@@ -80,26 +76,26 @@ record DatabaseView(
                         result -> {
                           List<ReplicatedStore.Entry> entries = new ArrayList<>();
                           ByteKey nextKey =
-                              addEntries(keyspace, keys, result, toKey, maxBytes, entries);
+                              addEntries(keyspace, keys, result, toKey, query.maxBytes(), entries);
                           if (nextKey == null || isSingleKey || !entries.isEmpty()) {
                             return CompletableFuture.completedFuture(
                                 new Page(entries, nextKey != null && !isSingleKey));
                           }
-                          return readPage(keyspace, nextKey, toKey, maxBytes);
+                          return readPage(query, nextKey);
                         }));
   }
 
   /** Lists the next keys that may have a record in {@code keyspace}; none only at the end. */
-  private CompletableFuture<List<ByteKey>> listKeys(byte keyspace, ByteKey fromKey) {
+  private CompletableFuture<List<ByteKey>> listKeys(byte keyspace, ByteKey fromKey, int limit) {
     KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
     return database
-        .scanKeys(catalog, fromKey, filter, PAGE_KEYS, snapshotTime)
+        .scanKeys(catalog, fromKey, filter, limit, snapshotTime)
         .thenApply(
             stored ->
                 Stream.concat(stored.stream(), unflushed.tailMap(fromKey).keySet().stream())
                     .sorted()
                     .distinct()
-                    .limit(PAGE_KEYS)
+                    .limit(limit)
                     .toList());
   }
 

@@ -78,6 +78,14 @@ public final class DocumentStoreServer {
               update.patch(),
               update.attachment(),
               version -> respond(call, writer -> writer.writeSignedVarint(version)));
+      case StoreRequest.ListRange range ->
+          ((RangeLister) store)
+              .listRange(
+                  range.key(),
+                  range.toKey(),
+                  range.limit(),
+                  range.sinceVersion(),
+                  listing -> respond(call, listing));
       case StoreRequest.ScanKeys scan ->
           store.scanKeys(
               scan.key(),

@@ -34,28 +34,19 @@ public final class DocumentView implements ShardView {
   }
 
   @Override
-  public void scan(
-      byte[] fromKey,
-      byte[] toKey,
-      int maxBytes,
-      Consumer<ShardView.Page> onPage,
-      Consumer<String> onFailure) {
-    switch (fromKey[0]) {
+  public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    switch (query.fromKey()[0]) {
       case ATTACHMENT_KEYSPACE ->
-          loadAttachments(
-              all ->
-                  onPage.accept(
-                      toPage(all.subMap(new ByteKey(fromKey), new ByteKey(toKey)), maxBytes)),
-              onFailure);
+          loadAttachments(all -> onPage.accept(toPage(all, query)), onFailure);
       case BODY_KEYSPACE ->
-          stored.scan(
-              fromKey,
-              toKey,
-              maxBytes,
-              page -> resolveRelocation(page, onPage, onFailure),
-              onFailure);
-      default -> stored.scan(fromKey, toKey, maxBytes, onPage, onFailure);
+          stored.scan(query, page -> resolveRelocation(page, onPage, onFailure), onFailure);
+      default -> stored.scan(query, onPage, onFailure);
     }
+  }
+
+  @Override
+  public Cost getCost() {
+    return stored.getCost();
   }
 
   @Override
@@ -115,11 +106,13 @@ public final class DocumentView implements ShardView {
         onFailure);
   }
 
-  private static ShardView.Page toPage(Map<ByteKey, byte[]> records, int maxBytes) {
+  private static ShardView.Page toPage(NavigableMap<ByteKey, byte[]> all, Query query) {
+    Map<ByteKey, byte[]> records =
+        all.subMap(new ByteKey(query.fromKey()), new ByteKey(query.toKey()));
     List<Entry> entries = new ArrayList<>();
     long byteCount = 0;
     for (Map.Entry<ByteKey, byte[]> record : records.entrySet()) {
-      if (byteCount > maxBytes) {
+      if (byteCount > query.maxBytes() || entries.size() == query.maxCount()) {
         return new ShardView.Page(entries, true);
       }
       entries.add(new Entry(record.getKey().bytes(), record.getValue()));

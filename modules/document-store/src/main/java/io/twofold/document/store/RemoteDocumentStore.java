@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A document shard on another node. Calls travel in batches, and each is resent until it is
  * answered: at once to a new leader, and with backoff to the same one.
  */
-public final class RemoteDocumentStore implements DocumentStore {
+public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   private static final int POLL_INTERVAL_MS = 25;
   private static final int FIRST_RESEND_DELAY_MS = 200;
   private static final int MAX_RESEND_DELAY_MS = 3_200;
@@ -127,6 +127,14 @@ public final class RemoteDocumentStore implements DocumentStore {
     call(
         new StoreRequest.ScanKeys(fromKey, filter, limit),
         result -> callback.accept(result.readList(input -> new ByteKey(input.readBytes()))));
+  }
+
+  @Override
+  public void listRange(
+      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
+    call(
+        new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion),
+        result -> callback.accept(Listing.decode(result)));
   }
 
   @Override

@@ -16,6 +16,8 @@ import io.twofold.runtime.Preloading;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
-public final class ReplicatedDocumentStore implements DocumentStore {
+public final class ReplicatedDocumentStore implements DocumentStore, RangeLister {
   private static final int SCAN_PAGE_BYTES = 4 << 20;
 
   private final ReplicatedStore records;
@@ -37,6 +39,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
   private final DurabilityQueue<Update> writtenUpdates;
   private final long firstVersion;
   private final AbsentVersions absentVersions;
+  private final RecentDeletions deletions;
   private final MessageEncoder encoder = new MessageEncoder();
 
   /** The calls of {@link #compareAndSet} that wait for the disk, a worker or their staging. */
@@ -88,6 +91,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
     this.writtenUpdates = new DurabilityQueue<>(records, callbacks::handleAll);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(firstVersion);
+    this.deletions = new RecentDeletions(firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */
@@ -293,6 +297,7 @@ public final class ReplicatedDocumentStore implements DocumentStore {
       if (oldHead.outline().exists()) {
         records.delete(toRecordKey(HEAD_KEYSPACE, key));
         bodies.replace(key, oldHead, null);
+        deletions.add(key);
       }
       return Head.ABSENT;
     }
@@ -324,6 +329,36 @@ public final class ReplicatedDocumentStore implements DocumentStore {
         page ->
             callback.accept(
                 page.stream().map(entry -> DocumentFormat.toDocumentKey(entry.key())).toList()));
+  }
+
+  /** A key that the scan misses although it had a body at the call is among the deletions. */
+  @Override
+  public void listRange(
+      ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
+    long version = deletions.getVersion();
+    NavigableSet<ByteKey> keys = new TreeSet<>(attachments.listKeys(fromKey, limit));
+    records.scan(
+        toRecordKey(HEAD_KEYSPACE, fromKey),
+        toRecordKey(HEAD_KEYSPACE, toKey),
+        limit,
+        Integer.MAX_VALUE,
+        heads -> {
+          heads.forEach(head -> keys.add(DocumentFormat.toDocumentKey(head.key())));
+          List<ByteKey> deletedKeys = deletions.listKeysSince(sinceVersion);
+          if (deletedKeys != null) {
+            keys.addAll(deletedKeys);
+          }
+          Listing listing =
+              new Listing(
+                  keys.subSet(fromKey, toKey).stream().limit(limit).toList(),
+                  version,
+                  deletedKeys != null);
+          if (sinceVersion == NO_VERSION) {
+            callback.accept(listing);
+          } else {
+            records.confirmLeadership(() -> callback.accept(listing));
+          }
+        });
   }
 
   @Override

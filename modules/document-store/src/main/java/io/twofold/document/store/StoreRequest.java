@@ -43,6 +43,15 @@ sealed interface StoreRequest extends Message {
     }
   }
 
+  record ListRange(ByteKey key, ByteKey toKey, int limit, long sinceVersion)
+      implements StoreRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(3).writeBytes(key.bytes()).writeBytes(toKey.bytes()).writeVarint(limit);
+      Versions.encode(sinceVersion, writer);
+    }
+  }
+
   static StoreRequest decode(ByteReader reader, PathCache paths) {
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
@@ -58,6 +67,12 @@ sealed interface StoreRequest extends Message {
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());
+      case 3 ->
+          new ListRange(
+              key,
+              new ByteKey(reader.readBytes()),
+              reader.readVarintAsInt(),
+              Versions.decode(reader));
       default -> throw new DecodingException("unknown document store request type " + type);
     };
   }

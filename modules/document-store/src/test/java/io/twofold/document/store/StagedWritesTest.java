@@ -42,15 +42,10 @@ final class StagedWritesTest {
 
   private record StoredView(NavigableMap<ByteKey, byte[]> records) implements ShardView {
     @Override
-    public void scan(
-        byte[] fromKey,
-        byte[] toKey,
-        int maxBytes,
-        Consumer<ShardView.Page> onPage,
-        Consumer<String> onFailure) {
+    public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
       List<Entry> entries = new ArrayList<>();
       records
-          .subMap(new ByteKey(fromKey), new ByteKey(toKey))
+          .subMap(new ByteKey(query.fromKey()), new ByteKey(query.toKey()))
           .forEach((key, value) -> entries.add(new Entry(key.bytes(), value)));
       onPage.accept(new ShardView.Page(entries, false));
     }

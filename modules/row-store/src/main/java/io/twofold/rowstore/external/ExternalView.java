@@ -72,17 +72,17 @@ final class ExternalView implements ShardView {
   }
 
   @Override
-  public void scan(
-      byte[] fromKey,
-      byte[] toKey,
-      int maxBytes,
-      Consumer<ShardView.Page> onPage,
-      Consumer<String> onFailure) {
-    if (RowKeys.isRowKey(fromKey)) {
-      enqueueTask(() -> scanRows(new RowRange(fromKey, toKey, false), maxBytes, onPage, onFailure));
+  public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    if (RowKeys.isRowKey(query.fromKey())) {
+      enqueueTask(() -> scanRows(query, onPage, onFailure));
     } else {
-      localView.scan(fromKey, toKey, maxBytes, onPage, onFailure);
+      localView.scan(query, onPage, onFailure);
     }
+  }
+
+  @Override
+  public Cost getCost() {
+    return localView.getCost();
   }
 
   @Override
@@ -103,18 +103,18 @@ final class ExternalView implements ShardView {
     finishTask();
   }
 
-  private void scanRows(
-      RowRange range, int maxBytes, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+  private void scanRows(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
     if (problem != null) {
       onFailure.accept(problem);
       finishTask();
       return;
     }
+    RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
     RowDatabase.Snapshot source = requireNonNull(snapshot);
     link.submit(
         link.workers().viewReaders(),
         () ->
-            new MergedScan(range, Integer.MAX_VALUE, maxBytes)
+            new MergedScan(range, query.maxCount(), query.maxBytes())
                 .readPage(link, source, range.listTables(caller.catalog()), dirtyRows),
         page -> {
           onPage.accept(page);

@@ -28,6 +28,9 @@ public final class ResultSizes {
       case Result.Rows page ->
           page.rows().stream().mapToLong(ResultSizes::estimateByteCount).sum()
               + (page.cursor() == null ? 0 : page.cursor().length());
+      case Result.Documents page ->
+          page.documents().stream().mapToLong(ResultSizes::estimateByteCount).sum()
+              + (page.cursor() == null ? 0 : page.cursor().length());
       case Result.Document document -> ByteBufUtil.utf8Bytes(document.json());
     };
   }
@@ -45,5 +48,11 @@ public final class ResultSizes {
               };
     }
     return byteCount;
+  }
+
+  private static long estimateByteCount(Result.ScannedDocument document) {
+    return (long) FRAMING_BYTES_PER_COLUMN
+        + ByteBufUtil.utf8Bytes(document.key())
+        + (document.json() == null ? 0 : ByteBufUtil.utf8Bytes(document.json()));
   }
 }

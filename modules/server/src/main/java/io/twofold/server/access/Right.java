@@ -27,19 +27,11 @@ public enum Right {
           findRequired(Handle.parse(rollback.handle()).id(), List.of());
       case Request.Abandon abandon -> findRequired(Handle.parse(abandon.handle()).id(), List.of());
       case Request.Resolve _ -> WRITE;
-      case Request.GetOutcome _ -> READ;
+      case Request.GetOutcome _, Request.SnapshotRequest _ -> READ;
     };
   }
 
   private static Right findRequired(@Nullable String id, List<Operation> operations) {
-    return id == null && operations.stream().allMatch(Right::isRead) ? READ : WRITE;
-  }
-
-  private static boolean isRead(Operation operation) {
-    return switch (operation) {
-      case Operation.RowGet get -> !get.forUpdate();
-      case Operation.DocumentGet get -> !get.forUpdate();
-      default -> !operation.isWrite();
-    };
+    return id == null && operations.stream().noneMatch(Operation::needsWriteLock) ? READ : WRITE;
   }
 }

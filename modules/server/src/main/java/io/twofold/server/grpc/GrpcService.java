@@ -106,6 +106,18 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void openSnapshot(
+      Proto.OpenSnapshotRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setOpenSnapshot(request), observer);
+  }
+
+  @Override
+  public void closeSnapshot(
+      Proto.CloseSnapshotRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setCloseSnapshot(request), observer);
+  }
+
+  @Override
   public void transactBatch(
       Proto.TransactBatchRequest request, StreamObserver<Proto.TransactBatchReply> observer) {
     respond(

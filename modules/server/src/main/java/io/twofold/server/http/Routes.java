@@ -61,6 +61,8 @@ final class Routes {
     add("POST", "/v1/transactions/commit", call -> submit(call, RequestJson::readCommit));
     add("POST", "/v1/transactions/rollback", call -> submit(call, RequestJson::readRollback));
     add("POST", "/v1/transactions/abandon", call -> submit(call, RequestJson::readAbandon));
+    add("POST", "/v1/snapshots", Routes::openSnapshot);
+    add("POST", "/v1/snapshots/close", call -> submit(call, RequestJson::readCloseSnapshot));
     add("POST", "/v1/outcomes/resolve", Routes::resolve);
     add("GET", "/v1/outcomes", Routes::getOutcome);
 
@@ -224,6 +226,15 @@ final class Routes {
             RequestJson.splitBatch(call.parseBody()),
             (batch, transaction) -> submit(batch, transaction, RequestJson::readOneShot)),
         ReplyJson::encodeBatch);
+  }
+
+  private static CompletableFuture<Response> openSnapshot(HttpCall call) {
+    return submit(call.openSession(), call.parseBody(), RequestJson::readOpenSnapshot)
+        .thenApply(
+            reply ->
+                reply.error() == null
+                    ? Response.ofJson(200, ReplyJson.encodeSnapshot(reply))
+                    : Response.ofReply(reply));
   }
 
   private static CompletableFuture<Response> resolve(HttpCall call) {

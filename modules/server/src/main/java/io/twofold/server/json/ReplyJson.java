@@ -24,6 +24,16 @@ public final class ReplyJson {
         json -> JsonOutput.writeArrayField(json, "replies", replies, ReplyJson::encodeReply));
   }
 
+  /** Encodes the reply that has opened a snapshot. */
+  public static JsonOutput encodeSnapshot(Reply reply) {
+    return JsonOutput.ofObject(
+        json -> {
+          json.writeStringField("status", reply.status().name());
+          json.writeStringField("snapshot", reply.handle());
+          json.writeNullField("feed_cursor");
+        });
+  }
+
   /** Returns a row as an object of column names and values. */
   public static JsonOutput encodeRow(Map<String, Value> columns) {
     return JsonOutput.ofObject(
@@ -111,6 +121,13 @@ public final class ReplyJson {
                 JsonOutput.writeArrayField(json, "rows", page.rows(), ReplyJson::encodeRow);
                 json.writeStringField("cursor", page.cursor());
               });
+      case Result.Documents page ->
+          JsonOutput.ofObject(
+              json -> {
+                JsonOutput.writeArrayField(
+                    json, "documents", page.documents(), ReplyJson::encodeDocument);
+                json.writeStringField("cursor", page.cursor());
+              });
       case Result.Document document ->
           JsonOutput.ofObject(
               json -> {
@@ -118,5 +135,19 @@ public final class ReplyJson {
                 json.writeRawValue(document.json());
               });
     };
+  }
+
+  private static JsonOutput encodeDocument(Result.ScannedDocument document) {
+    return JsonOutput.ofObject(
+        json -> {
+          json.writeStringField("key", document.key());
+          json.writeFieldName("value");
+          if (document.json() == null) {
+            json.writeNull();
+            json.writeBooleanField("absent", true);
+          } else {
+            json.writeRawValue(document.json());
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package io.twofold.server.json;
 
+import io.twofold.api.Requests;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.TransactionError;
@@ -14,9 +15,10 @@ public final class RequestJson {
   private RequestJson() {}
 
   public static Request readOneShot(JsonInput input) {
-    JsonFields fields = input.asObject().allowOnly("id", "operations", "timeout_ms");
-    return new Request.OneShot(
+    JsonFields fields = input.asObject().allowOnly("id", "snapshot", "operations", "timeout_ms");
+    return Requests.createTransaction(
         fields.getStringOrNull("id"),
+        fields.getStringOrNull("snapshot"),
         readOperations(fields.get("operations")),
         fields.getIntOrZero("timeout_ms"));
   }
@@ -64,6 +66,15 @@ public final class RequestJson {
     return new Request.Resolve(input.asObject().allowOnly("id").getString("id"));
   }
 
+  public static Request readOpenSnapshot(JsonInput input) {
+    return new Request.OpenSnapshot(
+        input.asObject().allowOnly("lease_ms").getIntOrZero("lease_ms"));
+  }
+
+  public static Request readCloseSnapshot(JsonInput input) {
+    return new Request.CloseSnapshot(input.asObject().allowOnly("snapshot").getString("snapshot"));
+  }
+
   private static List<Operation> readOperations(JsonInput input) {
     List<Operation> operations = new ArrayList<>();
     for (JsonInput element : input.asList()) {
@@ -91,6 +102,17 @@ public final class RequestJson {
           fields.getIntOrZero("limit"),
           fields.getStringOrNull("cursor"),
           fields.getBooleanOrFalse("reverse"));
+    }
+    if (op.equals("document.scan")) {
+      fields.allowOnly("op", "collection", "prefix", "from", "to", "path", "limit", "cursor");
+      return new Operation.DocumentScan(
+          fields.getString("collection"),
+          getStringOrEmpty(fields, "prefix"),
+          getStringOrEmpty(fields, "from"),
+          getStringOrEmpty(fields, "to"),
+          getStringOrEmpty(fields, "path"),
+          fields.getIntOrZero("limit"),
+          fields.getStringOrNull("cursor"));
     }
     fields.allowOnly(listFieldNames(op));
     return op.startsWith("row.") ? readRowOperation(op, fields) : readDocumentOperation(op, fields);
@@ -141,7 +163,7 @@ public final class RequestJson {
   private static Operation readDocumentOperation(String op, JsonFields fields) {
     String collection = fields.getString("collection");
     String key = fields.getString("key");
-    String optionalPath = fields.find("path").map(JsonInput::asString).orElse("");
+    String optionalPath = getStringOrEmpty(fields, "path");
     boolean create = fields.getBooleanOrFalse("create");
     return switch (op) {
       case "document.get" ->
@@ -174,6 +196,10 @@ public final class RequestJson {
     };
   }
 
+  private static String getStringOrEmpty(JsonFields fields, String name) {
+    return fields.find(name).map(JsonInput::asString).orElse("");
+  }
+
   private static String readDocument(JsonFields fields) {
     return fields.get("value").getSourceText();
   }
@@ -183,7 +209,7 @@ public final class RequestJson {
         "unknown op "
             + JsonInput.abbreviate(op)
             + "; expected row.{get,scan,insert,put,update,add,delete,check}"
-            + " or document.{get,insert,put,set,append,unset,delete,check}");
+            + " or document.{get,scan,insert,put,set,append,unset,delete,check}");
   }
 
   private static Operation.ArraySlice readSlice(JsonInput input) {

@@ -98,6 +98,7 @@ enum Counters {
       case Result.Row row -> Long.valueOf(row.columns().get(COLUMN).asLong());
       case Result.Document document -> Long.valueOf(document.json());
       case Result.Rows page -> Long.valueOf(page.rows().size());
+      case Result.Documents page -> Long.valueOf(page.documents().size());
       case Result.None _ -> null;
     };
   }

@@ -60,6 +60,7 @@ public final class LocalStore {
   private final ArrayDeque<MemtableChain> retiredLinks = new ArrayDeque<>();
 
   private int openViewCount;
+  private long appliedBytes;
 
   /** This store's part of the node's total. */
   private long reportedBytes;
@@ -262,8 +263,13 @@ public final class LocalStore {
   public StoreView openView() {
     freezeActiveMemtable();
     openViewCount++;
+    long startBytes = appliedBytes;
     return new StoreView(
-        checkpoint.retain(), memtables.listFrozen(), diskTasks, () -> openViewCount--);
+        checkpoint.retain(),
+        memtables.listFrozen(),
+        diskTasks,
+        () -> appliedBytes - startBytes,
+        () -> openViewCount--);
   }
 
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
@@ -296,6 +302,7 @@ public final class LocalStore {
     if (getPendingBatchCount() > 0) {
       MutationApplier.getInstance()
           .applyBatches(pendingBatches, active.getMemtable(), transients, cache);
+      appliedBytes += pendingBytes;
       clearPendingBatches();
       reportUsedBytes();
     }

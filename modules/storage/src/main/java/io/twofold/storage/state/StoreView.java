@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The applied state of a store at one moment. It is read on workers while writes go on. */
 public final class StoreView {
@@ -17,6 +18,7 @@ public final class StoreView {
   private final DiskTasks diskTasks;
 
   private final Runnable onClosed;
+  private final LongSupplier writtenBytes;
 
   /** One reference for each scan in progress, and one until {@link #close}. */
   private final AtomicInteger referenceCount = new AtomicInteger(1);
@@ -27,7 +29,9 @@ public final class StoreView {
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
+      LongSupplier writtenBytes,
       Runnable onClosed) {
+    this.writtenBytes = writtenBytes;
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
     this.diskTasks = diskTasks;
@@ -38,15 +42,26 @@ public final class StoreView {
     }
   }
 
-  /** Reads the first entries of a range, until they exceed {@code maxBytes}. */
-  public void scan(KeyRange range, int maxBytes, Consumer<Page> callback) {
+  /** Returns the size of the memtables that the view retains. */
+  public long getPinnedBytes() {
+    return frozenMemtables.stream().mapToLong(Memtable::getUsedBytes).sum();
+  }
+
+  /** Returns the size of the mutations that the store has applied since the view. */
+  public long getWrittenBytes() {
+    return writtenBytes.getAsLong();
+  }
+
+  /** Reads up to {@code maxCount} entries of a range, until they exceed {@code maxBytes}. */
+  public void scan(
+      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
     Invariants.check(!closed, "a view is open while it is read");
     referenceCount.incrementAndGet();
     diskTasks.scan(
         checkpoint,
         () -> {
           try {
-            return readPage(range, maxBytes);
+            return readPage(new RangeScan(range, order, maxCount, maxBytes));
           } finally {
             releaseReference();
           }
@@ -70,8 +85,7 @@ public final class StoreView {
     }
   }
 
-  private Page readPage(KeyRange range, int maxBytes) throws IOException {
-    RangeScan scan = new RangeScan(range, ScanOrder.ASCENDING, Integer.MAX_VALUE, maxBytes);
+  private Page readPage(RangeScan scan) throws IOException {
     RangeScan.Step step;
     do {
       step = scan.prepareStep(checkpoint.getData(), frozenMemtables).run();

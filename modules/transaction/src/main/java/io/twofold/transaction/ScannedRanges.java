@@ -1,13 +1,10 @@
-package io.twofold.rowstore;
+package io.twofold.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.transaction.LockToken;
-import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
@@ -17,29 +14,29 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The key ranges that table scans have locked on one shard.
+ * The key ranges that scans have locked on one shard.
  *
  * <p>A range has a lock key of its own, which its scanner holds shared and whoever writes a row in
  * the range holds as an intention. So waits, deadlocks and recovery are those of any other lock,
  * and while nothing scans, a write pays nothing.
  */
-final class ScannedRanges {
-  /** Every write searches the ranges. A scan past this limit locks its whole table instead. */
-  static final int MAX_RANGE_COUNT = 256;
+public final class ScannedRanges {
+  /** Every write searches the ranges. */
+  public static final int MAX_RANGE_COUNT = 256;
 
   /** The keys from {@code fromKey} up to but excluding {@code toKey}. */
-  private record Range(RowAttempt scanner, byte[] fromKey, byte[] toKey, ByteKey lockKey) {
+  private record Range(Attempt scanner, byte[] fromKey, byte[] toKey, ByteKey lockKey) {
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
     }
   }
 
   private final LockTable lockTable;
-  private final Collection<RowAttempt> attempts;
+  private final Collection<? extends Attempt> attempts;
   private final List<Range> ranges = new ArrayList<>();
 
   /** {@code attempts} is a view of all attempts on the shard. */
-  ScannedRanges(LockTable lockTable, Collection<RowAttempt> attempts) {
+  public ScannedRanges(LockTable lockTable, Collection<? extends Attempt> attempts) {
     this.lockTable = lockTable;
     this.attempts = attempts;
   }
@@ -47,22 +44,22 @@ final class ScannedRanges {
   /**
    * Adds a range, and gives its lock to the attempts that are already writing in it.
    *
+   * @param lockKey holds a prefix that no other kind of lock key has
    * @return the key that {@code scanner} must lock, or null if there are too many ranges
    */
-  @Nullable ByteKey add(RowAttempt scanner, byte[] tablePrefix, byte[] fromKey, byte[] toKey) {
+  public @Nullable ByteKey add(Attempt scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey) {
     removeEnded();
     if (ranges.size() >= MAX_RANGE_COUNT) {
       return null;
     }
-    ByteWriter lockKey =
-        RowKeys.startRangeLockKey(tablePrefix).writeBytes(fromKey).writeBytes(toKey);
+    lockKey.writeBytes(fromKey).writeBytes(toKey);
     LockToken.encode(scanner.getLockToken(), lockKey);
     Range range = new Range(scanner, fromKey, toKey, new ByteKey(lockKey.toByteArray()));
     if (lockTable.isLocked(range.lockKey)) {
       // The scanner has read this range before.
       return range.lockKey;
     }
-    for (RowAttempt attempt : attempts) {
+    for (Attempt attempt : attempts) {
       if (!attempt.equals(scanner)
           && (attempt.isWritingIn(fromKey, toKey) || isQueuedFor(attempt, range))) {
         requireNonNull(lockTable.acquire(attempt, range.lockKey, LockMode.INTENTION, () -> {}));
@@ -72,36 +69,32 @@ final class ScannedRanges {
     return range.lockKey;
   }
 
-  /** Restores the ranges that an inherited attempt has scanned, from its locks. */
-  void restore(RowAttempt attempt) {
-    for (Hold hold : attempt.getHolds()) {
-      ByteKey lockKey = hold.getLock().getKey();
-      if (RowKeys.isRangeLockKey(lockKey.bytes()) && hold.getMode() == LockMode.SHARED) {
-        ByteReader reader = RowKeys.openRangeLockKey(lockKey.bytes());
-        ranges.add(new Range(attempt, reader.readBytes(), reader.readBytes(), lockKey));
-      }
-    }
+  /**
+   * Restores a range of an inherited attempt. {@code bounds} reads what follows the key's prefix.
+   */
+  public void restore(Attempt scanner, ByteKey lockKey, ByteReader bounds) {
+    ranges.add(new Range(scanner, bounds.readBytes(), bounds.readBytes(), lockKey));
   }
 
   /**
-   * Takes the intention lock of each range in which another attempt has scanned {@code rowKey}.
+   * Takes the intention lock of each range in which another attempt has scanned {@code key}.
    *
    * @return whether all were granted; otherwise as {@link LockTable#acquire}
    */
-  boolean lockForWrite(RowAttempt writer, byte[] rowKey, Runnable onGranted) {
+  public boolean lockForWrite(Attempt writer, byte[] key, Runnable onGranted) {
     if (ranges.isEmpty()) {
       return true;
     }
     removeEnded();
-    writer.awaitedRowKey = rowKey;
+    writer.awaitedKey = key;
     for (Range range : ranges) {
       if (!range.scanner.equals(writer)
-          && range.contains(rowKey)
+          && range.contains(key)
           && lockTable.acquire(writer, range.lockKey, LockMode.INTENTION, onGranted) == null) {
         return false;
       }
     }
-    writer.awaitedRowKey = null;
+    writer.awaitedKey = null;
     return true;
   }
 
@@ -113,11 +106,11 @@ final class ScannedRanges {
    * Returns whether a writer that waits for an earlier range goes before {@code added}, so that
    * later scans cannot starve it. One that must wait for the same scanner would deadlock with it.
    */
-  private boolean isQueuedFor(RowAttempt writer, Range added) {
-    byte[] rowKey = writer.awaitedRowKey;
-    return rowKey != null
-        && added.contains(rowKey)
+  private boolean isQueuedFor(Attempt writer, Range added) {
+    byte[] key = writer.awaitedKey;
+    return key != null
+        && added.contains(key)
         && ranges.stream()
-            .noneMatch(range -> range.scanner.equals(added.scanner) && range.contains(rowKey));
+            .noneMatch(range -> range.scanner.equals(added.scanner) && range.contains(key));
   }
 }

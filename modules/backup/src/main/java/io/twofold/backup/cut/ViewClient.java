@@ -1,0 +1,94 @@
+package io.twofold.backup.cut;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.Endpoint;
+import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.RpcClient;
+import java.util.Collection;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Calls the views of cuts. Used on one loop, where its futures complete. */
+public final class ViewClient {
+  private static final long BROADCAST_TIMEOUT_MS = 1_000;
+  private static final long FIRST_RESEND_DELAY_MS = 1_000;
+
+  private final RpcClient rpc;
+
+  public ViewClient(EventLoop loop) {
+    this.rpc = new RpcClient(loop, Endpoint.BACKUP_NODE_ADDRESS);
+  }
+
+  /**
+   * Returns the body of the response, resending at growing intervals.
+   *
+   * @param timeoutCode the code of the error if there is no response
+   */
+  public CompletableFuture<ByteReader> callView(
+      ViewAddress view, ShardRequest request, long timeoutMs, ErrorCode timeoutCode) {
+    String cause =
+        view.nodeId() == ShardRouter.NO_LEADER
+            ? "it has no leader"
+            : "its replica did not answer within "
+                + timeoutMs
+                + " ms"
+                + (request.kind() == ShardRequest.Kind.OPEN ? " (backup_hold_timeout)" : "");
+    return callNode(
+        view.nodeId(),
+        Endpoint.BACKUP.getAddress(view.shard()),
+        request,
+        FIRST_RESEND_DELAY_MS,
+        timeoutMs,
+        () -> ShardResponse.createError(timeoutCode, view.shard(), cause));
+  }
+
+  /** Completes with whether all views succeeded, once each has answered or timed out. */
+  public CompletableFuture<Boolean> broadcastRequest(
+      Collection<ViewAddress> views, ShardRequest request) {
+    return CompletableFuture.allOf(
+            views.stream()
+                .map(view -> callView(view, request, BROADCAST_TIMEOUT_MS, ErrorCode.UNAVAILABLE))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((_, failure) -> failure == null);
+  }
+
+  CompletableFuture<ByteReader> callNode(
+      int nodeId,
+      int address,
+      Message request,
+      long resendDelayMs,
+      long timeoutMs,
+      Supplier<TwofoldException> timeoutError) {
+    CompletableFuture<Optional<ByteReader>> response = new CompletableFuture<>();
+    // The response's buffer is valid only during the callback, so the body is copied there.
+    CompletableFuture<ByteReader> body =
+        response.thenCompose(
+            reader ->
+                reader.isEmpty() && timeoutMs > resendDelayMs
+                    ? callNode(
+                        nodeId,
+                        address,
+                        request,
+                        2 * resendDelayMs,
+                        timeoutMs - resendDelayMs,
+                        timeoutError)
+                    : CompletableFuture.completedFuture(
+                        ShardResponse.decodeBody(reader.orElseThrow(timeoutError))));
+    if (nodeId == ShardRouter.NO_LEADER) {
+      response.complete(Optional.empty());
+    } else {
+      rpc.call(
+          nodeId,
+          address,
+          request,
+          Math.min(resendDelayMs, timeoutMs),
+          reader -> response.complete(Optional.ofNullable(reader)));
+    }
+    return body;
+  }
+}

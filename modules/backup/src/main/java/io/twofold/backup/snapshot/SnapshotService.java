@@ -1,0 +1,252 @@
+package io.twofold.backup.snapshot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.backup.cut.Cut;
+import io.twofold.backup.cut.CutScheduler;
+import io.twofold.backup.cut.Lease;
+import io.twofold.backup.cut.ShardRequest.Kind;
+import io.twofold.backup.cut.ShardResponse;
+import io.twofold.backup.cut.ViewAddress;
+import io.twofold.backup.cut.ViewClient;
+import io.twofold.coordinator.ShardResult;
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.coordinator.gateway.OperationCodec;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionService;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ClusterContext;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.EventLoop;
+import io.twofold.topology.CatalogCodec;
+import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the requests about snapshots, and passes all others on. A snapshot's name is its encoded
+ * {@link Cut}, so any node can serve it.
+ */
+public final class SnapshotService implements TransactionService {
+  private static final String NAME_PREFIX = "s";
+  private static final int MAX_NAME_CHARS = 64 << 10;
+  private static final int DEFAULT_LEASE_MS = 60_000;
+  private static final long OPEN_RETRY_MS = 1_000;
+  private static final long OPEN_RETRY_DELAY_MS = 100;
+  private static final int MAX_TRACKED_LEASES = 1_024;
+
+  private final TransactionService transactions;
+  private final EventLoop loop;
+  private final ClusterContext context;
+  private final ViewClient client;
+  private final CutScheduler scheduler;
+  private final OperationCodec codec;
+  private final Executor worker;
+  private final List<ShardId> shards;
+
+  /** The leases that this node need not renew yet. */
+  private final Set<Lease> renewedLeases = new HashSet<>();
+
+  /** The catalog that was last fetched from a view. */
+  private Catalog fetchedCatalog = Catalog.EMPTY;
+
+  /** Creates the service on the {@code loop} of {@code client} and {@code scheduler}. */
+  public SnapshotService(
+      TransactionService transactions,
+      EventLoop loop,
+      ClusterContext context,
+      ViewClient client,
+      CutScheduler scheduler,
+      OperationCodec codec,
+      Executor worker) {
+    this.transactions = transactions;
+    this.loop = loop;
+    this.context = context;
+    this.client = client;
+    this.scheduler = scheduler;
+    this.codec = codec;
+    this.worker = worker;
+    this.shards = Cut.listShards(context.shardCounts());
+  }
+
+  @Override
+  public CompletableFuture<Reply> submit(Request request) {
+    if (!(request instanceof Request.SnapshotRequest snapshotRequest)) {
+      return transactions.submit(request);
+    }
+    return CompletableFuture.completedFuture(snapshotRequest)
+        .thenComposeAsync(this::dispatch, loop)
+        .exceptionally(
+            failure ->
+                Reply.ofError(
+                    null,
+                    failure.getCause() instanceof TwofoldException cause
+                        ? cause.getStatus()
+                        : Status.RETRY,
+                    requireNonNull(ShardResponse.ofFailure(failure).error())));
+  }
+
+  @Override
+  public CompletableFuture<Reply> submitInBatch(Request request) {
+    return request instanceof Request.SnapshotRequest
+        ? submit(request)
+        : transactions.submitInBatch(request);
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return transactions.isSaturated();
+  }
+
+  private CompletableFuture<Reply> dispatch(Request.SnapshotRequest request) {
+    return switch (request) {
+      case Request.OpenSnapshot(int leaseMs) ->
+          takeCut(
+                  Limits.resolveDuration(leaseMs, DEFAULT_LEASE_MS, "lease_ms"),
+                  loop.nowMs() + OPEN_RETRY_MS)
+              .thenApply(cut -> createReply(Status.ACTIVE, List.of(), formatName(cut)));
+      case Request.ReadSnapshot read ->
+          readSnapshot(read).thenApply(results -> createReply(Status.COMMITTED, results, null));
+      case Request.CloseSnapshot(String name) -> {
+        Cut cut = parseName(name);
+        yield client
+            .broadcastRequest(cut.views(), cut.createRequest(Kind.CLOSE))
+            .thenApply(_ -> createReply(Status.COMMITTED, List.of(), null));
+      }
+    };
+  }
+
+  /** Tries again until {@code deadlineMs}, since a node may just lag behind a schema change. */
+  private CompletableFuture<Cut> takeCut(int leaseMs, long deadlineMs) {
+    return scheduler
+        .requestSharedCut(new Lease(loop.random().nextLong(), leaseMs, false))
+        .exceptionallyComposeAsync(
+            failure ->
+                loop.nowMs() < deadlineMs
+                        && failure.getCause() instanceof TwofoldException cause
+                        && cause.getError().code() == ErrorCode.UNAVAILABLE
+                    ? takeCut(leaseMs, deadlineMs)
+                    : CompletableFuture.failedFuture(failure),
+            task -> loop.schedule(OPEN_RETRY_DELAY_MS, task));
+  }
+
+  private CompletableFuture<List<Result>> readSnapshot(Request.ReadSnapshot read) {
+    Cut cut = parseName(read.snapshot());
+    int timeoutMs =
+        Limits.resolveDuration(read.timeoutMs(), Limits.DEFAULT_TIMEOUT_MS, "timeout_ms");
+    List<Operation> operations = read.operations();
+    requireReadOnly(operations);
+    renewLease(cut);
+    ShardReads reads =
+        new ShardReads(loop, client, cut, loop.nowMs() + timeoutMs, context.budgets().replies());
+    return getCatalog(cut, timeoutMs)
+        .thenCompose(
+            catalog ->
+                CompletableFuture.supplyAsync(
+                        () -> codec.bind(operations, catalog).decodeCommandsByShard(), worker)
+                    .thenComposeAsync(reads::run, loop)
+                    .thenApplyAsync(results -> decodeResults(operations, catalog, results), worker))
+        .whenCompleteAsync(
+            (_, _) -> {
+              reads.releaseMemory();
+              renewLease(cut);
+            },
+            loop);
+  }
+
+  private List<Result> decodeResults(
+      List<Operation> operations, Catalog catalog, List<ShardResult> shardResults) {
+    List<Result> results = codec.decodeResults(operations, catalog, shardResults);
+    if (results == null) {
+      throw new TwofoldException(Status.ABORTED, Gateway.OVERSIZE_RESULTS);
+    }
+    return results;
+  }
+
+  private static void requireReadOnly(List<Operation> operations) {
+    if (operations.isEmpty()) {
+      throw TwofoldException.invalid(ErrorCode.MALFORMED, "operations is empty");
+    }
+    for (int index = 0; index < operations.size(); index++) {
+      if (operations.get(index).needsWriteLock()) {
+        throw new TwofoldException(
+            Status.INVALID,
+            new TransactionError(
+                ErrorCode.MALFORMED, "a snapshot allows no write and no read for update", index));
+      }
+    }
+  }
+
+  /** Renews the lease on all views, since a read reaches only some. */
+  private void renewLease(Cut cut) {
+    Lease lease = cut.lease();
+    if (renewedLeases.contains(lease)) {
+      return;
+    }
+    var _ = client.broadcastRequest(cut.views(), cut.createRequest(Kind.RENEW));
+    if (renewedLeases.size() < MAX_TRACKED_LEASES) {
+      renewedLeases.add(lease);
+      loop.schedule(lease.getRenewalIntervalMs(), () -> renewedLeases.remove(lease));
+    }
+  }
+
+  private CompletableFuture<Catalog> getCatalog(Cut cut, int timeoutMs) {
+    for (Catalog known : List.of(context.catalog().get(), fetchedCatalog)) {
+      if (known.version() == cut.catalogVersion()) {
+        return CompletableFuture.completedFuture(known);
+      }
+    }
+    return client
+        .callView(
+            cut.views().getFirst(),
+            cut.createRequest(Kind.GET_CATALOG),
+            timeoutMs,
+            ErrorCode.SNAPSHOT_LOST)
+        .thenApply(
+            body -> {
+              fetchedCatalog = CatalogCodec.decode(body);
+              return fetchedCatalog;
+            });
+  }
+
+  private static String formatName(Cut cut) {
+    return NAME_PREFIX + Base64.getUrlEncoder().withoutPadding().encodeToString(cut.toBytes());
+  }
+
+  private Cut parseName(String name) {
+    try {
+      if (name.startsWith(NAME_PREFIX) && name.length() <= MAX_NAME_CHARS) {
+        Cut cut =
+            Cut.decode(
+                new ByteReader(
+                    Base64.getUrlDecoder().decode(name.substring(NAME_PREFIX.length()))));
+        if (cut.lease().durationMs() <= Limits.MAX_TIMEOUT_MS
+            && cut.views().stream().map(ViewAddress::shard).toList().equals(shards)) {
+          return cut;
+        }
+      }
+    } catch (DecodingException | IllegalArgumentException _) {
+      // Reported below.
+    }
+    throw TwofoldException.invalid(
+        ErrorCode.MALFORMED, "snapshot is not one that this cluster opened");
+  }
+
+  private static Reply createReply(Status status, List<Result> results, @Nullable String name) {
+    return new Reply(null, status, results, null, false, false, name, null);
+  }
+}

@@ -1,0 +1,235 @@
+package io.twofold.backup.view;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.backup.cut.ShardRequest;
+import io.twofold.backup.cut.ShardRequest.Reads;
+import io.twofold.backup.cut.ShardResponse;
+import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
+import io.twofold.storage.KeyRange;
+import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.Command;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.SnapshotRead;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the committed values of one view. */
+final class ViewReader {
+  private static final int PAGE_BYTES = 512 << 10;
+
+  /** Further requests wait, so that readers cannot fill the node's memory with pages. */
+  private static final int MAX_RUNNING_COUNT = 4;
+
+  private static final int MAX_WAITING_COUNT = 1_024;
+
+  private final EventLoop loop;
+  private final ShardId shard;
+  private final ShardView view;
+  private final Executor worker;
+  private final ByteBudget.Account memory;
+
+  /** Null on a coordinator shard, which has no prepared attempts. */
+  private final @Nullable ShardSettlement settlement;
+
+  private final ArrayDeque<Execution> waiting = new ArrayDeque<>();
+  private int runningCount;
+  private boolean isClosed;
+
+  ViewReader(
+      EventLoop loop,
+      ShardId shard,
+      ShardView view,
+      Catalog catalog,
+      Executor worker,
+      ByteBudget budget) {
+    this.loop = loop;
+    this.shard = shard;
+    this.view = view;
+    this.worker = worker;
+    this.memory = budget.openAccount();
+    this.settlement =
+        switch (shard.role()) {
+          case ROW -> new RowSettlement(catalog);
+          case DOCUMENT -> new DocumentSettlement(catalog);
+          case COORDINATOR, METADATA -> null;
+        };
+  }
+
+  ShardView.Cost getCost() {
+    return view.getCost();
+  }
+
+  void close() {
+    isClosed = true;
+    view.close();
+    memory.close();
+  }
+
+  CompletableFuture<Message> readCommitRecords() {
+    byte keyspace = CoordinatorKeys.COMMIT_RECORD;
+    return readAll(KeyRange.ofKeyspace(keyspace), new ArrayList<>())
+        .thenApply(records -> new ScanPage(TransientLog.decodeRecords(keyspace, records), null));
+  }
+
+  CompletableFuture<?> settle(List<ShardRequest.Vote> committedVotes) {
+    ShardSettlement target = settlement;
+    if (target == null || committedVotes.isEmpty()) {
+      return CompletableFuture.allOf();
+    }
+    Map<AttemptId, byte[]> tokens = new HashMap<>();
+    committedVotes.forEach(vote -> tokens.put(vote.attempt(), vote.token()));
+    return readAll(KeyRange.ofKeyspace(target.getPreparedKeyspace()), new ArrayList<>())
+        .thenAcceptAsync(records -> target.addPrepared(records, tokens), worker);
+  }
+
+  /** Returns the first {@link ScanPage} of a range. */
+  CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey) {
+    ShardView.Query query =
+        new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, PAGE_BYTES);
+    return scanView(query)
+        .thenApplyAsync(
+            page ->
+                settlement == null
+                    ? new ScanPage(page.entries(), ShardSettlement.findResumeKey(query, page))
+                    : settlement.settlePage(query, page),
+            worker);
+  }
+
+  /** Returns a result for each command, or none if they exceed the request's limit. */
+  CompletableFuture<List<byte[]>> executeReads(Reads reads) {
+    if (waiting.size() >= MAX_WAITING_COUNT) {
+      throw createError(ErrorCode.OVERLOADED, MAX_WAITING_COUNT + " reads wait for its view");
+    }
+    Execution execution = new Execution(reads);
+    execution.reserveMemory(Command.countBytes(reads.commands()));
+    waiting.add(execution);
+    startWaiting();
+    return execution.future.whenCompleteAsync(
+        (_, _) -> {
+          memory.release(execution.reservedBytes);
+          runningCount--;
+          startWaiting();
+        },
+        loop);
+  }
+
+  private void startWaiting() {
+    if (runningCount < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
+      runningCount++;
+      waiting.remove().runNextCommand();
+    }
+  }
+
+  /** Runs the commands of one request in order. */
+  private final class Execution {
+    final CompletableFuture<List<byte[]>> future = new CompletableFuture<>();
+    long reservedBytes;
+    private final Reads reads;
+    private final List<byte[]> results = new ArrayList<>();
+    private long resultBytes;
+
+    Execution(Reads reads) {
+      this.reads = reads;
+    }
+
+    void reserveMemory(long byteCount) {
+      if (!isClosed && !memory.tryReserve(byteCount, ByteBudget.Priority.LOW)) {
+        throw createError(ErrorCode.OVERLOADED, "other reads fill its node's buffer_budget");
+      }
+      reservedBytes += byteCount;
+    }
+
+    void runNextCommand() {
+      if (resultBytes > reads.maxResultBytes()) {
+        future.complete(List.of());
+      } else if (results.size() == reads.commands().size()) {
+        future.complete(results);
+      } else {
+        var _ =
+            CompletableFuture.completedFuture(reads.commands().get(results.size()))
+                .thenCompose(ViewReader.this::runCommand)
+                .thenAcceptAsync(this::addResult, loop)
+                .whenComplete(
+                    (_, failure) -> {
+                      if (failure != null) {
+                        future.completeExceptionally(failure);
+                      }
+                    });
+      }
+    }
+
+    private void addResult(byte[] result) {
+      reserveMemory(result.length);
+      resultBytes += result.length;
+      results.add(result);
+      runNextCommand();
+    }
+  }
+
+  private CompletableFuture<byte[]> runCommand(Command command) {
+    ShardSettlement store = requireNonNull(settlement);
+    SnapshotRead read = store.decodeRead(command.bytes());
+    return scanView(read.query())
+        .thenApplyAsync(
+            stored -> {
+              ScanPage page = store.settlePage(read.query(), stored);
+              try {
+                return read.evaluator().evaluate(page.entries(), page.resumeKey());
+              } catch (TwofoldException e) {
+                throw new TwofoldException(
+                    e.getStatus(),
+                    new TransactionError(
+                        e.getError().code(), e.getError().message(), command.operationIndex()));
+              }
+            },
+            worker);
+  }
+
+  private CompletableFuture<List<ReplicatedStore.Entry>> readAll(
+      KeyRange range, List<ReplicatedStore.Entry> records) {
+    return scanView(
+            new ShardView.Query(range.from(), range.to(), false, Integer.MAX_VALUE, PAGE_BYTES))
+        .thenCompose(
+            page -> {
+              records.addAll(page.entries());
+              return page.hasMore()
+                  ? readAll(range.startAfter(records.getLast().key()), records)
+                  : CompletableFuture.completedFuture(records);
+            });
+  }
+
+  private CompletableFuture<ShardView.Page> scanView(ShardView.Query query) {
+    CompletableFuture<ShardView.Page> page = new CompletableFuture<>();
+    Consumer<String> onFailure =
+        cause -> page.completeExceptionally(createError(ErrorCode.SNAPSHOT_LOST, cause));
+    if (isClosed) {
+      onFailure.accept("its view has ended");
+    } else {
+      view.scan(query, page::complete, onFailure);
+    }
+    return page;
+  }
+
+  private TwofoldException createError(ErrorCode code, String cause) {
+    return ShardResponse.createError(code, shard, cause);
+  }
+}

@@ -1,0 +1,104 @@
+package io.twofold.document.participant;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.twofold.document.json.JsonScanner;
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.PathCache;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
+import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.SnapshotRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Runs document commands on a snapshot, which has each document's text under its body's key. */
+public final class DocumentSnapshotReads {
+  private DocumentSnapshotReads() {}
+
+  /** Decodes a command that only reads. {@code collectionNames} gives the name for an id. */
+  public static SnapshotRead decode(byte[] command, IntFunction<String> collectionNames) {
+    return switch (DocumentCommand.decode(command, new PathCache())) {
+      case DocumentCommand.Read read ->
+          SnapshotRead.ofKey(
+              toBodyKey(read.key()),
+              text -> evaluateRead(read, project(text, read.path()), collectionNames));
+      case DocumentCommand.Scan scan ->
+          new SnapshotRead(
+              // One more document tells whether the page is the last.
+              new ShardView.Query(
+                  toBodyKey(scan.key()),
+                  toBodyKey(scan.toKey()),
+                  false,
+                  scan.maxCount() + 1,
+                  scan.maxBytes()),
+              (documents, resumeKey) -> createPage(scan, documents, resumeKey).toBytes());
+      case DocumentCommand.Write _ -> throw new IllegalArgumentException("a snapshot is read-only");
+    };
+  }
+
+  private static byte[] evaluateRead(
+      DocumentCommand.Read read, byte @Nullable [] value, IntFunction<String> collectionNames) {
+    BiFunction<ErrorCode, String, TwofoldException> rejections =
+        (code, violation) -> {
+          String collection = collectionNames.apply(DocumentKeys.getCollectionId(read.key()));
+          String subject = DocumentParticipant.describeDocument(read.key(), collection);
+          return new TwofoldException(
+              Status.ABORTED, new TransactionError(code, subject + " " + violation));
+        };
+    String violation =
+        read instanceof DocumentCommand.Check check ? check.findViolation(value) : null;
+    if (violation != null) {
+      throw rejections.apply(ErrorCode.CHECK_FAILED, violation);
+    }
+    if (value == null || !(read instanceof DocumentCommand.Get get)) {
+      return CommandResults.EMPTY;
+    }
+    Operation.ArraySlice slice = get.slice();
+    if (slice == null) {
+      return value;
+    }
+    if (value[0] != '[') {
+      throw rejections.apply(ErrorCode.TYPE_MISMATCH, get.describeMissingArray());
+    }
+    return JsonScanner.sliceArray(value, slice);
+  }
+
+  private static ScanPage createPage(
+      DocumentCommand.Scan scan, List<Entry> documents, byte @Nullable [] resumeKey) {
+    List<Entry> entries = new ArrayList<>(documents.size());
+    long pageBytes = 0;
+    for (Entry document : documents) {
+      ByteKey key = DocumentFormat.toDocumentKey(document.key());
+      byte[] value =
+          requireNonNullElse(project(document.value(), scan.path()), CommandResults.EMPTY);
+      pageBytes += key.bytes().length + value.length;
+      if (!scan.admits(key, pageBytes)) {
+        return new ScanPage(entries, key.bytes());
+      }
+      entries.add(new Entry(key.bytes(), value));
+    }
+    return new ScanPage(
+        entries, resumeKey == null ? null : DocumentFormat.toDocumentKey(resumeKey).bytes());
+  }
+
+  private static byte @Nullable [] project(byte @Nullable [] text, String path) {
+    return path.isEmpty() ? text : new JsonTree(text).read(path);
+  }
+
+  private static byte[] toBodyKey(ByteKey key) {
+    return DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key);
+  }
+}

@@ -1,0 +1,81 @@
+package io.twofold.document.participant;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.twofold.document.json.JsonPointers;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Result;
+import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.BoundOperation;
+import io.twofold.transaction.ScanPage;
+import java.util.Collections;
+import java.util.List;
+
+/** Sends a scan to all document shards, and merges their pages in key order. */
+final class ScanBinder {
+  /** With one document of the largest size on top, a page still fits a reply. */
+  private static final int MAX_PAGE_BYTES = 15 << 20;
+
+  private ScanBinder() {}
+
+  static BoundOperation bind(Operation.DocumentScan scan, Catalog catalog, List<ShardId> shards) {
+    int collectionId = catalog.getCollection(scan.collection()).id();
+    int limit = ScanPage.bindLimit(scan.limit(), ScanBinder::createError);
+    JsonPointers.validate(scan.path());
+    ByteKey prefix = DocumentBinder.encodeBound(collectionId, scan.prefix(), "prefix");
+    ByteKey fromKey =
+        Collections.max(
+            List.of(prefix, DocumentBinder.encodeBound(collectionId, scan.from(), "from")));
+    // No UTF-8 sequence contains 0xFF.
+    ByteKey toKey =
+        new ByteKey(new ByteWriter().writeRaw(prefix.bytes()).writeByte(0xFF).toByteArray());
+    if (!scan.to().isEmpty()) {
+      toKey =
+          Collections.min(
+              List.of(toKey, DocumentBinder.encodeBound(collectionId, scan.to(), "to")));
+    }
+    toKey = Collections.max(List.of(fromKey, toKey));
+    if (scan.cursor() != null) {
+      fromKey =
+          new ByteKey(
+              ScanPage.parseCursor(
+                  scan.cursor(), fromKey.bytes(), toKey.bytes(), ScanBinder::createError));
+    }
+    int shardLimit = ScanPage.estimateShardEntryCount(limit, shards.size());
+    return new BoundOperation(
+        shards,
+        false,
+        new DocumentCommand.Scan(
+                fromKey, toKey, scan.path(), shardLimit, MAX_PAGE_BYTES / shards.size())
+            .toBytes(),
+        new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0).toBytes());
+  }
+
+  static Result mergePages(Operation.DocumentScan scan, List<byte[]> shardResults) {
+    ScanPage page =
+        ScanPage.merge(
+            shardResults.stream().map(result -> ScanPage.decode(new ByteReader(result))).toList(),
+            ScanPage.bindLimit(scan.limit(), ScanBinder::createError),
+            false);
+    return new Result.Documents(
+        page.entries().stream().map(ScanBinder::decodeDocument).toList(), page.formatCursor());
+  }
+
+  private static Result.ScannedDocument decodeDocument(ReplicatedStore.Entry entry) {
+    return new Result.ScannedDocument(
+        DocumentKeys.getName(new ByteKey(entry.key())),
+        entry.value().length == 0 ? null : new String(entry.value(), UTF_8));
+  }
+
+  private static TwofoldException createError(String problem) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, problem);
+  }
+}

@@ -1,0 +1,162 @@
+package io.twofold.document.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Draft;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.RangeLister;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.Command;
+import io.twofold.transaction.ExecutionBudget;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Locks and reads one shard's page of a scan: it finds the page's end, locks the range, lists the
+ * range again and reads each document as a get would.
+ *
+ * <p>The range lock only makes writers wait. That the range has gained no key rests on the {@link
+ * Confirmation}, since another participant may serve the shard (R8).
+ */
+final class ScanExecution {
+  private static final int BYTES_PER_LOCK = 256;
+
+  private final DocumentParticipant participant;
+  private final DocumentAttempt attempt;
+  private final DocumentCommand.Scan scan;
+  private final Consumer<byte[]> onPage;
+  private final ExecutionBudget budget = new ExecutionBudget();
+  private final NavigableSet<ByteKey> unreadKeys = new TreeSet<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private ByteKey endKey;
+  private long listedVersion;
+  private long pageBytes;
+  private boolean isRunning;
+  private boolean isResumed;
+
+  ScanExecution(
+      DocumentParticipant participant,
+      DocumentAttempt attempt,
+      DocumentCommand.Scan scan,
+      Consumer<byte[]> onPage) {
+    this.participant = participant;
+    this.attempt = attempt;
+    this.scan = scan;
+    this.onPage = onPage;
+    this.endKey = scan.toKey();
+  }
+
+  /** Returns whether a key of the lock table names a scanned range. */
+  static boolean isRangeLockKey(ByteKey key) {
+    return key.compareTo(DocumentKeys.getCollectionEnd(key)) >= 0;
+  }
+
+  void start() {
+    listKeys(
+        _ -> {
+          ByteWriter prefix =
+              new ByteWriter().writeRaw(DocumentKeys.getCollectionEnd(scan.key()).bytes());
+          lockRange(
+              participant.scannedRanges().add(attempt, prefix, scan.key().bytes(), endKey.bytes()));
+        });
+  }
+
+  private void lockRange(@Nullable ByteKey lockKey) {
+    if (attempt.isActive()
+        && (lockKey == null
+            || participant
+                    .lockTable()
+                    .acquire(attempt, lockKey, LockMode.SHARED, () -> lockRange(lockKey))
+                != null)) {
+      listKeys(this::readDocuments);
+    }
+  }
+
+  /** Lists the page's keys, and lowers {@link #endKey} to the first key after them. */
+  private void listKeys(Consumer<List<ByteKey>> onListed) {
+    ((RangeLister) participant.store())
+        .listRange(
+            scan.key(),
+            endKey,
+            scan.maxCount() + 1,
+            RangeLister.NO_VERSION,
+            listing -> {
+              if (attempt.isActive()) {
+                listedVersion = listing.version();
+                endKey =
+                    listing.keys().size() > scan.maxCount() ? listing.keys().getLast() : endKey;
+                onListed.accept(listing.keys());
+              }
+            });
+  }
+
+  private void readDocuments(List<ByteKey> storedKeys) {
+    Stream.concat(storedKeys.stream(), attempt.accesses.stream().map(access -> access.key))
+        .filter(key -> key.compareTo(scan.key()) >= 0 && key.compareTo(endKey) < 0)
+        .forEach(unreadKeys::add);
+    if (attempt.reserveData(
+        unreadKeys.stream().mapToLong(key -> key.bytes().length + BYTES_PER_LOCK).sum())) {
+      resume();
+    }
+  }
+
+  /** Reads the next document. A synchronous callback loops instead of recursing. */
+  private void resume() {
+    isResumed = true;
+    if (isRunning) {
+      return;
+    }
+    isRunning = true;
+    while (isResumed && attempt.isActive()) {
+      isResumed = false;
+      if (unreadKeys.isEmpty()) {
+        attempt.addScannedRange(
+            new DocumentAttempt.ScannedRange(scan.key(), endKey, listedVersion));
+        onPage.accept(
+            new ScanPage(entries, endKey.equals(scan.toKey()) ? null : endKey.bytes()).toBytes());
+      } else if (!budget.deferIfExhausted(participant.loop(), this::resume)) {
+        readDocument(unreadKeys.removeFirst());
+      }
+    }
+    isRunning = false;
+  }
+
+  private void readDocument(ByteKey key) {
+    Command get = new Command(0, new DocumentCommand.Get(key, scan.path(), false, null).toBytes());
+    CommandExecution execution =
+        new CommandExecution(
+            participant,
+            attempt,
+            List.of(get),
+            read -> addDocument(key, read.results().getFirst()));
+    execution.countsResults = false;
+    execution.resume();
+  }
+
+  private void addDocument(ByteKey key, byte[] value) {
+    Hold hold =
+        requireNonNull(participant.lockTable().acquire(attempt, key, LockMode.SHARED, () -> {}));
+    Draft draft = ((DocumentAttempt.Access) requireNonNull(hold.getAttachment())).draft;
+    budget.addExaminedBytes(8L * BYTES_PER_LOCK + draft.getSize());
+    if (draft.exists()) {
+      pageBytes += key.bytes().length + value.length;
+      if (scan.admits(key, pageBytes)) {
+        entries.add(new Entry(key.bytes(), value));
+      } else {
+        endKey = key;
+        unreadKeys.clear();
+      }
+    }
+    resume();
+  }
+}

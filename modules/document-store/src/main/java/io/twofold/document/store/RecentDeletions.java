@@ -1,0 +1,37 @@
+package io.twofold.document.store;
+
+import io.twofold.runtime.ByteKey;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The keys whose bodies one store instance has deleted last, each under a consecutive version. */
+final class RecentDeletions {
+  private static final int MAX_KEY_COUNT = 4_096;
+
+  private final ArrayDeque<ByteKey> keys = new ArrayDeque<>();
+  private long version;
+
+  /** {@code firstVersion} is above every version of an earlier instance. */
+  RecentDeletions(long firstVersion) {
+    version = firstVersion;
+  }
+
+  long getVersion() {
+    return version;
+  }
+
+  void add(ByteKey key) {
+    if (keys.size() == MAX_KEY_COUNT) {
+      keys.removeLast();
+    }
+    keys.addFirst(key);
+    version++;
+  }
+
+  /** Returns the keys deleted after {@code sinceVersion}, or null if some may be unknown. */
+  @Nullable List<ByteKey> listKeysSince(long sinceVersion) {
+    long count = version - sinceVersion;
+    return count < 0 || count > keys.size() ? null : keys.stream().limit(count).toList();
+  }
+}

@@ -1,0 +1,124 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchReceiver;
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static io.twofold.simulator.scripted.Messages.matchSender;
+import static io.twofold.simulator.scripted.StoreKind.COLLECTION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Pages of documents, and their protection against phantoms. */
+final class DocumentScanTest extends ScriptedCluster {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pagesListARangeOnceInKeyOrder(boolean isOnSnapshot) {
+    startCluster(StoreKind.DOCUMENTS);
+    List<String> keys = IntStream.range(100, 200).mapToObj(index -> "v/" + index).toList();
+    commit(
+        Stream.concat(keys.stream(), Stream.of("v", "v0", "v/é"))
+            .map(key -> put(key, "{\"n\":1}"))
+            .toArray(Operation[]::new));
+    commit(put("v/110", "{}"));
+    String snapshot = call(new Request.OpenSnapshot(0)).handle();
+
+    List<Result.ScannedDocument> documents = new ArrayList<>();
+    String cursor = null;
+    do {
+      List<Operation> scan =
+          List.of(new Operation.DocumentScan(COLLECTION, "v/", "v/110", "v/é", "/n", 7, cursor));
+      Result.Documents page =
+          getPage(
+              call(
+                  isOnSnapshot
+                      ? new Request.ReadSnapshot(snapshot, scan, 0)
+                      : new Request.OneShot(null, scan)));
+      assertThat(page.documents()).hasSizeBetween(1, 7);
+      documents.addAll(page.documents());
+      cursor = page.cursor();
+    } while (cursor != null);
+
+    assertThat(documents).map(Result.ScannedDocument::key).isEqualTo(keys.subList(10, 100));
+    assertThat(documents).map(Result.ScannedDocument::json).startsWith(null, "1");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
+  void scanSeesOwnWritesAndDelaysOnlyInsertsIntoItsRange(StoreKind kind) {
+    startCluster(kind);
+    commit(put("v/1", "1"), put("v/2", "2"));
+    String handle =
+        beginWith(ID, put("v/3", "3"), new Operation.DocumentDelete(COLLECTION, "v/1"), scan("v/"));
+
+    CompletableFuture<Reply> phantom = submit(createId(), put("v/4", "4"));
+    commit(put("w/1", "1"));
+
+    assertThat(phantom).isNotDone();
+    assertThat(getPage(call(createCommit(handle, scan("v/")))).documents())
+        .map(Result.ScannedDocument::key)
+        .containsExactly("v/2", "v/3");
+    assertThat(waitFor(phantom).isCommitted()).isTrue();
+  }
+
+  /** The successor's participant knows nothing of the range lock (R8). */
+  @ParameterizedTest
+  @CsvSource({"w/1, false, true", "v/1, false, false", "v/1, true, false"})
+  void staleParticipantConfirmsNoRangeThatGainedAKey(
+      String key, boolean isDeletedAgain, boolean isConfirmed) {
+    startCluster(StoreKind.DOCUMENTS_AT_COORDINATOR);
+    Host staleHost = getLeader(COORDINATOR);
+    Interceptor confirms =
+        network.hold(
+            matchRequests(ParticipantRequest.Confirm.class, first.shard())
+                .or(matchRequests(ParticipantRequest.Confirm.class, second.shard()))
+                .and(matchSender(staleHost)));
+    CompletableFuture<Reply> reply =
+        staleHost.node().transactions().submit(createOneShot(null, LONG_TIMEOUT_MS, scan("v/")));
+    waitUntilCaptured(confirms);
+    network.drop(matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchReceiver(staleHost)));
+    pauseLeader(COORDINATOR);
+    commit(put(key, "1"));
+    if (isDeletedAgain) {
+      commit(new Operation.DocumentDelete(COLLECTION, key));
+    }
+
+    staleHost.machine().resume();
+    confirms.release();
+    world.runFor(50);
+
+    assertThat(world.getCounter("twofold.document.version.conflicts") == 0).isEqualTo(isConfirmed);
+    if (isConfirmed) {
+      assertThat(getPage(waitFor(reply)).documents()).isEmpty();
+    }
+  }
+
+  private static Operation put(String key, String json) {
+    return new Operation.DocumentPut(COLLECTION, key, json);
+  }
+
+  private static Operation scan(String prefix) {
+    return new Operation.DocumentScan(COLLECTION, prefix, "", "", "", 0, null);
+  }
+
+  private static Result.Documents getPage(Reply reply) {
+    assertThat(reply.error()).isNull();
+    return (Result.Documents) reply.results().getLast();
+  }
+}

@@ -1,0 +1,165 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static io.twofold.simulator.scripted.Messages.matchResponses;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.runtime.Cancellable;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What a snapshot shows, and when it ends. */
+final class SnapshotTest extends ScriptedCluster {
+  @ParameterizedTest
+  @EnumSource
+  void showsAcknowledgedCommitsThatAreUnappliedAndWaitsForNoLock(StoreKind kind) {
+    startCluster(kind);
+    Tally inserted = findAbsentTally(first.shard());
+    Tally deleted = createTally(first.shard());
+    Interceptor commits =
+        network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
+    commit(first.increment(), inserted.insert(), deleted.delete());
+    String undecided = beginWith(ID, second.increment());
+
+    String snapshot = openSnapshot(0);
+
+    assertThat(readCounts(snapshot, first, inserted, deleted, second))
+        .containsExactly(1L, 0L, -1L, 0L);
+    commits.release();
+    assertThat(call(createCommit(undecided, first.increment())).isCommitted()).isTrue();
+    assertThat(readCounts(snapshot, first, second)).containsExactly(1L, 0L);
+    assertThat(readCounts(openSnapshot(0), first, second)).containsExactly(2L, 1L);
+  }
+
+  /** Otherwise the snapshot would show the overwrite without the reader that precedes it. */
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void readWhoseConfirmWasSentBeforeACutIsConfirmedAgain(StoreKind kind) {
+    startCluster(kind);
+    Interceptor confirmation =
+        network.hold(matchResponses(ParticipantResponse.Confirmed.class, first.shard()));
+    CompletableFuture<Reply> reader = submit(ID, first.read(), second.increment());
+    waitUntilCaptured(confirmation);
+    Cancellable resends =
+        network.drop(matchRequests(ParticipantRequest.Confirm.class, first.shard()));
+    pauseLeader(first.shard());
+    commit(first.increment());
+    assertThat(readCounts(openSnapshot(0), first, second)).containsExactly(1L, 0L);
+
+    confirmation.release();
+    resends.cancel();
+
+    assertThat(Tally.parseCount(waitFor(reader).results().getFirst())).isEqualTo(1);
+  }
+
+  @Test
+  void readOfOneShardRenewsTheLeaseOfAll() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(1_000);
+    for (int count = 0; count < 4; count++) {
+      world.runFor(990);
+      assertThat(readCounts(snapshot, first)).containsExactly(0L);
+    }
+    assertThat(readCounts(snapshot, second)).containsExactly(0L);
+
+    world.runFor(1_500);
+
+    assertLost(snapshot);
+  }
+
+  @Test
+  void concurrentRequestsShareACutAndCloseItOneByOne() {
+    startCluster(StoreKind.ROWS);
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(new Request.OpenSnapshot(0))).limit(100).toList();
+    List<String> snapshots = replies.stream().map(reply -> waitFor(reply).handle()).toList();
+
+    call(new Request.CloseSnapshot(snapshots.get(98)));
+
+    assertThat(snapshots).doesNotContainNull();
+    assertLost(snapshots.get(98));
+    assertThat(readCounts(snapshots.get(99), first)).containsExactly(0L);
+  }
+
+  @Test
+  void isLostWithTheNodeOfAView() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    Host host = pauseLeader(first.shard());
+    assertLost(snapshot);
+    host.machine().restart(CrashMode.PROCESS_KILL);
+    assertLost(snapshot);
+  }
+
+  @Test
+  void memoryLimitRefusesSnapshotsAndWriteLimitEndsThem() {
+    startCluster(StoreKind.ROWS, "snapshot_memory=1B", "snapshot_write_limit=4KiB");
+    String snapshot = openSnapshot(0);
+    assertThat(call(new Request.OpenSnapshot(0)).error().message()).contains("snapshot_memory");
+
+    commit(
+        Stream.generate(() -> findAbsentTally(first.shard()).insert())
+            .limit(1_000)
+            .toArray(Operation[]::new));
+    world.runFor(1_500);
+
+    assertLost(snapshot);
+    call(new Request.CloseSnapshot(snapshot));
+    assertThat(readCounts(openSnapshot(0), first)).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void keepsWhatIsDroppedLaterAndRefusesWrites(StoreKind kind) {
+    startCluster(kind);
+    String snapshot = openSnapshot(0);
+    cluster.changeSchema(new SchemaChange.DropTable(StoreKind.TABLE));
+    cluster.changeSchema(new SchemaChange.DropCollection(StoreKind.COLLECTION));
+    world.runFor(5_000);
+
+    assertThat(readCounts(snapshot, first)).containsExactly(0L);
+    assertThat(read(snapshot, first.increment()).status()).isEqualTo(Status.INVALID);
+    assertThat(read(snapshot, first.readForUpdate()).status()).isEqualTo(Status.INVALID);
+    for (int length = 0; length < snapshot.length(); length++) {
+      assertThat(read(snapshot.substring(0, length), first.read()).status())
+          .isEqualTo(Status.INVALID);
+    }
+  }
+
+  private String openSnapshot(int leaseMs) {
+    Reply reply = call(new Request.OpenSnapshot(leaseMs));
+    assertThat(reply.error()).isNull();
+    return reply.handle();
+  }
+
+  private Reply read(String snapshot, Operation... operations) {
+    return call(new Request.ReadSnapshot(snapshot, List.of(operations), 0));
+  }
+
+  private List<Long> readCounts(String snapshot, Tally... tallies) {
+    Reply reply = read(snapshot, Stream.of(tallies).map(Tally::read).toArray(Operation[]::new));
+    assertThat(reply.error()).isNull();
+    return reply.results().stream().map(Tally::parseCount).toList();
+  }
+
+  private void assertLost(String snapshot) {
+    Reply reply = read(snapshot, first.read());
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.SNAPSHOT_LOST);
+  }
+}

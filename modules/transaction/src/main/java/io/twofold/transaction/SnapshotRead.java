@@ -1,0 +1,29 @@
+package io.twofold.transaction;
+
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ShardView;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A command that only reads, as a query of a snapshot and a pure function of the answer. */
+public record SnapshotRead(ShardView.Query query, Evaluator evaluator) {
+  /** Computes a command's result on any thread. */
+  public interface Evaluator {
+    /**
+     * Returns what a participant would, or throws an ABORTED {@link TwofoldException}.
+     *
+     * @param entries committed rows in their stored encoding, or documents as JSON text
+     * @param resumeKey where the query's next page starts, or null if its range is exhausted
+     */
+    byte[] evaluate(List<ReplicatedStore.Entry> entries, byte @Nullable [] resumeKey);
+  }
+
+  /** Creates the read of one value, which is null if it is absent. */
+  public static SnapshotRead ofKey(byte[] key, Function<byte @Nullable [], byte[]> evaluator) {
+    return new SnapshotRead(
+        ShardView.Query.ofKey(key),
+        (entries, _) -> evaluator.apply(entries.isEmpty() ? null : entries.getFirst().value()));
+  }
+}

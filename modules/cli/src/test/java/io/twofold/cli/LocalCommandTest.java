@@ -1,5 +1,6 @@
 package io.twofold.cli;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -140,6 +141,17 @@ class LocalCommandTest {
         directory.resolve(LocalCluster.CONFIG_FILE_NAME), TestClusters.createCombinedConfig());
 
     assertThat(run("local start").errors).contains("data is missing");
+  }
+
+  @Test
+  void startReportsALostShard() throws IOException {
+    runSuccessfully(
+        "local start --base-port " + Ports.findRandomFreeRange() + " " + ONE_NODE_OF_EACH_ROLE);
+    LocalCluster cluster = LocalCluster.open(directory);
+    cluster.killAll();
+    Files.move(cluster.getDataDirectory("row-node-0"), directory.resolve("unmounted"));
+
+    assertThat(run("local start").errors).contains("the shard is lost");
   }
 
   @Test

@@ -37,6 +37,7 @@ import java.util.function.BooleanSupplier;
 public final class LocalCluster implements NodeProcesses {
   public static final String CONFIG_FILE_NAME = "cluster.yaml";
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration DIAGNOSIS_INTERVAL = Duration.ofSeconds(4);
 
   private final Path configFile;
   private final ClusterConfig config;
@@ -193,7 +194,7 @@ public final class LocalCluster implements NodeProcesses {
     awaitReady();
   }
 
-  /** Waits until every node sees a leader for every shard, or throws if a node exits. */
+  /** Waits until every node sees a leader for every shard, or throws if a node exits or an operator must act. */
   public void awaitReady() {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       List<LocalNode> nodes = listNodes();
@@ -202,10 +203,17 @@ public final class LocalCluster implements NodeProcesses {
             nodes.forEach(LocalCluster::requireRunning);
             return nodes.stream().allMatch(node -> isHealthy(http, node.config()));
           };
-      if (!Waiting.waitUntil(START_TIMEOUT, isReady)) {
-        throw new CommandException(
-            "some shards do not serve after %d s; see `twofold status` and the logs in %s"
-                .formatted(START_TIMEOUT.toSeconds(), configFile.resolveSibling("logs")));
+      StartDiagnosis diagnosis = new StartDiagnosis(listGrpcAddresses().getFirst());
+      long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
+      while (!Waiting.waitUntil(DIAGNOSIS_INTERVAL, isReady)) {
+        Optional<String> warning = diagnosis.findPermanentWarning();
+        if (warning.isPresent() || System.nanoTime() - deadlineNanos > 0) {
+          throw new CommandException(
+              "%s; see `twofold status` and the logs in %s"
+                  .formatted(
+                      warning.orElse("some shards do not serve after " + START_TIMEOUT.toSeconds() + " s"),
+                      configFile.resolveSibling("logs")));
+        }
       }
     }
   }

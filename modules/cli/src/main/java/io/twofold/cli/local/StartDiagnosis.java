@@ -1,0 +1,52 @@
+package io.twofold.cli.local;
+
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/** Finds what keeps a starting cluster from serving until an operator acts. */
+final class StartDiagnosis {
+  /** An empty directory is refused too, but only until it has taken the cluster's founding id. */
+  private static final Pattern PERMANENT_WARNING =
+      Pattern.compile("shard is lost|checkpoint is lost|`twofold cluster found`|: refused (?!.*founding id is none there)");
+
+  private final String grpcAddress;
+  private List<String> previousWarnings = List.of();
+
+  /** {@code grpcAddress} is the first node's, which alone knows whether a founding is requested. */
+  StartDiagnosis(String grpcAddress) {
+    this.grpcAddress = grpcAddress;
+  }
+
+  /** Returns such a warning if the previous call saw it too. */
+  Optional<String> findPermanentWarning() {
+    List<String> warnings = fetchWarnings();
+    Optional<String> found =
+        warnings.stream()
+            .filter(PERMANENT_WARNING.asPredicate())
+            .filter(previousWarnings::contains)
+            .findFirst();
+    previousWarnings = warnings;
+    return found;
+  }
+
+  private List<String> fetchWarnings() {
+    ClusterStatus status;
+    try (TwofoldClient client = TwofoldClient.connect(List.of(grpcAddress))) {
+      status = client.await(client.getStatus());
+    } catch (TwofoldException _) {
+      return List.of();
+    }
+    List<String> warnings = new ArrayList<>();
+    // A node that is still starting may resolve any warning.
+    if (status.nodes().stream().allMatch(node -> node.version() != null)) {
+      status.nodes().forEach(node -> node.warnings().forEach(text -> warnings.add(node.name() + ": " + text)));
+      status.shards().forEach(shard -> shard.warnings().forEach(text -> warnings.add(shard.shard() + ": " + text)));
+    }
+    return warnings;
+  }
+}

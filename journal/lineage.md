@@ -44,7 +44,15 @@ value of a majority of the members, and expires nothing until it has one.
 An empty node with too many coordinator shards in its file was refused by every peer, yet answered a valid handle with INVALID, because it checked
 the handle against its own shard count (seed 150 of the first 200). It now answers UNKNOWN until it has heard from its cluster.
 
-## Not covered
+## Directories of 0.1.0
 
-A directory of 0.1.0 holds no cluster id. It is checked by its shard counts and its peers' addresses, and is refused once the upgrade is
-complete. During the upgrade, one from an earlier cluster with the same addresses and shard counts would be accepted.
+They hold no cluster id. One is checked by its shard counts and its peers' addresses, and is refused once the upgrade is complete. That left
+a directory from an earlier cluster with the same addresses and shard counts, during the upgrade.
+
+| Option | Verdict |
+|---|---|
+| Compare the catalogs in the handshake | An earlier cluster of the same application has the same catalog. |
+| Refuse to start if the host's witness names another run of 0.1.0 | It also refuses a whole cluster that was put back from a cold copy, which is valid data. |
+| Record that fact in the lineage | Chosen. Such directories match only each other, like those of one restore. |
+
+Not covered: after a reboot there is no witness, and such a directory is accepted.

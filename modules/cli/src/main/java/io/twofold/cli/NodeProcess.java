@@ -1,5 +1,7 @@
 package io.twofold.cli;
 
+import io.twofold.topology.LineageFile;
+import io.twofold.raft.log.SharedLog;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
@@ -66,6 +68,9 @@ record NodeProcess(
                 config.settings(),
                 security.certificate()));
     syncExistingData(dataDirectory);
+    if (SharedLog.isSupersededLegacyLog(runtime)) {
+      new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id()).recordSupersededLegacy();
+    }
     RocksStorageEngine engine =
         RocksStorageEngine.open(
             RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());

@@ -47,6 +47,17 @@ public final class LineageFile {
     }
   }
 
+  /**
+   * Marks a directory of release 0.1.0 as not the one that its host last ran. It is an old copy or
+   * another cluster's, so it matches only directories with the same mark.
+   */
+  public void recordSupersededLegacy() throws IOException {
+    Lineage lineage = open(MetadataFile.load(disk));
+    if (lineage.foundingId().equals(Lineage.LEGACY)) {
+      write(lineage.withBackup("an outdated or foreign directory of 0.1.0"));
+    }
+  }
+
   /** Returns whether the directory belongs to a founded cluster. */
   public boolean isFounded() throws IOException {
     return read().isFounded();

@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
@@ -21,12 +22,17 @@ final class MetadataFile {
   private boolean isFailing;
 
   MetadataFile(NodeRuntime runtime) {
-    this.file = new ChecksummedFile(runtime.disk(), "metadata", "current");
+    this.file = locateFile(runtime.disk());
     this.worker = runtime.createWorker("metadata", 1);
   }
 
+  private static ChecksummedFile locateFile(Disk disk) {
+    return new ChecksummedFile(disk, "metadata", "current");
+  }
+
   /** Returns the stored copy, or null if it is absent or damaged and must come from a peer. */
-  @Nullable ClusterMetadata load() throws IOException {
+  static @Nullable ClusterMetadata load(Disk disk) throws IOException {
+    ChecksummedFile file = locateFile(disk);
     ByteReader contents = file.read();
     if (contents == null && file.exists()) {
       logger.warn("{} fails its checksum; fetching the metadata from a peer", file.getPath());

@@ -112,7 +112,7 @@ public final class Topology {
     file = new MetadataFile(runtime);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
     this.sharedSettings = sharedSettings;
-    ClusterMetadata storedMetadata = file.load();
+    ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
     identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
     metadata =
         Objects.requireNonNullElseGet(storedMetadata, () -> ClusterMetadata.createInitial(config));

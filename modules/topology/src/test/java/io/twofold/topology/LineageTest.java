@@ -49,6 +49,22 @@ class LineageTest {
   }
 
   @Test
+  void supersededLegacyDirectoryMatchesOnlyOtherSupersededOnes() throws IOException {
+    openLegacyDirectoryOf(CONFIG);
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      new LineageFile(disk, CONFIG, NO_SETTINGS, 0).recordSupersededLegacy();
+    }
+
+    Lineage superseded = openLegacyDirectoryOf(CONFIG);
+
+    assertThat(superseded.toIdentity(Map.of()).matches(LEGACY.toIdentity(Map.of()))).isFalse();
+    assertThat(superseded.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
+    Lineage upgrading = superseded.withFounding("id", 1);
+    assertThat(superseded.findAdoptable(upgrading.toIdentity(Map.of()))).contains(upgrading);
+    assertThat(LEGACY.findAdoptable(upgrading.toIdentity(Map.of()))).isEmpty();
+  }
+
+  @Test
   void directoryOfALaterClusterVersionIsRefused() throws IOException {
     try (SystemDisk disk = new SystemDisk(directory)) {
       LineageFile file = new LineageFile(disk, CONFIG, NO_SETTINGS, 0);

@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
@@ -18,12 +19,27 @@ final class LogIdentity {
 
   private static final int CHECKED_SIZE = 16;
 
+  private record Contents(int formatVersion, long logId) {}
+
   private LogIdentity() {}
+
+  /** Returns the id of the existing log if only release 0.1.0 has opened it. */
+  static OptionalLong findLegacyId(Disk disk, int nodeId) throws IOException {
+    if (!disk.list(Segment.DIRECTORY).contains(FILE_NAME)) {
+      return OptionalLong.empty();
+    }
+    Contents stored = load(disk, nodeId);
+    return stored.formatVersion == 1 ? OptionalLong.of(stored.logId) : OptionalLong.empty();
+  }
 
   /** Returns the id of the existing log, or creates the file with {@code newLogId}. */
   static long loadOrCreate(Disk disk, int nodeId, long newLogId) throws IOException {
     if (disk.list(Segment.DIRECTORY).contains(FILE_NAME)) {
-      return load(disk, nodeId);
+      Contents stored = load(disk, nodeId);
+      if (stored.formatVersion < FORMAT_VERSION) {
+        store(disk, nodeId, stored.logId);
+      }
+      return stored.logId;
     }
     if (!Segment.listSequences(disk).isEmpty()) {
       throw new LogDamagedException(PATH + " is missing");
@@ -44,7 +60,7 @@ final class LogIdentity {
     disk.syncDirectory(Segment.DIRECTORY);
   }
 
-  private static long load(Disk disk, int nodeId) throws IOException {
+  private static Contents load(Disk disk, int nodeId) throws IOException {
     byte[] bytes = new byte[CHECKED_SIZE + Integer.BYTES];
     try (DiskFile file = disk.open(PATH)) {
       file.read(0, ByteBuffer.wrap(bytes));
@@ -63,9 +79,6 @@ final class LogIdentity {
     if (storedNodeId != nodeId) {
       throw new IOException("the log belongs to node " + storedNodeId + ", not to node " + nodeId);
     }
-    if (formatVersion < FORMAT_VERSION) {
-      store(disk, nodeId, logId);
-    }
-    return logId;
+    return new Contents(formatVersion, logId);
   }
 }

@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.NodeRuntime;
@@ -70,6 +71,29 @@ final class LogRecovery {
       throw e;
     }
     return recovery.finish(runtime.witness());
+  }
+
+  /** Implements {@link SharedLog#isSupersededLegacyLog}. */
+  static boolean isSupersededLegacyLog(NodeRuntime runtime) throws IOException {
+    OptionalLong runId = SyncedState.findLegacyRunId(runtime.witness());
+    OptionalLong logId = LogIdentity.findLegacyId(runtime.disk(), runtime.nodeId());
+    List<Long> sequences = Segment.listSequences(runtime.disk());
+    if (runId.isEmpty() || logId.isEmpty() || sequences.isEmpty()) {
+      return false;
+    }
+    LogRecovery recovery = new LogRecovery(logId.getAsLong());
+    List<Segment> segments = new ArrayList<>();
+    try {
+      for (long sequence : sequences) {
+        segments.add(Segment.open(runtime.disk(), sequence));
+      }
+      recovery.replaySegments(segments);
+    } finally {
+      for (Segment segment : segments) {
+        segment.file().close();
+      }
+    }
+    return recovery.lastRunId != runId.getAsLong();
   }
 
   private void replaySegments(List<Segment> segments) throws IOException {

@@ -57,6 +57,14 @@ public final class SharedLog implements AutoCloseable {
   }
 
   /**
+   * Returns whether the data directory has a log of release 0.1.0, and that release last ran on this
+   * host with another one. Blocks, and writes nothing.
+   */
+  public static boolean isSupersededLegacyLog(NodeRuntime runtime) throws IOException {
+    return LogRecovery.isSupersededLegacyLog(runtime);
+  }
+
+  /**
    * Returns a group's log, creating it if it is absent. A group stays on its first loop. Opening it
    * again revokes its releases, as a restart does, because its checkpoint may be gone.
    */

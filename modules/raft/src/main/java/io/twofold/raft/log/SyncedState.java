@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
@@ -13,7 +14,16 @@ import io.twofold.runtime.Witness;
  * lower number.
  */
 record SyncedState(long runId, long frameNumber, long oldestSequence) implements Message {
-  private static final int FORMAT_VERSION = 1;
+  /** Differs from version 1 only in showing that release 0.1.0 did not write it. */
+  private static final int FORMAT_VERSION = 2;
+
+  /** Returns the id of the host's last run of this node, if that was one of release 0.1.0. */
+  static OptionalLong findLegacyRunId(Witness witness) {
+    byte[] value = witness.read();
+    return value == null || value[0] != 1
+        ? OptionalLong.empty()
+        : OptionalLong.of(new ByteReader(value, 1, Long.BYTES).readLong());
+  }
 
   /** Returns whether a log in this state holds everything that {@code witness} saw synced. */
   boolean isProvenBy(Witness witness) {
@@ -22,7 +32,7 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
       return false;
     }
     ByteReader reader = new ByteReader(value);
-    return reader.readByte() == FORMAT_VERSION
+    return reader.readByte() <= FORMAT_VERSION
         && runId == reader.readLong()
         && frameNumber >= reader.readLong()
         && oldestSequence <= reader.readLong();

@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import io.twofold.runtime.NodeRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,7 +82,7 @@ class LogDamageTest {
 
   @Test
   void raisesTheFormatVersionOfAnOlderLog() throws IOException {
-    writeIdentity(1);
+    writeIdentity(1, LOG_ID);
 
     assertThat(LogIdentity.loadOrCreate(node.disk(), node.id(), 0)).isEqualTo(LOG_ID);
 
@@ -92,8 +93,26 @@ class LogDamageTest {
   }
 
   @Test
+  void legacyLogIsSupersededOnlyByAnotherLegacyRun() throws IOException {
+    fixture.appendAndSync(1, 1, PAYLOAD_SIZE);
+    NodeRuntime runtime = node.runtime();
+    writeIdentity(1, LogIdentity.loadOrCreate(node.disk(), node.id(), 0));
+    byte[] witness = runtime.witness().read().clone();
+
+    witness[0] = 1;
+    runtime.witness().write(witness.clone());
+    assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("the same run").isFalse();
+    witness[1]++;
+    runtime.witness().write(witness.clone());
+    assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("another run of 0.1.0").isTrue();
+    witness[0] = 2;
+    runtime.witness().write(witness.clone());
+    assertThat(SharedLog.isSupersededLegacyLog(runtime)).as("a run of a later release").isFalse();
+  }
+
+  @Test
   void refusesAnUnknownFormatVersion() throws IOException {
-    writeIdentity(99);
+    writeIdentity(99, LOG_ID);
     assertThatThrownBy(() -> LogIdentity.loadOrCreate(node.disk(), node.id(), 0))
         .hasMessageContaining("format version 99");
   }
@@ -104,9 +123,9 @@ class LogDamageTest {
         .hasMessage("the log belongs to node 1, not to node 2");
   }
 
-  private void writeIdentity(int formatVersion) throws IOException {
+  private void writeIdentity(int formatVersion, long logId) throws IOException {
     ByteWriter identity =
-        new ByteWriter().writeInt(formatVersion).writeInt(node.id()).writeLong(LOG_ID);
+        new ByteWriter().writeInt(formatVersion).writeInt(node.id()).writeLong(logId);
     identity.writeInt(Checksums.computeCrc(identity.array(), 0, identity.size()));
     node.disk().open("log/identity").write(0, ByteBuffer.wrap(identity.toByteArray()));
   }

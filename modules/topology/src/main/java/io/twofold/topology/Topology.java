@@ -44,8 +44,6 @@ public final class Topology {
     boolean hasMetadataReplica();
   }
 
-  private static final Logger logger = LoggerFactory.getLogger(Topology.class);
-  private static final int STORE_RETRY_DELAY_MS = 500;
   private static final int HEARTBEAT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS;
   private static final int METADATA_REQUEST_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 1;
   private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
@@ -60,7 +58,7 @@ public final class Topology {
   private final ClusterConfig config;
   private final EventLoop loop;
   private final LeaderDirectory directory;
-  private final MetadataFile file;
+  private final MetadataCopy copy;
   private final MetadataClient client;
   private final Set<Heartbeat.Leadership> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
@@ -68,7 +66,7 @@ public final class Topology {
   private final DatabaseReports databaseReports;
   private final DatabaseReachability databaseReachability = new DatabaseReachability();
   private final LinkMonitor links;
-  private final Rebalancer rebalancer;
+  private final MetadataMaintenance maintenance;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
   private final SharedSettings sharedSettings;
@@ -76,15 +74,12 @@ public final class Topology {
   private final Administration administration;
   private @Nullable Listener listener;
   private long incarnation;
-  private long storedMetadataVersion;
 
-  private boolean isMaintainingMetadata;
   private boolean isStopping;
   private boolean isWarmingUp;
   private boolean hasRequestedMetadata;
   private boolean isHeartbeatQueued;
 
-  private volatile ClusterMetadata metadata;
   private volatile boolean isMetadataCurrent;
   private volatile boolean isShortOfSpace;
   private volatile List<String> credentialWarnings = List.of();
@@ -102,21 +97,18 @@ public final class Topology {
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
     links = new LinkMonitor(loop, LINK_REPORT_ADDRESS);
-    rebalancer =
-        new Rebalancer(
-            peers,
-            shard -> directory.getLiveLeaderNodeId(shard) != ShardRouter.NO_LEADER,
-            config.settings());
     vouchChannel = new VouchChannel(loop, peers, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
     survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
-    file = new MetadataFile(runtime);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
     this.sharedSettings = sharedSettings;
     ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
     identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
-    metadata =
-        Objects.requireNonNullElseGet(storedMetadata, () -> ClusterMetadata.createInitial(config));
-    storedMetadataVersion = metadata.version();
+    copy =
+        new MetadataCopy(
+            runtime,
+            Objects.requireNonNullElseGet(storedMetadata, () -> ClusterMetadata.createInitial(config)),
+            this::notifyListener);
+    maintenance = new MetadataMaintenance(loop, config, peers, directory, client, identity);
     administration = new Administration(loop, this, peers, vouchChannel, sharedSettings);
   }
 
@@ -127,7 +119,7 @@ public final class Topology {
           this.listener = listener;
           incarnation = loop.random().nextLong();
           vouchChannel.listen(incarnation, listener::onDiskVouchedFor);
-          survey.listen(() -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), metadata));
+          survey.listen(() -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), getMetadata()));
           config.nodes().forEach(this::setAddress);
           loop.register(
               HEARTBEAT_ADDRESS,
@@ -135,7 +127,7 @@ public final class Topology {
                   (senderNodeId, reader) -> onHeartbeat(senderNodeId, Heartbeat.decode(reader))));
           loop.register(
               METADATA_REQUEST_ADDRESS,
-              (senderNodeId, _) -> loop.send(senderNodeId, METADATA_COPY_ADDRESS, metadata));
+              (senderNodeId, _) -> loop.send(senderNodeId, METADATA_COPY_ADDRESS, getMetadata()));
           loop.register(
               METADATA_COPY_ADDRESS, (_, reader) -> adoptIfNewer(ClusterMetadata.decode(reader)));
           loop.scheduleRepeating(Heartbeat.INTERVAL_MS, this::onHeartbeatInterval);
@@ -155,12 +147,12 @@ public final class Topology {
 
   /** Returns the newest metadata that this node has seen, which may be stale. */
   public ClusterMetadata getMetadata() {
-    return metadata;
+    return copy.getMetadata();
   }
 
   /** Returns whether a restart would begin with {@link #getMetadata}. Called on the first loop. */
   public boolean isMetadataStored() {
-    return storedMetadataVersion == metadata.version();
+    return copy.isStored();
   }
 
   /** Returns whether a new replica of the metadata shard is safe. Called on the first loop. */
@@ -172,9 +164,9 @@ public final class Topology {
   /** Returns whether {@code shard} had never served when this node started (R21). */
   public boolean mayBeNew(ShardId shard) {
     return shard.equals(ShardId.METADATA)
-        ? metadata.version() == 0
+        ? getMetadata().version() == 0
             && identity.getLineage().clusterVersion() == ProductVersions.NO_CLUSTER
-        : isMetadataCurrent && !metadata.state().createdShards().contains(shard);
+        : isMetadataCurrent && !getMetadata().state().createdShards().contains(shard);
   }
 
   /** Returns whether the founding and the creation of {@code shard} are recorded. */
@@ -182,7 +174,7 @@ public final class Topology {
     Lineage lineage = identity.getLineage();
     return lineage.hasFoundingId()
         && lineage.clusterVersion() != ProductVersions.NO_CLUSTER
-        && metadata.state().createdShards().contains(shard);
+        && getMetadata().state().createdShards().contains(shard);
   }
 
   /** Returns the cluster's founding id, which is final before any shard with user data serves. */
@@ -221,7 +213,7 @@ public final class Topology {
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
   public long getClusterTimeMs() {
-    return peers.computeMedianWallClockMs(metadata.listCurrentMemberIds());
+    return peers.computeMedianWallClockMs(getMetadata().listCurrentMemberIds());
   }
 
   public boolean isReachable(int nodeId) {
@@ -304,19 +296,19 @@ public final class Topology {
   }
 
   private StatusBuilder createStatusBuilder() {
-    return new StatusBuilder(metadata, peers, directory, identity);
+    return new StatusBuilder(getMetadata(), peers, directory, identity);
   }
 
   private List<String> listNodeWarnings() {
     List<String> warnings = new ArrayList<>(credentialWarnings);
-    if (metadata.state().hasFoundingId()) {
-      warnings.addAll(sharedSettings.listContradictions(config.settings(), metadata.state()));
+    if (getMetadata().state().hasFoundingId()) {
+      warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
     }
     return warnings;
   }
 
   private @Nullable String findSurveyStallReason() {
-    return survey.getStallReason(metadata, mayBeNew(ShardId.METADATA));
+    return survey.getStallReason(getMetadata(), mayBeNew(ShardId.METADATA));
   }
 
   /** Reads the metadata shard until that succeeds. No later version can predate this start. */
@@ -340,24 +332,11 @@ public final class Topology {
     if (isMetadataCurrent || replicas.hasMetadataReplica() || !identity.getLineage().isFounded()) {
       return;
     }
-    if (metadata.getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
-      survey.sendRound(metadata, this::adoptIfNewer);
+    if (getMetadata().getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
+      survey.sendRound(getMetadata(), this::adoptIfNewer);
       setWarning(ShardId.METADATA, findSurveyStallReason());
-      replicas.onMetadata(metadata, false);
+      replicas.onMetadata(getMetadata(), false);
     }
-  }
-
-  private void maintainMetadataIfLeader() {
-    boolean leads = directory.getLiveLeaderNodeId(ShardId.METADATA) == runtime.nodeId();
-    if (leads && !isMaintainingMetadata && !takeMaintenanceStep(metadata).equals(metadata)) {
-      isMaintainingMetadata = true;
-      updateMetadata(this::takeMaintenanceStep)
-          .whenCompleteAsync((_, _) -> isMaintainingMetadata = false, loop);
-    }
-  }
-
-  private ClusterMetadata takeMaintenanceStep(ClusterMetadata current) {
-    return rebalancer.takeStep(current.withState(identity.computeNextState(current)));
   }
 
   private void onHeartbeatInterval() {
@@ -370,8 +349,8 @@ public final class Topology {
         databaseReports.listReports(),
         () -> peers.listHeartbeatsExcept(runtime.nodeId()));
     queueHeartbeat();
-    identity.advanceLineage(metadata.state());
-    maintainMetadataIfLeader();
+    identity.advanceLineage(getMetadata().state());
+    maintenance.updateIfLeader(getMetadata());
     surveyIfReplicaIsMissing();
   }
 
@@ -388,14 +367,14 @@ public final class Topology {
         new Heartbeat(
             incarnation,
             loop.wallClockMs(),
-            metadata.version(),
+            getMetadata().version(),
             isStopping || isUnfitToLead(),
             isWarmingUp,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()),
             listNodeWarnings(),
             databaseReports.listReports());
-    for (Member member : metadata.members()) {
+    for (Member member : getMetadata().members()) {
       // A removed node that still runs must learn that it was removed.
       boolean listening = member.state() != NodeState.REMOVED || peers.isReachable(member.id());
       if (listening && member.id() != runtime.nodeId()) {
@@ -410,39 +389,20 @@ public final class Topology {
     for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
       directory.onAnnouncement(leadership.shard(), senderNodeId, leadership.term());
     }
-    if (heartbeat.metadataVersion() > metadata.version() && !hasRequestedMetadata) {
+    if (heartbeat.metadataVersion() > getMetadata().version() && !hasRequestedMetadata) {
       hasRequestedMetadata = true;
       loop.send(senderNodeId, METADATA_REQUEST_ADDRESS, _ -> {});
     }
   }
 
   private void adoptIfNewer(ClusterMetadata candidate) {
-    if (candidate.version() > metadata.version()) {
-      logStateChanges(candidate);
+    if (candidate.version() > getMetadata().version()) {
       administration.beforeAdopting(candidate);
-      metadata = candidate;
       hasRequestedMetadata = false;
       identity.advanceLineage(candidate.state());
-      storeMetadata(candidate);
+      copy.adoptMetadata(candidate);
       publishMetadata();
     }
-  }
-
-  /** Stores a version, and repeats that after a failure until a newer version supersedes it. */
-  private void storeMetadata(ClusterMetadata unstored) {
-    if (unstored.version() == metadata.version()) {
-      file.saveInBackground(
-          unstored,
-          () -> loop.execute(() -> onMetadataStored(unstored)),
-          () ->
-              loop.execute(
-                  () -> loop.schedule(STORE_RETRY_DELAY_MS, () -> storeMetadata(unstored))));
-    }
-  }
-
-  private void onMetadataStored(ClusterMetadata stored) {
-    storedMetadataVersion = stored.version();
-    requireNonNull(listener).onMetadata(metadata, isMetadataCurrent);
   }
 
   private void publishMetadata() {
@@ -450,17 +410,17 @@ public final class Topology {
       // The survey's warning is outdated. A replica reports its own.
       setWarning(ShardId.METADATA, null);
     }
-    for (Member member : metadata.members()) {
+    for (Member member : getMetadata().members()) {
       setAddress(member.node());
       peers.addNode(member.id());
     }
     links.setMembers(
-        metadata.members().stream()
+        getMetadata().members().stream()
             .filter(member -> member.state() != NodeState.REMOVED)
             .map(Member::node)
             .toList());
-    runtime.setRevokedCertificates(metadata.listRemovedNodeNames());
-    requireNonNull(listener).onMetadata(metadata, isMetadataCurrent);
+    runtime.setRevokedCertificates(getMetadata().listRemovedNodeNames());
+    notifyListener();
     queueHeartbeat();
   }
 
@@ -468,15 +428,7 @@ public final class Topology {
     runtime.setPeerAddress(node.id(), node.host(), node.peerPort());
   }
 
-  private void logStateChanges(ClusterMetadata next) {
-    for (Member member : next.members()) {
-      if (!metadata.members().contains(member)) {
-        logger.info(
-            "node {} (id {}) is now {}",
-            member.node().name(),
-            member.id(),
-            member.state().getLabel());
-      }
-    }
+  private void notifyListener() {
+    requireNonNull(listener).onMetadata(getMetadata(), isMetadataCurrent);
   }
 }

@@ -31,10 +31,14 @@ public final class SystemDisk implements Disk, AutoCloseable {
   private final FileStore fileStore;
   private final FileChannel lockFile;
 
+  /** Differs from {@link #fileStore} if the log has a volume of its own. */
+  private volatile FileStore logFileStore;
+
   public SystemDisk(Path directory) throws IOException {
     root = directory.toAbsolutePath();
     createDirectories(root);
     fileStore = Files.getFileStore(root);
+    logFileStore = fileStore;
     lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
   }
 
@@ -63,10 +67,12 @@ public final class SystemDisk implements Disk, AutoCloseable {
 
   @Override
   public DiskFile openLog(String path) throws IOException {
-    return DIRECT_FILE_SYSTEMS.contains(fileStore.type())
-            && fileStore.getBlockSize() == DirectFile.BLOCK_BYTES
-        ? new DirectFile(open(path), root.resolve(path))
-        : open(path);
+    DiskFile file = open(path);
+    FileStore store = Files.getFileStore(root.resolve(path));
+    logFileStore = store;
+    return DIRECT_FILE_SYSTEMS.contains(store.type()) && store.getBlockSize() == DirectFile.BLOCK_BYTES
+        ? new DirectFile(file, root.resolve(path))
+        : file;
   }
 
   @Override
@@ -103,7 +109,7 @@ public final class SystemDisk implements Disk, AutoCloseable {
 
   @Override
   public long getUsableBytes() throws IOException {
-    return fileStore.getUsableSpace();
+    return Math.min(fileStore.getUsableSpace(), logFileStore.getUsableSpace());
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.twofold.runtime.system;
 
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.DiskFile;
@@ -11,6 +14,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SystemDiskTest {
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void logOnItsOwnVolumeFollowsThatVolume(@TempDir Path directory) throws IOException {
+    Path volume = Files.createTempDirectory(Path.of("/dev/shm"), "twofold-test");
+    Files.createSymbolicLink(directory.resolve("log"), volume);
+    try (SystemDisk disk = new SystemDisk(directory);
+        DiskFile file = disk.openLog("log/file")) {
+      assertThat(file).isNotInstanceOf(DirectFile.class);
+      assertThat(disk.getUsableBytes()).isLessThanOrEqualTo(Files.getFileStore(volume).getTotalSpace());
+    } finally {
+      Files.deleteIfExists(volume.resolve("file"));
+      Files.delete(volume);
+    }
+  }
+
   @Test
   void logFileKeepsUnalignedAppendsAcrossRewritesOfItsEndAndReopening(@TempDir Path directory)
       throws IOException {

@@ -1,7 +1,5 @@
 package io.twofold.cli;
 
-import io.twofold.topology.LineageFile;
-import io.twofold.raft.log.SharedLog;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.cli.security.DatabaseUrls;
@@ -12,6 +10,7 @@ import io.twofold.mongodb.MongoStore;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
+import io.twofold.raft.log.SharedLog;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.system.SystemRuntime;
 import io.twofold.server.ApiServer;
@@ -19,6 +18,7 @@ import io.twofold.server.ServerOptions;
 import io.twofold.storage.Directories;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.LineageFile;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -69,7 +69,8 @@ record NodeProcess(
                 security.certificate()));
     syncExistingData(dataDirectory);
     if (SharedLog.isSupersededLegacyLog(runtime)) {
-      new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id()).recordSupersededLegacy();
+      new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id())
+          .recordSupersededLegacy();
     }
     RocksStorageEngine engine =
         RocksStorageEngine.open(

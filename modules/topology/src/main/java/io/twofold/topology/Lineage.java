@@ -112,7 +112,9 @@ record Lineage(
           case NONE ->
               other.isFounded() && (backupId.equals(NONE) || backupId.equals(other.backupId));
           case LEGACY ->
-              other.hasFoundingId() && other.clusterVersion == ProductVersions.LEGACY_CLUSTER && backupId.equals(other.backupId);
+              other.hasFoundingId()
+                  && other.clusterVersion == ProductVersions.LEGACY_CLUSTER
+                  && backupId.equals(other.backupId);
           default -> false;
         };
     return isAdoptable && other.toIdentity(Map.of()).matches(peer)

@@ -5,7 +5,10 @@ import io.twofold.runtime.NodeRuntime;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The newest metadata that a node has seen. Changed on the first loop, and stored in the background. */
+/**
+ * The newest metadata that a node has seen. Changed on the first loop, and stored in the
+ * background.
+ */
 final class MetadataCopy {
   private static final Logger logger = LoggerFactory.getLogger(MetadataCopy.class);
   private static final int STORE_RETRY_DELAY_MS = 500;
@@ -36,7 +39,10 @@ final class MetadataCopy {
     for (Member member : newer.members()) {
       if (!metadata.members().contains(member)) {
         logger.info(
-            "node {} (id {}) is now {}", member.node().name(), member.id(), member.state().getLabel());
+            "node {} (id {}) is now {}",
+            member.node().name(),
+            member.id(),
+            member.state().getLabel());
       }
     }
     metadata = newer;
@@ -49,7 +55,9 @@ final class MetadataCopy {
       file.saveInBackground(
           unstored,
           () -> loop.execute(() -> onMetadataStored(unstored)),
-          () -> loop.execute(() -> loop.schedule(STORE_RETRY_DELAY_MS, () -> storeMetadata(unstored))));
+          () ->
+              loop.execute(
+                  () -> loop.schedule(STORE_RETRY_DELAY_MS, () -> storeMetadata(unstored))));
     }
   }
 

@@ -1,7 +1,7 @@
 package io.twofold.topology;
 
-import io.twofold.runtime.Disk;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
 import java.util.concurrent.Executor;

@@ -24,8 +24,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A node's view of the cluster, kept current by heartbeats between all nodes.
@@ -106,7 +104,8 @@ public final class Topology {
     copy =
         new MetadataCopy(
             runtime,
-            Objects.requireNonNullElseGet(storedMetadata, () -> ClusterMetadata.createInitial(config)),
+            Objects.requireNonNullElseGet(
+                storedMetadata, () -> ClusterMetadata.createInitial(config)),
             this::notifyListener);
     maintenance = new MetadataMaintenance(loop, config, peers, directory, client, identity);
     administration = new Administration(loop, this, peers, vouchChannel, sharedSettings);
@@ -119,7 +118,8 @@ public final class Topology {
           this.listener = listener;
           incarnation = loop.random().nextLong();
           vouchChannel.listen(incarnation, listener::onDiskVouchedFor);
-          survey.listen(() -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), getMetadata()));
+          survey.listen(
+              () -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), getMetadata()));
           config.nodes().forEach(this::setAddress);
           loop.register(
               HEARTBEAT_ADDRESS,

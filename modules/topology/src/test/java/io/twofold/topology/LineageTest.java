@@ -58,7 +58,8 @@ class LineageTest {
     Lineage superseded = openLegacyDirectoryOf(CONFIG);
 
     assertThat(superseded.toIdentity(Map.of()).matches(LEGACY.toIdentity(Map.of()))).isFalse();
-    assertThat(superseded.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
+    assertThat(superseded.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of())))
+        .isEmpty();
     Lineage upgrading = superseded.withFounding("id", 1);
     assertThat(superseded.findAdoptable(upgrading.toIdentity(Map.of()))).contains(upgrading);
     assertThat(LEGACY.findAdoptable(upgrading.toIdentity(Map.of()))).isEmpty();

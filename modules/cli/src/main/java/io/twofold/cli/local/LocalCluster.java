@@ -194,7 +194,10 @@ public final class LocalCluster implements NodeProcesses {
     awaitReady();
   }
 
-  /** Waits until every node sees a leader for every shard, or throws if a node exits or an operator must act. */
+  /**
+   * Waits until every node sees a leader for every shard, or throws if a node exits or an operator
+   * must act.
+   */
   public void awaitReady() {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       List<LocalNode> nodes = listNodes();
@@ -211,7 +214,8 @@ public final class LocalCluster implements NodeProcesses {
           throw new CommandException(
               "%s; see `twofold status` and the logs in %s"
                   .formatted(
-                      warning.orElse("some shards do not serve after " + START_TIMEOUT.toSeconds() + " s"),
+                      warning.orElse(
+                          "some shards do not serve after " + START_TIMEOUT.toSeconds() + " s"),
                       configFile.resolveSibling("logs")));
         }
       }

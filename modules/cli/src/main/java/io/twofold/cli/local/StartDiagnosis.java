@@ -12,7 +12,8 @@ import java.util.regex.Pattern;
 final class StartDiagnosis {
   /** An empty directory is refused too, but only until it has taken the cluster's founding id. */
   private static final Pattern PERMANENT_WARNING =
-      Pattern.compile("shard is lost|checkpoint is lost|`twofold cluster found`|: refused (?!.*founding id is none there)");
+      Pattern.compile(
+          "shard is lost|checkpoint is lost|`twofold cluster found`|: refused (?!.*founding id is none there)");
 
   private final String grpcAddress;
   private List<String> previousWarnings = List.of();
@@ -44,8 +45,14 @@ final class StartDiagnosis {
     List<String> warnings = new ArrayList<>();
     // A node that is still starting may resolve any warning.
     if (status.nodes().stream().allMatch(node -> node.version() != null)) {
-      status.nodes().forEach(node -> node.warnings().forEach(text -> warnings.add(node.name() + ": " + text)));
-      status.shards().forEach(shard -> shard.warnings().forEach(text -> warnings.add(shard.shard() + ": " + text)));
+      status
+          .nodes()
+          .forEach(
+              node -> node.warnings().forEach(text -> warnings.add(node.name() + ": " + text)));
+      status
+          .shards()
+          .forEach(
+              shard -> shard.warnings().forEach(text -> warnings.add(shard.shard() + ": " + text)));
     }
     return warnings;
   }

@@ -1,6 +1,5 @@
 package io.twofold.raft.log;
 
-import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
@@ -8,6 +7,7 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 
 /** The file that gives the log's format version, its node and its random id. */
 final class LogIdentity {

@@ -1,6 +1,5 @@
 package io.twofold.raft.log;
 
-import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.NodeRuntime;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /**

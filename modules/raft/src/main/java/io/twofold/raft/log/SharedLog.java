@@ -57,8 +57,8 @@ public final class SharedLog implements AutoCloseable {
   }
 
   /**
-   * Returns whether the data directory has a log of release 0.1.0, and that release last ran on this
-   * host with another one. Blocks, and writes nothing.
+   * Returns whether the data directory has a log of release 0.1.0, and that release last ran on
+   * this host with another one. Blocks, and writes nothing.
    */
   public static boolean isSupersededLegacyLog(NodeRuntime runtime) throws IOException {
     return LogRecovery.isSupersededLegacyLog(runtime);

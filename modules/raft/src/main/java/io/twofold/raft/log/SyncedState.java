@@ -1,10 +1,10 @@
 package io.twofold.raft.log;
 
-import java.util.OptionalLong;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.Witness;
+import java.util.OptionalLong;
 
 /**
  * What the witness holds: the last frame that the log reported as synced (R18).

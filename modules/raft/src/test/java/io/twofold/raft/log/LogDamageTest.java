@@ -1,11 +1,11 @@
 package io.twofold.raft.log;
 
-import io.twofold.runtime.NodeRuntime;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
+import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;

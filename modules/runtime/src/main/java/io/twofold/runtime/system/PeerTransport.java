@@ -90,6 +90,7 @@ final class PeerTransport {
             .group(ioLoop)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(new ConnectionLimit())
             .childHandler(createInitializer(null))
             .bind(options.bindHost(), options.peerPort())
             .awaitUninterruptibly();

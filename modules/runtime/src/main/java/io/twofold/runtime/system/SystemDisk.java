@@ -70,7 +70,8 @@ public final class SystemDisk implements Disk, AutoCloseable {
     DiskFile file = open(path);
     FileStore store = Files.getFileStore(root.resolve(path));
     logFileStore = store;
-    return DIRECT_FILE_SYSTEMS.contains(store.type()) && store.getBlockSize() == DirectFile.BLOCK_BYTES
+    return DIRECT_FILE_SYSTEMS.contains(store.type())
+            && store.getBlockSize() == DirectFile.BLOCK_BYTES
         ? new DirectFile(file, root.resolve(path))
         : file;
   }

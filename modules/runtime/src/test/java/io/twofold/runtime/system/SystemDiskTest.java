@@ -1,16 +1,16 @@
 package io.twofold.runtime.system;
 
-import org.junit.jupiter.api.condition.OS;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
 class SystemDiskTest {
@@ -22,7 +22,8 @@ class SystemDiskTest {
     try (SystemDisk disk = new SystemDisk(directory);
         DiskFile file = disk.openLog("log/file")) {
       assertThat(file).isNotInstanceOf(DirectFile.class);
-      assertThat(disk.getUsableBytes()).isLessThanOrEqualTo(Files.getFileStore(volume).getTotalSpace());
+      assertThat(disk.getUsableBytes())
+          .isLessThanOrEqualTo(Files.getFileStore(volume).getTotalSpace());
     } finally {
       Files.deleteIfExists(volume.resolve("file"));
       Files.delete(volume);

@@ -6,6 +6,7 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ServerChannel;
 import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.twofold.runtime.system.ConnectionLimit;
 import java.net.SocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,6 +54,11 @@ final class ClientConnections extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object accepted) {
     Channel channel = (Channel) accepted;
+    // gRPC has a relocated copy of Netty, which cannot use ConnectionLimit as a handler.
+    if (channelsByClient.size() >= ConnectionLimit.MAX_CONNECTIONS_PER_PORT) {
+      channel.unsafe().closeForcibly();
+      return;
+    }
     SocketAddress client = channel.remoteAddress();
     channelsByClient.put(client, channel);
     channel.pipeline().addFirst(new ReadGate());

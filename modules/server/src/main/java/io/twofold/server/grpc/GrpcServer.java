@@ -92,6 +92,7 @@ public final class GrpcServer implements AutoCloseable {
             .flowControlWindow(Batcher.FLOW_CONTROL_WINDOW_BYTES)
             .maxInboundMessageSize(Batcher.MAX_MESSAGE_BYTES)
             .maxConcurrentCallsPerConnection(MAX_CALLS_PER_CONNECTION)
+            .maxConnectionIdle(1, TimeUnit.MINUTES)
             .keepAliveTime(1, TimeUnit.MINUTES)
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)

@@ -15,20 +15,19 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.twofold.model.Limits;
 import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.system.ConnectionLimit;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.ServerOptions;
 import io.twofold.server.access.GuardedServices;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The HTTP port. */
 public final class HttpServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 4;
-  private static final int MAX_CONNECTIONS = 10_000;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
   /** Netty also counts a connection as idle while its request waits for a lock. */
@@ -36,7 +35,6 @@ public final class HttpServer implements AutoCloseable {
 
   private final EventLoopGroup ioThreads;
   private final ChannelFuture binding;
-  private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTIONS);
   private final BufferBudgets budgets;
   private final Routes routes;
   private final @Nullable NodeCertificate certificate;
@@ -54,6 +52,7 @@ public final class HttpServer implements AutoCloseable {
         new ServerBootstrap()
             .group(ioThreads)
             .channel(NioServerSocketChannel.class)
+            .handler(new ConnectionLimit())
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -97,11 +96,6 @@ public final class HttpServer implements AutoCloseable {
   }
 
   private void accept(SocketChannel channel) {
-    if (!connectionPermits.tryAcquire()) {
-      channel.close();
-      return;
-    }
-    channel.closeFuture().addListener(closed -> connectionPermits.release());
     if (certificate != null) {
       channel.pipeline().addLast(certificate.getHttpContext().newHandler(channel.alloc()));
     }

@@ -6,7 +6,10 @@ import java.util.ArrayDeque;
 
 /** Feeds committed entries to the state machine, in order and in bounded slices. */
 final class Applier {
-  private static final int SLICE_BYTES = 1 << 20;
+  /** Takes about a millisecond to apply. */
+  private static final int SLICE_BYTES = 128 << 10;
+
+  private static final int READ_BYTES = 1 << 20;
   private static final int MAX_BACKLOG_ENTRIES = 256;
   private static final long BACKPRESSURE_POLL_MS = 2;
 
@@ -91,8 +94,7 @@ final class Applier {
     waiting = true;
     long commitIndex = state.getCommitIndex();
     state.log.read(
-        appliedIndex + 1,
-        SLICE_BYTES,
+        appliedIndex + 1, READ_BYTES,
         entries -> {
           for (LogEntry entry : entries) {
             // A later entry may still be overwritten, and a snapshot may have covered an earlier.

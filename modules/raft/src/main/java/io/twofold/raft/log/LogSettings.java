@@ -8,7 +8,7 @@ public final class LogSettings {
   public static final Setting<Long> RETENTION_SIZE =
       Setting.ofSize(
           "log_retention_size",
-          "1GiB",
+          "512MiB",
           "Log that a node keeps for lagging replicas. It refuses new work at four times this size, unless a replica that is catching up needs more.");
   public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize("log_cache_size", "128MiB", "Memory for recent log entries in each node.");

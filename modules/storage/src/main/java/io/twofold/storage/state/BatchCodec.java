@@ -21,8 +21,8 @@ public final class BatchCodec {
   /** Compressing more would occupy the loop for over half a millisecond. */
   static final int MAX_COMPRESSED_BYTES = 256 << 10;
 
-  /** A smaller batch has too little repetition. */
-  private static final int MIN_COMPRESSED_BYTES = 128;
+  /** Smaller batches compress poorly, and occur at a load that leaves the disk mostly idle. */
+  private static final int MIN_COMPRESSED_BYTES = 512;
 
   private static final int PLAIN_FORMAT = 1;
   private static final int LZ4_FORMAT = 2;

@@ -13,7 +13,10 @@ import net.jpountz.lz4.LZ4Factory;
 
 /** The workers and memory budgets that a node's replicas share. Thread-safe. */
 public final class StorageResources {
-  private static final int READER_THREAD_COUNT = 4;
+  /** Reads beyond the page cache block, so this is the node's queue depth on its disk. */
+  private static final int READER_THREAD_COUNT = 16;
+
+  private static final int SCANNER_THREAD_COUNT = 4;
   private static final int WRITER_THREAD_COUNT = 1;
 
   /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
@@ -33,7 +36,7 @@ public final class StorageResources {
   public StorageResources(NodeRuntime runtime, Settings settings) {
     LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
-    scanners = runtime.createWorker("storage-scanner", READER_THREAD_COUNT);
+    scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();

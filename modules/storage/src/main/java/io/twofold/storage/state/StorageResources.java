@@ -60,7 +60,7 @@ public final class StorageResources {
 
   /** Returns how many disk reads in a few seconds justify a scan. A small cache needs few. */
   int getFrequentReadCount() {
-    return Math.clamp(cacheBudget >> 17, 1, 2000);
+    return Math.clamp(cacheBudget >> 17, 1, 400);
   }
 
   void releaseCache(ReadCache cache) {

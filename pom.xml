@@ -17,14 +17,16 @@
   </licenses>
 
   <modules>
+    <module>support/simulated-runtime</module>
+    <module>support/simulated-engine</module>
+    <module>support/simulated-store</module>
+    <module>support/experiments</module>
     <module>modules/model</module>
     <module>modules/runtime</module>
-    <module>modules/simulated-runtime</module>
     <module>modules/local-databases</module>
     <module>modules/raft</module>
     <module>modules/storage</module>
     <module>modules/replication</module>
-    <module>modules/simulated-store</module>
     <module>modules/transaction</module>
     <module>modules/topology</module>
     <module>modules/row-store</module>

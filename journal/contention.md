@@ -5,7 +5,7 @@ countermeasure gains by itself. [docs/locking.md](../docs/locking.md) describes 
 
 ## Method
 
-Tables marked *simulated* come from `ContentionExperiment` in the simulator's tests: the production nodes, one
+Tables marked *simulated* come from `bin/experiment ContentionExperiment`: the production nodes, one
 hot depot, Poisson arrivals for 10 simulated seconds, a 1 s timeout and no client retries. An uncontended check-in
 takes 3.7 ms there. Each cell is the range over three seeds. A rule without a setting was removed by editing
 one line. Simulated time has no CPU cost, so these tables show queueing only.

@@ -94,7 +94,8 @@ final class Applier {
     waiting = true;
     long commitIndex = state.getCommitIndex();
     state.log.read(
-        appliedIndex + 1, READ_BYTES,
+        appliedIndex + 1,
+        READ_BYTES,
         entries -> {
           for (LogEntry entry : entries) {
             // A later entry may still be overwritten, and a snapshot may have covered an earlier.

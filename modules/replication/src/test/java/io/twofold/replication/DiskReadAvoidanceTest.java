@@ -6,7 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import org.junit.jupiter.api.Test;
 
 /** What spares a leader its disk reads: key filters and the warming of its cache. */

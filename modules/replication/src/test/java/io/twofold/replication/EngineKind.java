@@ -1,7 +1,7 @@
 package io.twofold.replication;
 
 import io.twofold.runtime.Settings;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.StorageEngine;
 import java.io.IOException;

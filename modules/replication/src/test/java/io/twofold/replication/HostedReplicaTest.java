@@ -7,7 +7,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.storage.state.StorageResources;
 import org.junit.jupiter.api.Test;
 

@@ -8,7 +8,7 @@ import io.twofold.raft.StateMachine;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;

@@ -8,7 +8,7 @@ import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
 import io.twofold.simulation.SimulatedNode;
 import io.twofold.simulation.SimulatedWorld;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.NodeConfig;

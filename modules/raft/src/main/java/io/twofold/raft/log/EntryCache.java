@@ -1,10 +1,8 @@
 package io.twofold.raft.log;
 
 import static java.util.Objects.requireNonNull;
-import io.twofold.runtime.Invariants;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayDeque;
+import io.twofold.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 
 /** The newest entries of one group, without gaps, in a ring by their index. */

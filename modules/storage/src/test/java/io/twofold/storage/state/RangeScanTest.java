@@ -3,25 +3,31 @@ package io.twofold.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.storage.RocksStorageEngine;
 import io.twofold.storage.ScanOrder;
+import io.twofold.storage.StorageEngine;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
 import io.twofold.storage.memory.Slice;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class RangeScanTest {
   private static final int KEY_COUNT = 50_000;
 
   private final Memtable memtable = new Memtable(new SlabPool(Runnable::run), 1);
+
+  @TempDir Path directory;
 
   @BeforeEach
   void fillMemtable() {
@@ -52,16 +58,18 @@ class RangeScanTest {
 
   private List<Integer> listStepSizes(RangeScan scan, Memtable... newerMemtables)
       throws IOException {
-    Checkpoint checkpoint = new MemoryStorageEngine().openDatabase("row-0").openCheckpoint();
-    List<Memtable> memtables =
-        Stream.concat(Stream.of(memtable), Stream.of(newerMemtables)).toList();
-    List<Integer> sizes = new ArrayList<>();
-    RangeScan.Step step;
-    do {
-      step = scan.prepareStep(checkpoint, memtables).run();
-      sizes.add(step.candidates().size());
-    } while (!scan.finishStep(step, memtables));
-    return sizes;
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS);
+        Checkpoint checkpoint = engine.openDatabase("row-0").openCheckpoint()) {
+      List<Memtable> memtables =
+          Stream.concat(Stream.of(memtable), Stream.of(newerMemtables)).toList();
+      List<Integer> sizes = new ArrayList<>();
+      RangeScan.Step step;
+      do {
+        step = scan.prepareStep(checkpoint, memtables).run();
+        sizes.add(step.candidates().size());
+      } while (!scan.finishStep(step, memtables));
+      return sizes;
+    }
   }
 
   private static byte[] createKey(int number) {

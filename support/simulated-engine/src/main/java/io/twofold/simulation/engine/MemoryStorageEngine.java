@@ -1,7 +1,16 @@
-package io.twofold.storage;
+package io.twofold.simulation.engine;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.CheckpointWriter;
+import io.twofold.storage.DamagedDataException;
+import io.twofold.storage.Database;
+import io.twofold.storage.DiskFullException;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.Page;
+import io.twofold.storage.ScanOrder;
+import io.twofold.storage.StorageEngine;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

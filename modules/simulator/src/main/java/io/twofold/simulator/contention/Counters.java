@@ -1,6 +1,7 @@
 package io.twofold.simulator.contention;
 
-import static org.assertj.core.api.Assertions.assertThat;
+import static java.util.Objects.requireNonNull;
+import org.jspecify.annotations.Nullable;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -15,15 +16,15 @@ import java.util.List;
 import java.util.Map;
 
 /** Integer counters by key in one of the two stores, so that a test can run on either. */
-enum Counters {
+public enum Counters {
   ROWS {
     @Override
-    Operation read(long key, boolean forUpdate) {
+    public Operation read(long key, boolean forUpdate) {
       return new Operation.RowGet(TABLE, toRowKey(key), forUpdate);
     }
 
     @Override
-    Operation write(long key, long count) {
+    public Operation write(long key, long count) {
       return new Operation.RowPut(TABLE, toRowKey(key), Map.of(COLUMN, Value.of(count)));
     }
 
@@ -34,12 +35,12 @@ enum Counters {
   },
   DOCUMENTS {
     @Override
-    Operation read(long key, boolean forUpdate) {
+    public Operation read(long key, boolean forUpdate) {
       return new Operation.DocumentGet(COLLECTION, describeKey(key), "", forUpdate);
     }
 
     @Override
-    Operation write(long key, long count) {
+    public Operation write(long key, long count) {
       return new Operation.DocumentPut(COLLECTION, describeKey(key), Long.toString(count));
     }
 
@@ -53,27 +54,27 @@ enum Counters {
   static final String COLLECTION = "counter_documents";
   private static final String COLUMN = "count";
 
-  abstract Operation read(long key, boolean forUpdate);
+  public abstract Operation read(long key, boolean forUpdate);
 
-  abstract Operation write(long key, long count);
+  public abstract Operation write(long key, long count);
 
   /** Returns text that an error message about the key contains. */
   abstract String describeKey(long key);
 
-  Operation read(long key) {
+  public Operation read(long key) {
     return read(key, false);
   }
 
   /** Returns an add to a row, whose counter cannot go below 0. */
-  static Operation addToRow(long key, long delta) {
+  public static Operation addToRow(long key, long delta) {
     return new Operation.RowAdd(TABLE, toRowKey(key), Map.of(COLUMN, Value.of(delta)));
   }
 
-  static Operation scanRows() {
+  public static Operation scanRows() {
     return new Operation.RowScan(TABLE, Map.of(), Map.of(), Map.of(), 0, null);
   }
 
-  static void createStores(SimulatedCluster cluster) {
+  public static void createStores(SimulatedCluster cluster) {
     List<Column> columns =
         List.of(
             Column.of("id", ColumnType.INT64),
@@ -84,8 +85,10 @@ enum Counters {
   }
 
   /** Returns the counters that a reply read: null for an absent one, the row count for a scan. */
-  static List<Long> parseCounts(Reply reply) {
-    assertThat(reply.error()).isNull();
+  static List<@Nullable Long> parseCounts(Reply reply) {
+    if (reply.error() != null) {
+      throw new AssertionError("expected results, got " + reply);
+    }
     return reply.results().stream().map(Counters::parseCount).toList();
   }
 
@@ -93,9 +96,9 @@ enum Counters {
     return Map.of("id", Value.of(key));
   }
 
-  private static Long parseCount(Result result) {
+  private static @Nullable Long parseCount(Result result) {
     return switch (result) {
-      case Result.Row row -> Long.valueOf(row.columns().get(COLUMN).asLong());
+      case Result.Row row -> Long.valueOf(requireNonNull(row.columns().get(COLUMN)).asLong());
       case Result.Document document -> Long.valueOf(document.json());
       case Result.Rows page -> Long.valueOf(page.rows().size());
       case Result.Documents page -> Long.valueOf(page.documents().size());

@@ -1,11 +1,14 @@
-package io.twofold.storage.state;
+package io.twofold.experiments;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.engine.MemoryStorageEngine;
 import io.twofold.storage.Database;
-import io.twofold.storage.MemoryStorageEngine;
+import io.twofold.storage.state.LocalStore;
+import io.twofold.storage.state.MutationBatch;
+import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

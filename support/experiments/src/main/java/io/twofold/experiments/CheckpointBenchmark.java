@@ -1,7 +1,16 @@
-package io.twofold.storage;
+package io.twofold.experiments;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
+import io.twofold.storage.Checkpoint;
+import io.twofold.storage.CheckpointWriter;
+import io.twofold.storage.Database;
+import io.twofold.storage.Directories;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.KeyValue;
+import io.twofold.storage.RocksStorageEngine;
+import io.twofold.storage.ScanOrder;
+import io.twofold.storage.StorageEngine;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;

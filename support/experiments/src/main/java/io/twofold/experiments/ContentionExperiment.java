@@ -1,19 +1,27 @@
-package io.twofold.simulator.contention;
+package io.twofold.experiments;
 
 import static io.twofold.simulator.contention.Counters.DOCUMENTS;
 import static io.twofold.simulator.contention.Counters.ROWS;
 import static io.twofold.simulator.contention.Counters.addToRow;
 
 import io.twofold.model.Operation;
+import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
+import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Settings;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulator.SimulatedCluster;
+import io.twofold.simulator.contention.Counters;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -47,12 +55,24 @@ final class ContentionExperiment {
     HOT_DEPOT
   }
 
-  private final CounterCluster cluster;
+  private final SimulatedWorld world;
+  private final SimulatedCluster cluster;
   private final Map<String, List<Long>> latenciesUs = new TreeMap<>();
   private final Map<String, Integer> failureCounts = new TreeMap<>();
 
-  private ContentionExperiment(CounterCluster cluster) {
-    this.cluster = cluster;
+  private int idCount;
+
+  private ContentionExperiment(long seed, Settings settings) {
+    List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
+    world = new SimulatedWorld(seed);
+    cluster =
+        new SimulatedCluster(
+            world,
+            SimulatedCluster.createConfig(
+                List.of(roles, roles, roles), new ShardCounts(2, 3, 3), 3, settings),
+            1);
+    cluster.waitUntilHealthy();
+    Counters.createStores(cluster);
   }
 
   public static void main(String[] arguments) {
@@ -61,17 +81,16 @@ final class ContentionExperiment {
       int separator = override.indexOf('=');
       settings = settings.with(override.substring(0, separator), override.substring(separator + 1));
     }
-    new ContentionExperiment(CounterCluster.start(Long.parseLong(arguments[1]), settings))
-        .run(Mix.valueOf(arguments[0]));
+    new ContentionExperiment(Long.parseLong(arguments[1]), settings).run(Mix.valueOf(arguments[0]));
   }
 
   private void run(Mix mix) {
-    cluster.commit(ROWS.write(DEPOT, mix == Mix.HOT_DEPOT ? 0 : Integer.MAX_VALUE));
-    cluster.commit(
+    commitOperations(ROWS.write(DEPOT, mix == Mix.HOT_DEPOT ? 0 : Integer.MAX_VALUE));
+    commitOperations(
         IntStream.rangeClosed(1, VEHICLE_COUNT)
             .mapToObj(vehicle -> ROWS.write(vehicle, 0))
             .toArray(Operation[]::new));
-    RandomGenerator random = cluster.world.random();
+    RandomGenerator random = world.random();
     IntFunction<List<Operation>> checkIn =
         vehicle -> List.of(addToRow(vehicle, 1), addToRow(DEPOT, -1), DOCUMENTS.write(vehicle, 1));
     scheduleArrivals(
@@ -79,8 +98,8 @@ final class ContentionExperiment {
         mix == Mix.HOT_DEPOT ? 5000 : 1700,
         () -> checkIn.apply(mix == Mix.FLOOD ? 1 : 1 + random.nextInt(VEHICLE_COUNT)));
     if (mix == Mix.HOT_DEPOT) {
-      cluster.world.network().setLatencyUs(300, 1500);
-      cluster.world.nodes().forEach(node -> node.setMaxWorkerDelayMs(4));
+      world.network().setLatencyUs(300, 1500);
+      world.nodes().forEach(node -> node.setMaxWorkerDelayMs(4));
       scheduleArrivals("restock", 10, () -> List.of(addToRow(DEPOT, 490)));
     }
     if (mix != Mix.CHECK_INS && mix != Mix.FLOOD) {
@@ -95,30 +114,29 @@ final class ContentionExperiment {
           });
     }
     for (long timeMs = 0; mix == Mix.IDLE_HOLDER && timeMs < DURATION_MS; timeMs += 1000) {
-      cluster.world.schedule(timeMs, this::startIdleHolder);
+      world.schedule(timeMs, this::startIdleHolder);
     }
-    cluster.world.runFor(DURATION_MS + 3 * TIMEOUT_MS);
+    world.runFor(DURATION_MS + 3 * TIMEOUT_MS);
     printResults();
   }
 
   private void scheduleArrivals(String name, double perSecond, Supplier<List<Operation>> work) {
     latenciesUs.put(name, new ArrayList<>());
-    RandomGenerator random = cluster.world.random();
+    RandomGenerator random = world.random();
     for (double timeMs = 0;
         timeMs < DURATION_MS;
         timeMs += 1000 / perSecond * random.nextExponential()) {
-      cluster.world.schedule((long) timeMs, () -> sendTransaction(name, work.get()));
+      world.schedule((long) timeMs, () -> sendTransaction(name, work.get()));
     }
   }
 
   private void sendTransaction(String name, List<Operation> operations) {
-    long startUs = cluster.world.nowUs();
-    cluster
-        .send(new Request.OneShot(cluster.createId(), operations, TIMEOUT_MS))
+    long startUs = world.nowUs();
+    sendRequest(new Request.OneShot(createId(), operations, TIMEOUT_MS))
         .thenAccept(
             reply -> {
               if (reply.isCommitted() || reply.status() == Status.ABORTED) {
-                latenciesUs.get(name).add(cluster.world.nowUs() - startUs);
+                latenciesUs.get(name).add(world.nowUs() - startUs);
               } else {
                 failureCounts.merge(name + " " + reply.error().code(), 1, Integer::sum);
               }
@@ -126,11 +144,10 @@ final class ContentionExperiment {
   }
 
   private void startIdleHolder() {
-    cluster
-        .send(new Request.Begin(cluster.createId(), 500, null))
+    sendRequest(new Request.Begin(createId(), 500, null))
         .thenAccept(
             begun ->
-                cluster.send(
+                sendRequest(
                     new Request.Execute(begun.handle(), 1, List.of(addToRow(DEPOT, 1)), 0)));
   }
 
@@ -147,12 +164,28 @@ final class ContentionExperiment {
         });
     System.out.printf(
         "retries %d, failures %s%n",
-        cluster.world.getCounter("twofold.coordinator.retries"), failureCounts);
+        world.getCounter("twofold.coordinator.retries"), failureCounts);
   }
 
   private static double getPercentileMs(List<Long> sortedLatenciesUs, int percentile) {
     return sortedLatenciesUs.isEmpty()
         ? Double.NaN
         : sortedLatenciesUs.get(sortedLatenciesUs.size() * percentile / 100) / 1000.0;
+  }
+
+  private void commitOperations(Operation... operations) {
+    Reply reply =
+        cluster.waitFor(
+            "the setup is answered",
+            sendRequest(new Request.OneShot(createId(), List.of(operations))));
+    Invariants.check(reply.isCommitted(), "the setup commits");
+  }
+
+  private CompletableFuture<Reply> sendRequest(Request request) {
+    return cluster.hosts().getFirst().node().transactions().submit(request);
+  }
+
+  private String createId() {
+    return "transaction-" + ++idCount;
   }
 }

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.twofold</groupId>
+    <artifactId>twofold-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+
+  <artifactId>twofold-simulated-engine</artifactId>
+  <description>A storage engine in memory, for the simulator and tests.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.twofold</groupId>
+      <artifactId>twofold-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>

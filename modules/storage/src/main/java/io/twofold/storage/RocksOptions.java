@@ -41,6 +41,9 @@ final class RocksOptions implements AutoCloseable {
 
   static final int LEVEL0_MAX_FILE_COUNT = 64;
 
+  /** For one shard. Weeks of outcomes fill more files than this, which are almost never read. */
+  private static final int MAX_OPEN_FILE_COUNT = 4096;
+
   /** Small, frequent write-backs leave the log's fdatasync no backlog to wait behind. */
   static final long WRITE_BACK_BYTES = 256 << 10;
 
@@ -98,7 +101,7 @@ final class RocksOptions implements AutoCloseable {
             .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
             .setSstFileManager(fileManager)
             .setAllowFAllocate(false)
-            .setMaxFileOpeningThreads(1)
+            .setMaxFileOpeningThreads(1).setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
             .setMaxManifestFileSize(4L << 20)
             .setStatsDumpPeriodSec(0)
             .setStatsPersistPeriodSec(0)

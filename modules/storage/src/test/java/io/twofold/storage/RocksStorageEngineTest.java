@@ -71,7 +71,7 @@ class RocksStorageEngineTest {
   @Test
   void keysAboveAllStoredOnesGetAFileOfTheirOwn() throws IOException {
     Memtable memtable = new Memtable(new SlabPool(Runnable::run), 1);
-    for (int i = 0; i < 20_000; i++) {
+    for (int i = 0; i < 270_000; i++) {
       memtable.put(Key.of(new ByteWriter().writeByte(1).writeInt(i).toByteArray()), Slice.EMPTY);
     }
     memtable.put(Key.of(new byte[] {2}), Slice.EMPTY);
@@ -83,7 +83,7 @@ class RocksStorageEngineTest {
 
     assertThat(findFiles(".sst")).hasSize(3);
     try (Checkpoint checkpoint = database.openCheckpoint()) {
-      assertThat(checkpoint.scan(KeyRange.USER_KEYS, 30_000, 1 << 20).getEntries())
+      assertThat(checkpoint.scan(KeyRange.USER_KEYS, 1 << 20, 1 << 30).getEntries())
           .hasSize(memtable.getKeyCount());
     }
   }

@@ -12,8 +12,8 @@ final class MemtableWriter {
   private static final int PRELOAD_COUNT = 64;
   private static final int MAX_REUSED_LENGTH = 1024;
 
-  /** Fewer new keys are not worth a file of their own. */
-  private static final int MIN_TAIL_KEY_COUNT = 1 << 14;
+  /** Nothing merges the files of tails, so small ones would add up to too many files. */
+  private static final int MIN_TAIL_KEY_COUNT = 1 << 18;
 
   private final RecordArena arena;
   private final CheckpointWriter writer;

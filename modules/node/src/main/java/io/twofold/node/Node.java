@@ -150,8 +150,7 @@ public final class Node implements AutoCloseable {
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =
-        new Gateway(
-            runtime.loops(),
+        new Gateway(runtime.loops(), runtime.createWorker("result-decoder", 2),
             context,
             new OperationCodec(rowBinder, documentBinder),
             catalogFetcher);

@@ -1,5 +1,7 @@
 package io.twofold.coordinator.gateway;
 
+import java.util.concurrent.Executor;
+
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Coordinator;
@@ -50,7 +52,7 @@ public final class Gateway implements TransactionService {
 
   private final ClusterContext context;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
-  private final OperationCodec codec;
+  private final OperationCodec codec; private final ResultWorker resultWorker;
   private final RequestBinder binder;
   private final CoordinatorRouter router;
   private final ReplyCounters replyCounters;
@@ -58,13 +60,13 @@ public final class Gateway implements TransactionService {
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
   public Gateway(
-      List<EventLoop> loops,
+      List<EventLoop> loops, Executor worker,
       ClusterContext context,
       OperationCodec codec,
       Supplier<CompletableFuture<Catalog>> catalogFetcher) {
     this.catalogFetcher = catalogFetcher;
     this.context = context;
-    this.codec = codec;
+    this.codec = codec; this.resultWorker = new ResultWorker(worker);
     this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
     this.router = new CoordinatorRouter(loops, context);
     this.replyCounters = new ReplyCounters(context.meters(), "twofold.replies");
@@ -177,7 +179,7 @@ public final class Gateway implements TransactionService {
             } else if (reply.status() == Status.ID_CONFLICT && request instanceof Request.OneShot) {
               matchImportedOutcome(catalog.importedCatalogs().iterator(), bound, reply);
             } else {
-              decodeReply(bound, reply);
+              resultWorker.runDecoder(reply, () -> decodeReply(bound, reply));
             }
           });
     }

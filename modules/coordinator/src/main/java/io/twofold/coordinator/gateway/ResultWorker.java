@@ -1,0 +1,45 @@
+package io.twofold.coordinator.gateway;
+
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
+import io.twofold.coordinator.ShardResult;
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import io.twofold.coordinator.CoordinatorReply;
+
+
+/** Decodes large results off the event loops, where a page of a scan would take milliseconds. */
+final class ResultWorker {
+  private static final int MAX_INLINE_BYTES = 16 << 10;
+
+  /** Bounds the memory of waiting results. Beyond it, the loop that received one decodes it. */
+  private static final int MAX_QUEUED_BYTES = 32 << 20;
+
+  private final Executor worker;
+  private final Semaphore queueBytes = new Semaphore(MAX_QUEUED_BYTES);
+
+  ResultWorker(Executor worker) {
+    this.worker = worker;
+  }
+
+  /** Runs {@code decoder} now, or on the worker if the results in {@code reply} are large. Thread-safe. */
+  void runDecoder(CoordinatorReply reply, Runnable decoder) {
+    int byteCount = countResultBytes(reply.results());
+    if (byteCount <= MAX_INLINE_BYTES || !queueBytes.tryAcquire(byteCount)) {
+      decoder.run();
+      return;
+    }
+    worker.execute(() -> {
+      decoder.run();
+      queueBytes.release(byteCount);
+    });
+  }
+
+  private static int countResultBytes(@Nullable List<ShardResult> results) {
+    int byteCount = 0;
+    for (int i = 0; results != null && i < results.size(); i++) {
+      byteCount += results.get(i).bytes().length;
+    }
+    return byteCount;
+  }
+}

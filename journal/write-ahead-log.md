@@ -66,4 +66,4 @@ With 32 groups on 2 loops, 4 entries of 4 KiB in flight in each, and buffered wr
 0.8 to 1.0 cores, on a machine that was busy with other work. Opening a full log of 512 MiB took 1.0 to 1.2 s, and a new one 51 ms.
 
 Spare segments were first zeroed in writes of 1 MiB. Linux then cached them in folios of that size, and a row node that wrote 59 MB
-was charged 8.4 GB of dirtied pages. They are now zeroed in writes of 16 KiB. That change was not measured by itself.
+was charged 8.4 GB of dirtied pages. Writes of 16 KiB reduced that, and [direct I/O](disk-bytes.md) ended it.

@@ -150,7 +150,9 @@ public final class Node implements AutoCloseable {
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =
-        new Gateway(runtime.loops(), runtime.createWorker("result-decoder", 2),
+        new Gateway(
+            runtime.loops(),
+            runtime.createWorker("result-decoder", 2),
             context,
             new OperationCodec(rowBinder, documentBinder),
             catalogFetcher);

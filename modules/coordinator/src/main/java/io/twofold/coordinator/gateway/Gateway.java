@@ -1,7 +1,5 @@
 package io.twofold.coordinator.gateway;
 
-import java.util.concurrent.Executor;
-
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Coordinator;
@@ -34,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +51,8 @@ public final class Gateway implements TransactionService {
 
   private final ClusterContext context;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
-  private final OperationCodec codec; private final ResultWorker resultWorker;
+  private final OperationCodec codec;
+  private final ResultWorker resultWorker;
   private final RequestBinder binder;
   private final CoordinatorRouter router;
   private final ReplyCounters replyCounters;
@@ -60,13 +60,15 @@ public final class Gateway implements TransactionService {
 
   /** {@code catalogFetcher} reads the newest catalog, for when the node's own copy may be stale. */
   public Gateway(
-      List<EventLoop> loops, Executor worker,
+      List<EventLoop> loops,
+      Executor worker,
       ClusterContext context,
       OperationCodec codec,
       Supplier<CompletableFuture<Catalog>> catalogFetcher) {
     this.catalogFetcher = catalogFetcher;
     this.context = context;
-    this.codec = codec; this.resultWorker = new ResultWorker(worker);
+    this.codec = codec;
+    this.resultWorker = new ResultWorker(worker);
     this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
     this.router = new CoordinatorRouter(loops, context);
     this.replyCounters = new ReplyCounters(context.meters(), "twofold.replies");

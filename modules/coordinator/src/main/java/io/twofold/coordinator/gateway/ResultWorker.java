@@ -1,12 +1,11 @@
 package io.twofold.coordinator.gateway;
 
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.ShardResult;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import io.twofold.coordinator.ShardResult;
 import org.jspecify.annotations.Nullable;
-import java.util.List;
-import io.twofold.coordinator.CoordinatorReply;
-
 
 /** Decodes large results off the event loops, where a page of a scan would take milliseconds. */
 final class ResultWorker {
@@ -22,17 +21,21 @@ final class ResultWorker {
     this.worker = worker;
   }
 
-  /** Runs {@code decoder} now, or on the worker if the results in {@code reply} are large. Thread-safe. */
+  /**
+   * Runs {@code decoder} now, or on the worker if the results in {@code reply} are large.
+   * Thread-safe.
+   */
   void runDecoder(CoordinatorReply reply, Runnable decoder) {
     int byteCount = countResultBytes(reply.results());
     if (byteCount <= MAX_INLINE_BYTES || !queueBytes.tryAcquire(byteCount)) {
       decoder.run();
       return;
     }
-    worker.execute(() -> {
-      decoder.run();
-      queueBytes.release(byteCount);
-    });
+    worker.execute(
+        () -> {
+          decoder.run();
+          queueBytes.release(byteCount);
+        });
   }
 
   private static int countResultBytes(@Nullable List<ShardResult> results) {

@@ -1,7 +1,6 @@
 package io.twofold.simulator.contention;
 
 import static java.util.Objects.requireNonNull;
-import org.jspecify.annotations.Nullable;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -14,6 +13,7 @@ import io.twofold.model.Value;
 import io.twofold.simulator.SimulatedCluster;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Integer counters by key in one of the two stores, so that a test can run on either. */
 public enum Counters {

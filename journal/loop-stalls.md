@@ -1,0 +1,46 @@
+# Storage work that held a loop
+
+## Problem
+
+Dropping a table of 2,000,000 rows caused 98 elections in a minute, and a scan with `limit: 1` after 500,000 deletes timed out. Both had one kind of cause:
+work in proportion to a memtable, in one loop callback. Reading the code for that kind found six more.
+
+| Work | Was | Is |
+|---|---|---|
+| Deleting a range in a memtable | A tombstone for each key, which the next leader's scan walked | The range hides the records below the arena's current address |
+| Deleting a range in the cache | A pass over all records | A record counts the ranges that it has been checked against |
+| The first scan of a keyspace | A sort of all its keys | The loop appends addresses to a list, and the scan's worker sorts them into runs |
+| Passing tombstones | Unbounded in the memtable, and 16 stored keys for each trip to the worker | Steps that grow to 1,024 keys |
+| Growing a hash table | A rehash of everything | Extendible hashing: one slab splits |
+| Compacting a cache's arena | A copy of everything | Eight records for each write |
+| Applying a backlog | 1 MiB at a time | 128 KiB |
+| Decoding a page of 10,000 rows | 2 to 14 ms on a coordinator's loop | On a worker |
+
+## Options that were not built
+
+- **Freezing the memtable at a range deletion** needs no address bound, but forces a checkpoint and a merge for each one.
+- **Emptying the cache** at a range deletion would send every other table's reads to the disk. It remains as the answer to 128 deletions in one term.
+- **A log-structured cache** would not fragment, but bodies that each append invalidates would push live heads out.
+
+A segment of the hash index cannot split if its keys share a hash prefix, so each table multiplies hashes by a random number.
+
+## Results
+
+Single runs at 10,000 check-ins a second, with a load average of 35 to 90 on 32 cores, so the latencies are upper bounds:
+
+| Workload | Elections | Unrelated p99, ms | The neighbor |
+|---|---|---|---|
+| `drop-table` | 0, 0 | 57, 50 | Dropped in 0.19 and 0.10 s |
+| `sparse-scan` | 2, 0 | 56, 38 | Median 0.44 and 0.91 s, none failed |
+| `bulk-read`, before decoding moved to a worker | 0, 0 | 125, 141 | 60 and 80 pages a second |
+
+The cause of the two elections was not found. Logging each loop phase above 2 ms of CPU time found the coordinator's decoding.
+
+`ApplyBenchmark` shows what this and decompression cost, in nanoseconds for three mutations, side by side:
+
+| Replica | 0.1.0 | Now |
+|---|---|---|
+| Follower | 368, 419, 444 | 448, 511, 511 |
+| Leader | 444, 502, 601 | 532, 701, 729 |
+
+That is a fifth more. A profiled pair of runs showed no difference, and 25 ns in decompression. A mutation still costs about one memory load and allocates nothing.

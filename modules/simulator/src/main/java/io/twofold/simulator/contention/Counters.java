@@ -11,6 +11,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,9 @@ public enum Counters {
     if (reply.error() != null) {
       throw new AssertionError("expected results, got " + reply);
     }
-    return reply.results().stream().map(Counters::parseCount).toList();
+    List<@Nullable Long> counts = new ArrayList<>();
+    reply.results().forEach(result -> counts.add(parseCount(result)));
+    return counts;
   }
 
   static Map<String, Value> toRowKey(long key) {

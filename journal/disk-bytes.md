@@ -69,7 +69,8 @@ The compaction trigger varies with the directory's name, which moves the documen
 Outcomes ascend, but ids in flight made each file overlap the previous one, so they were compacted like random keys. The keys above the highest stored one now form their own file.
 The first threshold, 16,384 keys, would have left over a million small files on a node after 35 days at 40,000/s. It is 262,144, so a coordinator shard under light load still compacts.
 
-Logs, rewritten blocks and checkpoints should come to about 1,600 bytes at 400,000/s. That is a sum and not a measurement, and it misses the goal. Zstandard for documents would save 110 bytes for 4 µs.
+A young cluster under light load still writes much more: an overloaded run that committed 46,000/s for 108 s wrote 3,304 bytes for each check-in,
+of which the logs were 1,101 and their zeroing about as much. Logs, rewritten blocks and checkpoints should come to about 1,600 bytes at 400,000/s. That is a sum and not a measurement, and it misses the goal. Zstandard for documents would save 110 bytes for 4 µs.
 
 ## Why ten minutes were worse than one
 

@@ -33,6 +33,7 @@ Single runs at 10,000 check-ins a second, with a load average of 35 to 90 on 32 
 | `drop-table` | 0, 0 | 57, 50 | Dropped in 0.19 and 0.10 s |
 | `sparse-scan` | 2, 0 | 56, 38 | Median 0.44 and 0.91 s, none failed |
 | `bulk-read`, before decoding moved to a worker | 0, 0 | 125, 141 | 60 and 80 pages a second |
+| `bulk-read`, after that and with preloaded lookups | 0 | 79 | 88 pages a second |
 
 The cause of the two elections was not found. Logging each loop phase above 2 ms of CPU time found the coordinator's decoding.
 

@@ -3,6 +3,7 @@ package io.twofold.experiments;
 import static io.twofold.simulator.contention.Counters.DOCUMENTS;
 import static io.twofold.simulator.contention.Counters.ROWS;
 import static io.twofold.simulator.contention.Counters.addToRow;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -136,9 +137,10 @@ final class ContentionExperiment {
         .thenAccept(
             reply -> {
               if (reply.isCommitted() || reply.status() == Status.ABORTED) {
-                latenciesUs.get(name).add(world.nowUs() - startUs);
+                requireNonNull(latenciesUs.get(name)).add(world.nowUs() - startUs);
               } else {
-                failureCounts.merge(name + " " + reply.error().code(), 1, Integer::sum);
+                failureCounts.merge(
+                    name + " " + requireNonNull(reply.error()).code(), 1, Integer::sum);
               }
             });
   }
@@ -148,7 +150,8 @@ final class ContentionExperiment {
         .thenAccept(
             begun ->
                 sendRequest(
-                    new Request.Execute(begun.handle(), 1, List.of(addToRow(DEPOT, 1)), 0)));
+                    new Request.Execute(
+                        requireNonNull(begun.handle()), 1, List.of(addToRow(DEPOT, 1)), 0)));
   }
 
   private void printResults() {

@@ -13,7 +13,7 @@ import io.twofold.transaction.lock.Conflict;
 import java.util.List;
 
 /**
- * Joins the participants' reports into one wait-for graph and wounds the youngest attempt of each
+ * Joins the participants' reports into one wait-for graph and wounds one attempt of each
  * cycle.
  *
  * <p>It stores nothing. A stale report can cost a needless retry and a lost one a delay, but

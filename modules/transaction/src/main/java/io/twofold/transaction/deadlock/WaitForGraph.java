@@ -19,7 +19,19 @@ import org.jspecify.annotations.Nullable;
  * key costs waiters plus holders edges rather than their product.
  */
 final class WaitForGraph {
-  /** The youngest attempt of a cycle, and the keys on that cycle. */
+  /**
+   * An attempt counts as this much younger for each other that waits for it. One abort of a wide
+   * reader then replaces thousands, one search each, of the writers that queue behind it.
+   */
+  private static final int AGE_PENALTY_PER_WAITER_MS = 4;
+
+  /** A retry keeps its age, so with this bound it eventually wins every deadlock. */
+  private static final int MAX_AGE_PENALTY_MS = 1_000;
+
+  /** So few waiters are no queue, and cost no age. */
+  private static final int UNPENALIZED_WAITER_COUNT = 4;
+
+  /** The victim of a cycle, and the keys on that cycle. */
   record Deadlock(Contender victim, List<String> keyDescriptions) {}
 
   /** An attempt or a conflict, with its state in the depth-first search. */
@@ -29,6 +41,9 @@ final class WaitForGraph {
     final List<Vertex> successors = new ArrayList<>(2);
     int nextSuccessorIndex;
 
+ /** The waiters in all conflicts in which this attempt is a holder. */
+ int blockedWaiterCount;
+
     /** The index in the search path, or -1. */
     int pathIndex = -1;
 
@@ -37,7 +52,11 @@ final class WaitForGraph {
 
     Vertex(@Nullable Contender contender, @Nullable Conflict conflict) {
       this.contender = contender;
-      this.conflict = conflict;
+      this.conflict = conflict; }
+
+    Contender getPenalizedContender() {
+      long penaltyMs = Math.clamp((long) AGE_PENALTY_PER_WAITER_MS * (blockedWaiterCount - UNPENALIZED_WAITER_COUNT), 0, MAX_AGE_PENALTY_MS);
+      return new Contender(requireNonNull(contender).attempt(), contender.startTimeMs() + penaltyMs);
     }
   }
 
@@ -76,7 +95,7 @@ final class WaitForGraph {
       for (Contender holder : requireNonNull(vertex.conflict).holders()) {
         Vertex waitingHolder = waitingAttempts.get(holder.attempt());
         if (waitingHolder != null) {
-          vertex.successors.add(waitingHolder);
+          vertex.successors.add(waitingHolder); waitingHolder.blockedWaiterCount += vertex.conflict.waiters().size();
         }
       }
     }
@@ -112,7 +131,7 @@ final class WaitForGraph {
       if (vertex.contender == null) {
         keyDescriptions.add(requireNonNull(vertex.conflict).keyDescription());
       } else if (victim == null
-          || vertex.contender.isYoungerThan(requireNonNull(victim.contender))) {
+          || vertex.getPenalizedContender().isYoungerThan(victim.getPenalizedContender())) {
         victim = vertex;
       }
     }

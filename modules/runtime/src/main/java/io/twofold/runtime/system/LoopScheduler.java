@@ -33,7 +33,10 @@ final class LoopScheduler {
     for (int index = 0; index < loops.size(); index++) {
       threads.add(
           new LoopThread(
-              loops, options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US), threadFactory));
+              loops,
+              new Pacer(0.15, 0.45, windowStartNs),
+              options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US),
+              threadFactory));
     }
     assignLoops();
     Gauge.builder("twofold.loop.threads", () -> threadCount).register(options.meters());

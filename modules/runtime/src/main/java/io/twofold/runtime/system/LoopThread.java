@@ -19,14 +19,15 @@ sealed class LoopThread permits NetworkThread {
   private static final long MAX_IDLE_NS = TimeUnit.MINUTES.toNanos(1);
 
   final Thread thread;
-  final Pacer pacer = new Pacer(readClockNs());
+  final Pacer pacer;
   private final List<SystemEventLoop> loops;
   private final long maxIntervalNs;
   private final AtomicBoolean idle = new AtomicBoolean();
   private volatile boolean stopped;
 
   /** {@code loops} are all of the node's loops, and are complete when the thread starts. */
-  LoopThread(List<SystemEventLoop> loops, long maxIntervalNs, ThreadFactory threads) {
+  LoopThread(List<SystemEventLoop> loops, Pacer pacer, long maxIntervalNs, ThreadFactory threads) {
+    this.pacer = pacer;
     this.loops = loops;
     this.maxIntervalNs = maxIntervalNs;
     this.thread = threads.newThread(this::run);

@@ -22,7 +22,12 @@ final class NetworkThread extends LoopThread {
       PeerTransport transport,
       SystemRuntime.Options options,
       ThreadFactory threads) {
-    super(loops, options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US), threads);
+    // A node that needs only this thread has cores to spare, and spends them on latency.
+    super(
+        loops,
+        new Pacer(0.35, 0.75, readClockNs()),
+        options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US),
+        threads);
     this.scheduler = scheduler;
     this.transport = transport;
     this.maxIntervalWithoutLoopsNs = options.getIntervalNs(RuntimeSettings.NETWORK_INTERVAL_US);

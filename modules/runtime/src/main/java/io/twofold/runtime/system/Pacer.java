@@ -9,14 +9,17 @@ package io.twofold.runtime.system;
  */
 final class Pacer {
   private static final long WINDOW_NS = 20_000_000;
-  private static final double UNPACED_LOAD = 0.25;
-  private static final double FULLY_PACED_LOAD = 0.45;
+
+  private final double unpacedLoad;
+  private final double fullyPacedLoad;
 
   private long windowStartNs;
   private long windowBusyNs;
   private volatile double pace;
 
-  Pacer(long nowNs) {
+  Pacer(double unpacedLoad, double fullyPacedLoad, long nowNs) {
+    this.unpacedLoad = unpacedLoad;
+    this.fullyPacedLoad = fullyPacedLoad;
     this.windowStartNs = nowNs;
   }
 
@@ -30,9 +33,9 @@ final class Pacer {
     long elapsedNs = nowNs - windowStartNs;
     if (elapsedNs >= WINDOW_NS) {
       double load = (double) windowBusyNs / elapsedNs;
-      double target = Math.clamp((load - UNPACED_LOAD) / (FULLY_PACED_LOAD - UNPACED_LOAD), 0, 1);
+      double target = Math.clamp((load - unpacedLoad) / (fullyPacedLoad - unpacedLoad), 0, 1);
       // Pacing lowers the load that it follows, so an undamped pace would oscillate.
-      pace = load < UNPACED_LOAD / 2 ? 0 : (3 * pace + target) / 4;
+      pace = load < unpacedLoad / 2 ? 0 : (3 * pace + target) / 4;
       windowStartNs = nowNs;
       windowBusyNs = 0;
     }

@@ -11,7 +11,7 @@ class PacingTest {
 
   @Test
   void pacesOnlyWhileTheThreadIsBusy() {
-    Pacer pacer = new Pacer(0);
+    Pacer pacer = new Pacer(0.25, 0.45, 0);
 
     pacer.recordIteration(SECOND_NS / 10, SECOND_NS);
     assertThat(pacer.getPace()).isZero();

@@ -13,8 +13,7 @@ import io.twofold.transaction.lock.Conflict;
 import java.util.List;
 
 /**
- * Joins the participants' reports into one wait-for graph and wounds one attempt of each
- * cycle.
+ * Joins the participants' reports into one wait-for graph and wounds one attempt of each cycle.
  *
  * <p>It stores nothing. A stale report can cost a needless retry and a lost one a delay, but
  * neither affects safety, because the victim's coordinator decides (R2).

@@ -41,8 +41,8 @@ final class WaitForGraph {
     final List<Vertex> successors = new ArrayList<>(2);
     int nextSuccessorIndex;
 
- /** The waiters in all conflicts in which this attempt is a holder. */
- int blockedWaiterCount;
+    /** The waiters in all conflicts in which this attempt is a holder. */
+    int blockedWaiterCount;
 
     /** The index in the search path, or -1. */
     int pathIndex = -1;
@@ -52,11 +52,17 @@ final class WaitForGraph {
 
     Vertex(@Nullable Contender contender, @Nullable Conflict conflict) {
       this.contender = contender;
-      this.conflict = conflict; }
+      this.conflict = conflict;
+    }
 
     Contender getPenalizedContender() {
-      long penaltyMs = Math.clamp((long) AGE_PENALTY_PER_WAITER_MS * (blockedWaiterCount - UNPENALIZED_WAITER_COUNT), 0, MAX_AGE_PENALTY_MS);
-      return new Contender(requireNonNull(contender).attempt(), contender.startTimeMs() + penaltyMs);
+      long penaltyMs =
+          Math.clamp(
+              (long) AGE_PENALTY_PER_WAITER_MS * (blockedWaiterCount - UNPENALIZED_WAITER_COUNT),
+              0,
+              MAX_AGE_PENALTY_MS);
+      return new Contender(
+          requireNonNull(contender).attempt(), contender.startTimeMs() + penaltyMs);
     }
   }
 
@@ -95,7 +101,8 @@ final class WaitForGraph {
       for (Contender holder : requireNonNull(vertex.conflict).holders()) {
         Vertex waitingHolder = waitingAttempts.get(holder.attempt());
         if (waitingHolder != null) {
-          vertex.successors.add(waitingHolder); waitingHolder.blockedWaiterCount += vertex.conflict.waiters().size();
+          vertex.successors.add(waitingHolder);
+          waitingHolder.blockedWaiterCount += vertex.conflict.waiters().size();
         }
       }
     }

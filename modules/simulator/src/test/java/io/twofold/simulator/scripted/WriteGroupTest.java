@@ -1,5 +1,11 @@
 package io.twofold.simulator.scripted;
 
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+import io.twofold.transaction.ParticipantResponse;
+import static io.twofold.simulator.scripted.Messages.matchResponses;
+import io.twofold.simulation.CrashMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Operation;
@@ -81,7 +87,54 @@ class WriteGroupTest extends ScriptedCluster {
     assertAllAppliedExcept(5);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void memberThatExpiresBeforeTheDecisionWritesNothing(int expiredIndex) {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    String timedId = "timed@" + getGateway().machine().loop().wallClockMs();
+    String blocker = beginWith(ID, first.read());
+    List<CompletableFuture<Reply>> replies =
+        submitBurst(_ -> first, index -> index == expiredIndex ? timedId : "id-" + index);
+    world.runFor(5_000);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isEqualTo(COUNT - 1);
+
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnlyOnce(Status.EXPIRED);
+    assertAllAppliedExcept(expiredIndex);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void failoverKeepsAllOutcomesOfAGroupOrNone(boolean isDecided) {
+    startCluster(StoreKind.ROWS);
+    // Only the group, which follows the first transaction, uses this shard.
+    Interceptor messages =
+        network.hold(
+            isDecided
+                ? matchRequests(ParticipantRequest.Commit.class, second.shard())
+                : matchResponses(ParticipantResponse.Executed.class, second.shard()));
+    IntFunction<Tally> tallies = index -> index == 0 ? first : second;
+    submitBurst(tallies);
+    waitUntilCaptured(messages);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isEqualTo(COUNT - 1);
+
+    getLeader(COORDINATOR).machine().crash(CrashMode.POWER_LOSS);
+    world.runFor(2_000);
+    messages.release();
+
+    List<Reply> resends = submitBurst(tallies).stream().map(this::waitFor).toList();
+    assertThat(resends).allMatch(Reply::isCommitted);
+    assertThat(resends.subList(1, COUNT)).allMatch(reply -> reply.duplicate() == isDecided);
+    assertThat(readCounts(first, second)).containsExactly(1L, COUNT - 1L);
+    assertThat(readAppendedIndexes()).hasSize(COUNT).doesNotHaveDuplicates();
+  }
+
   private List<CompletableFuture<Reply>> submitBurst(IntFunction<Tally> tallies) {
+    return submitBurst(tallies, index -> "id-" + index);
+  }
+
+  private List<CompletableFuture<Reply>> submitBurst(IntFunction<Tally> tallies, IntFunction<String> ids) {
     TransactionService gateway = getLeader(COORDINATOR).node().transactions();
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
     for (int index = 0; index < COUNT; index++) {
@@ -91,7 +144,7 @@ class WriteGroupTest extends ScriptedCluster {
       replies.add(
           gateway.submit(
               createOneShot(
-                  "id-" + index, LONG_TIMEOUT_MS, append, tallies.apply(index).increment())));
+                  ids.apply(index), LONG_TIMEOUT_MS, append, tallies.apply(index).increment())));
     }
     return replies;
   }
@@ -106,13 +159,15 @@ class WriteGroupTest extends ScriptedCluster {
             .filter(index -> index != missingIndex)
             .mapToObj(Integer::toString)
             .toList();
+    assertThat(readAppendedIndexes()).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(readCounts(first)).containsExactly((long) expected.size());
+  }
+
+  private String[] readAppendedIndexes() {
     Result array =
         commit(new Operation.DocumentGet(StoreKind.COLLECTION, "busy", "", false))
             .results()
             .getFirst();
-
-    assertThat(((Result.Document) array).json().replaceAll("[\\[\\]]", "").split(",", -1))
-        .containsExactlyInAnyOrderElementsOf(expected);
-    assertThat(readCounts(first)).containsExactly((long) expected.size());
+    return ((Result.Document) array).json().replaceAll("[\\[\\]]", "").split(",", -1);
   }
 }

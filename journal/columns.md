@@ -29,6 +29,9 @@ Leaving existing rows unchecked is cheapest, but a row outside its bounds then r
 but a bound that is about to be refused would meanwhile abort transactions for good. So narrower bounds scan twice, and a violation in the second scan restores the old ones.
 On a loaded machine the command took 10.5 s for 1,000,000 rows, which is past the client's default timeout, so this call has its own.
 
+At first only the requesting node knew that the second scan was due, so its crash, or a lock timeout in that scan, left a row outside the bounds for good. The catalog now keeps the
+old bounds until a scan has passed, and the metadata shard's leader repeats the scan. They are in the catalog because a backup holds that, and not the rest of the metadata.
+
 ## The size of a row
 
 The limit applied to the encoded row. A new column's default, or an add that lengthens a number, could take a stored row past it, and its export could not be imported.

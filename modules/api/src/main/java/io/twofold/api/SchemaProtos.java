@@ -60,7 +60,9 @@ public final class SchemaProtos {
           .setId(table.id())
           .setSchema(toProto(table.schema()))
           .addAllDroppedIndexes(table.droppedIndexes())
-          .setAlteredVersion(table.alteredVersion());
+          .setAlteredVersion(table.alteredVersion())
+          .addAllCheckedColumns(
+              table.checkedColumns().stream().map(SchemaProtos::toProto).toList());
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
       proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
@@ -133,7 +135,8 @@ public final class SchemaProtos {
               table.getId(),
               fromProto(table.getSchema()),
               List.copyOf(table.getDroppedIndexesList()),
-              table.getAlteredVersion()));
+              table.getAlteredVersion(),
+              table.getCheckedColumnsList().stream().map(SchemaProtos::fromProto).toList()));
     }
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {

@@ -34,19 +34,42 @@ public record Catalog(
    *
    * @param droppedIndexes the value indexes of dropped columns
    * @param alteredVersion the version that last dropped a column or changed a bound, or 0
+   * @param checkedColumns for each column whose narrower bounds are still being checked, its
+   *     definition with the bounds that every row is known to satisfy
    */
   public record Table(
-      int id, TableSchema schema, List<Integer> droppedIndexes, long alteredVersion) {
+      int id,
+      TableSchema schema,
+      List<Integer> droppedIndexes,
+      long alteredVersion,
+      List<Column> checkedColumns) {
     public Table {
       droppedIndexes = List.copyOf(droppedIndexes);
+      checkedColumns = List.copyOf(checkedColumns);
     }
 
     public Table(int id, TableSchema schema) {
-      this(id, schema, List.of(), 0);
+      this(id, schema, List.of(), 0, List.of());
     }
 
     public Table withSchema(TableSchema newSchema) {
-      return new Table(id, newSchema, droppedIndexes, alteredVersion);
+      return new Table(id, newSchema, droppedIndexes, alteredVersion, checkedColumns);
+    }
+
+    /** Returns a column with the bounds that every row is known to satisfy. */
+    public Column getCheckedColumn(String name) {
+      return checkedColumns.stream()
+          .filter(column -> column.name().equals(name))
+          .findAny()
+          .orElse(schema.getColumn(name));
+    }
+
+    Table withCheckedColumns(List<Column> columns) {
+      return new Table(id, schema, droppedIndexes, alteredVersion, columns);
+    }
+
+    List<Column> listCheckedColumnsExcept(String name) {
+      return checkedColumns.stream().filter(column -> !column.name().equals(name)).toList();
     }
 
     /** Returns the value indexes by column name. */
@@ -112,6 +135,14 @@ public record Catalog(
 
   public Catalog withoutImported() {
     return new Catalog(version, nextId, tables, collections);
+  }
+
+  /** Returns the next version, in which every row is known to satisfy a column's bounds. */
+  public Catalog withCheckedBounds(String tableName, String columnName) {
+    Table table = getTable(tableName);
+    Map<String, Table> newTables = new LinkedHashMap<>(tables);
+    newTables.put(tableName, table.withCheckedColumns(table.listCheckedColumnsExcept(columnName)));
+    return new Catalog(version + 1, nextId, newTables, collections, importedCatalogs);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */

@@ -161,6 +161,12 @@ public record Column(
     return isOrdered(min, value) && isOrdered(value, max);
   }
 
+  /** Returns whether every value within the bounds of {@code other} is within these. */
+  public boolean isAsWideAs(Column other) {
+    return (min == null || (other.min != null && isOrdered(min, other.min)))
+        && (max == null || (other.max != null && isOrdered(other.max, max)));
+  }
+
   /** Returns the length of a string or bytes default, and 0 for any other. */
   public int getDefaultByteCount() {
     return measureContent(defaultValue);

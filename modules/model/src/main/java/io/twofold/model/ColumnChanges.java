@@ -54,12 +54,18 @@ final class ColumnChanges {
           ErrorCode.ALREADY_EXISTS, "table " + schema.name() + " already has a column " + newName);
     }
     UnaryOperator<String> renamer = name -> name.equals(oldName) ? newName : name;
-    return table.withSchema(
-        new TableSchema(
-            schema.name(),
-            schema.partitionKey().stream().map(renamer).toList(),
-            schema.clusteringKey().stream().map(renamer).toList(),
-            replaceColumn(column, column.withName(newName))));
+    List<Column> checkedColumns =
+        table.checkedColumns().stream()
+            .map(checked -> checked.withName(renamer.apply(checked.name())))
+            .toList();
+    return table
+        .withCheckedColumns(checkedColumns)
+        .withSchema(
+            new TableSchema(
+                schema.name(),
+                schema.partitionKey().stream().map(renamer).toList(),
+                schema.clusteringKey().stream().map(renamer).toList(),
+                replaceColumn(column, column.withName(newName))));
   }
 
   private Catalog.Table dropColumn(String name) {
@@ -73,7 +79,12 @@ final class ColumnChanges {
         droppedIndexes.size() <= TableSchema.MAX_COLUMNS,
         schema.name(),
         "more than " + TableSchema.MAX_COLUMNS + " dropped columns");
-    return new Catalog.Table(table.id(), createSchema(columns), droppedIndexes, newVersion);
+    return new Catalog.Table(
+        table.id(),
+        createSchema(columns),
+        droppedIndexes,
+        newVersion,
+        table.listCheckedColumnsExcept(name));
   }
 
   private Catalog.Table setBounds(SchemaChange.SetBounds change) {
@@ -92,13 +103,19 @@ final class ColumnChanges {
             change.max() == null ? old.max() : change.max(),
             old.precision(),
             old.scale());
+    List<Column> checkedColumns = new ArrayList<>(table.listCheckedColumnsExcept(old.name()));
+    Column checked = table.getCheckedColumn(old.name());
+    if (!changed.isAsWideAs(checked)) {
+      checkedColumns.add(checked);
+    }
     return changed.equals(old)
         ? table
         : new Catalog.Table(
             table.id(),
             createSchema(replaceColumn(old, changed)),
             table.droppedIndexes(),
-            newVersion);
+            newVersion,
+            checkedColumns);
   }
 
   private List<Column> replaceColumn(Column old, Column replacement) {

@@ -180,7 +180,8 @@ public final class Node implements AutoCloseable {
             new ClusterInspector(runtime.loops().getLast(), context, topology),
             shardCounts,
             topology,
-            new SchemaChanger(topology, gateway, externalStores),
+            new SchemaChanger(
+                topology, gateway, externalStores, new PendingBounds(topology, gateway)),
             backupDriver,
             rowBinder,
             documentBinder);
@@ -283,7 +284,10 @@ public final class Node implements AutoCloseable {
                   ? documentServices.forDocumentShard(views)
                   : documentServices.forExternalShard(
                       externalDocuments, topology.getDatabaseMonitor(), views));
-      case METADATA -> services.add(topology.createMetadataService());
+      case METADATA -> {
+        services.add(topology.createMetadataService());
+        services.add(new PendingBounds(topology, gateway));
+      }
       case COORDINATOR -> {
         services.add(gateway.createCoordinatorService(loop, new ClusterRetentionPolicy(topology)));
         services.add(documentServices.forCoordinatorShard());

@@ -8,16 +8,18 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
-import io.twofold.model.Value;
 import io.twofold.topology.Administration;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** Records a schema change in the metadata, and then fences out older bindings. Thread-safe. */
-record SchemaChanger(Topology topology, Gateway gateway, ExternalStores externalStores) {
+record SchemaChanger(
+    Topology topology,
+    Gateway gateway,
+    ExternalStores externalStores,
+    PendingBounds pendingBounds) {
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
     Administration.Change request =
         topology.getAdministration().receive(token, change, describeSubject(change));
@@ -77,63 +79,28 @@ record SchemaChanger(Topology topology, Gateway gateway, ExternalStores external
    */
   private CompletableFuture<Catalog> setBounds(
       Administration.Change request, SchemaChange.SetBounds change, Catalog catalog) {
-    Column before = getColumn(catalog, change);
-    Column after = getColumn(catalog.apply(change), change);
-    if (isAsWide(after, after.min(), before.min())
-        && isAsWide(after, after.max(), before.max())
-        && !after.equals(before)) {
-      return recordChange(request, change);
-    }
-    BoundsCheck check = new BoundsCheck(gateway, catalog.getTable(change.table()).schema(), after);
-    return check
-        .run()
+    Catalog.Table table = catalog.apply(change).getTable(change.table());
+    Column column = table.schema().getColumn(change.column());
+    boolean needsFirstScan =
+        !table.equals(catalog.getTable(change.table()))
+            && !column.equals(table.getCheckedColumn(column.name()));
+    return (needsFirstScan
+            ? new BoundsCheck(gateway, table.schema(), column).run()
+            : CompletableFuture.allOf())
         .thenCompose(_ -> recordChange(request, change))
+        .thenApply(recorded -> requireBounds(recorded, change))
         .thenCompose(
-            changed -> {
-              if (!changed.apply(change).equals(changed)) {
-                throw TwofoldException.invalid(
-                    ErrorCode.STALE_CHANGE,
-                    "an earlier copy of the request set the bounds, and they were changed again");
-              }
-              return check
-                  .run()
-                  .thenApply(_ -> changed)
-                  .exceptionallyCompose(
-                      failure ->
-                          BoundsCheck.isViolation(failure)
-                              ? restoreBounds(change, changed, before)
-                                  .thenCompose(_ -> CompletableFuture.failedFuture(failure))
-                              : CompletableFuture.failedFuture(failure));
-            });
+            recorded -> pendingBounds.settleColumn(recorded, change.table(), change.column()))
+        .thenApply(settled -> requireBounds(settled, change));
   }
 
-  /** Does nothing if the table has changed again. */
-  private CompletableFuture<Catalog> restoreBounds(
-      SchemaChange.SetBounds change, Catalog changed, Column before) {
-    SchemaChange undo =
-        new SchemaChange.SetBounds(
-            change.table(),
-            change.column(),
-            Objects.requireNonNullElse(before.min(), Value.NULL),
-            Objects.requireNonNullElse(before.max(), Value.NULL));
-    return topology
-        .updateMetadata(
-            metadata ->
-                changed
-                        .getTable(change.table())
-                        .equals(metadata.catalog().tables().get(change.table()))
-                    ? metadata.withCatalog(metadata.catalog().apply(undo))
-                    : metadata)
-        .thenCompose(this::raiseFence);
-  }
-
-  private static boolean isAsWide(
-      Column after, @Nullable Value newBound, @Nullable Value oldBound) {
-    return newBound == null || (oldBound != null && after.isWithinBounds(oldBound));
-  }
-
-  private static Column getColumn(Catalog catalog, SchemaChange.SetBounds change) {
-    return catalog.getTable(change.table()).schema().getColumn(change.column());
+  private static Catalog requireBounds(Catalog catalog, SchemaChange.SetBounds change) {
+    if (!catalog.apply(change).equals(catalog)) {
+      throw TwofoldException.invalid(
+          ErrorCode.STALE_CHANGE,
+          "the bounds were set, but a row that violates them or a later change has replaced them");
+    }
+    return catalog;
   }
 
   private static String describeSubject(SchemaChange change) {

@@ -121,7 +121,8 @@ public final class TableLayout {
             table.id(),
             new TableSchema(schema.name(), schema.partitionKey(), schema.clusteringKey(), columns),
             table.droppedIndexes().stream().filter(index -> index < valueCount).toList(),
-            table.alteredVersion()));
+            table.alteredVersion(),
+            List.of()));
   }
 
   /** Returns the prefix of all keys of the table. */

@@ -12,6 +12,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An attempt is bound to the tables and collections that it has touched (R24). */
 final class SchemaChangeTest extends ScriptedCluster {
@@ -108,6 +110,33 @@ final class SchemaChangeTest extends ScriptedCluster {
 
     assertThatThrownBy(() -> waitFor(change)).hasMessageContaining("is 5, outside the new bounds");
     commit(first.add(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void checkOfNewBoundsOutlivesTheNodeThatBeganIt(int count) {
+    startCluster(StoreKind.ROWS);
+    Interceptor replication =
+        network.hold(
+            matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
+                .and(envelope -> envelope.payload().length > 200));
+    var _ = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
+    waitUntilCaptured(replication);
+    commit(first.add(count));
+    Interceptor secondScan =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    replication.release();
+    waitUntilCaptured(secondScan);
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    restartNodes(Role.COORDINATOR);
+    secondScan.release();
+    world.runFor(15_000);
+
+    Catalog.Table table =
+        waitFor(getGateway().node().cluster().getCatalog()).getTable(StoreKind.TABLE);
+    assertThat(table.schema().getColumn("total").max()).isEqualTo(count > 1 ? null : Value.of(1));
+    assertThat(table.checkedColumns()).isEmpty();
   }
 
   @Test

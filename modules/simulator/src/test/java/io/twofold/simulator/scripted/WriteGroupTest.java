@@ -1,11 +1,7 @@
 package io.twofold.simulator.scripted;
 
-import io.twofold.simulation.Interceptor;
-import io.twofold.transaction.ParticipantRequest;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
-import io.twofold.transaction.ParticipantResponse;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
-import io.twofold.simulation.CrashMode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Operation;
@@ -15,6 +11,10 @@ import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
+import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -134,7 +134,8 @@ class WriteGroupTest extends ScriptedCluster {
     return submitBurst(tallies, index -> "id-" + index);
   }
 
-  private List<CompletableFuture<Reply>> submitBurst(IntFunction<Tally> tallies, IntFunction<String> ids) {
+  private List<CompletableFuture<Reply>> submitBurst(
+      IntFunction<Tally> tallies, IntFunction<String> ids) {
     TransactionService gateway = getLeader(COORDINATOR).node().transactions();
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
     for (int index = 0; index < COUNT; index++) {

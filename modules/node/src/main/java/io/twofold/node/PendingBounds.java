@@ -1,0 +1,92 @@
+package io.twofold.node;
+
+import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Value;
+import io.twofold.replication.LeaderService;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.topology.Topology;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+
+/**
+ * Checks the rows against narrower bounds that are in effect, and then keeps those bounds or
+ * restores the old ones. The node that set them does so at once. In case it fails, the metadata
+ * shard's leader does so too. Thread-safe.
+ */
+record PendingBounds(Topology topology, Gateway gateway) implements LeaderService {
+  private static final int POLL_INTERVAL_MS = 5_000;
+
+  @Override
+  public void start(ReplicatedStore store) {
+    store
+        .loop()
+        .schedule(
+            POLL_INTERVAL_MS,
+            () -> settleAllColumns().whenCompleteAsync((_, _) -> start(store), store.loop()));
+  }
+
+  /** Fails with BOUND_VIOLATED if it has restored the old bounds. */
+  CompletableFuture<Catalog> settleColumn(Catalog catalog, String tableName, String columnName) {
+    Catalog.Table table = catalog.getTable(tableName);
+    Column column = table.schema().getColumn(columnName);
+    Column checked = table.getCheckedColumn(columnName);
+    if (column.equals(checked)) {
+      return CompletableFuture.completedFuture(catalog);
+    }
+    SchemaChange undo =
+        new SchemaChange.SetBounds(
+            tableName,
+            columnName,
+            Objects.requireNonNullElse(checked.min(), Value.NULL),
+            Objects.requireNonNullElse(checked.max(), Value.NULL));
+    return gateway
+        .requireCatalogVersion(catalog.version())
+        .thenCompose(_ -> new BoundsCheck(gateway, table.schema(), column).run())
+        .thenCompose(
+            _ ->
+                updateIfUnchanged(
+                    table, current -> current.withCheckedBounds(tableName, columnName)))
+        .exceptionallyCompose(
+            failure ->
+                BoundsCheck.isViolation(failure)
+                    ? updateIfUnchanged(table, current -> current.apply(undo))
+                        .thenCompose(
+                            current ->
+                                current.apply(undo).equals(current)
+                                    ? CompletableFuture.failedFuture(failure)
+                                    : CompletableFuture.completedFuture(current))
+                    : CompletableFuture.failedFuture(failure))
+        // The scan repeats if the table changed during it.
+        .thenCompose(current -> settleColumn(current, tableName, columnName));
+  }
+
+  private CompletableFuture<?> settleAllColumns() {
+    Catalog catalog = topology.getMetadata().catalog();
+    return CompletableFuture.allOf(
+        catalog.tables().values().stream()
+            .flatMap(
+                table ->
+                    table.checkedColumns().stream()
+                        .map(column -> settleColumn(catalog, table.schema().name(), column.name())))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Catalog> updateIfUnchanged(
+      Catalog.Table table, UnaryOperator<Catalog> update) {
+    return topology
+        .updateMetadata(
+            metadata ->
+                table.equals(metadata.catalog().tables().get(table.schema().name()))
+                    ? metadata.withCatalog(update.apply(metadata.catalog()))
+                    : metadata)
+        .thenCompose(
+            metadata ->
+                gateway
+                    .requireCatalogVersion(metadata.catalog().version())
+                    .thenApply(_ -> metadata.catalog()));
+  }
+}

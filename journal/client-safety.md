@@ -24,6 +24,9 @@ Refused calls kept their share of `maxInFlight` through 10 s of resends. At 40,0
 - Freeing permits is not enough. 65,536 calls at a backoff of at most 250 ms are over 260,000 resends a second. Calls with the same
   error now share a token bucket. One bucket for all would queue a healthy shard's rare retry behind them.
 
+With two unreplicated row nodes and one of them isolated for 15 s, an eighth of the check-ins touch only the other. Of 20,000/s that is 2,500/s, and
+2,270 to 2,880 committed in every second (one run on a loaded machine).
+
 ## Timeouts
 
 The answer to a ping is an empty message, and the liveness check counted only bytes, so it never saw one. Fixing that was not enough to make a lock

@@ -20,6 +20,9 @@ A cold cluster that was offered 150,000/s on 14 cores of a loaded machine commit
 
 With the last three, measured together in one run, the same start committed 26,500/s and reached about 40,000/s. It had no failover, no election, votes of 0.2 s and 0.7 s of pauses.
 
+`overload` at 50,000/s on those cores, so 100,000/s offered for 25 s, then gave a goodput of 109% and normal latency after 1 s (one run).
+At 60,000/s before these changes it gave 49% and never recovered, but the machine was busier then.
+
 ## The client's limit
 
 65,536 calls in flight are a third of a second at 200,000/s, so every failover failed some. A limit of 524,288 would keep that many

@@ -85,6 +85,12 @@ The new random draws moved all seeds, which exposed two older defects. In 4 of 3
 uncommitted entry that the other lacked. And with equally slow disks everywhere, a leader that happened to trail by 250 ms handed over; the threshold now grows
 with the others' own delay.
 
+## Heartbeats for each pair of nodes were not built
+
+The guess was that 57 groups' heartbeats and ticks made an idle cluster cost 0.7 cores. Once the loops shared few threads, nine idle nodes used 0.29 to 0.32 cores on a
+loaded machine, after their compilers had finished. Timers are aligned and a frame holds all groups' heartbeats, so Raft was a fifth of a document node's samples. At 40,000
+check-ins a second Raft's own code, without the log, was 1.8 of 115 µs for each check-in. Neither pays for a second liveness protocol.
+
 ## What went wrong
 
 `RandomFaultTest` found the first three. Each had survived an argument on paper.

@@ -181,6 +181,7 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R23 | Take the retention from the node's file | `Topology` | `OperatorMistakeTest.retentionInTheLeadersFile…` |
 | R23 | Record a minority's retention | `SharedSettings` | `OperatorMistakeTest.newClusterTakesTheRetention…` |
 | R21 | Set a floor although a majority is empty | `DiskRecovery` | `DiskRecoveryTest.groupWhoseDisksAreAllEmptyIsNotFoundedAgain` |
+| R21 | An empty replica that an operator vouches for takes no floor | `DiskRecovery` | `DiskRecoveryTest.majorityOfEmptyReplicasServesNothingUntilAnOperatorAcceptsTheSurvivor` (strengthened) |
 | R22 | Accept an earlier incarnation | `ReplicaState` | `IncarnationTest.formerHostAndStaleReplicaElectNobody` |
 | R22 | Forget the accepted numbers at a restart | `HardState` | `IncarnationTest.acceptedIncarnationSurvivesARestartOfTheVoter` |
 | R22 | Answer a probe before its number is synced | `ProbeResponder` | `IncarnationTest.probeIsAnsweredOnlyOnceItsIncarnationIsDurable` |

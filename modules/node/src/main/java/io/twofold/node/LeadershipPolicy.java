@@ -1,6 +1,7 @@
 package io.twofold.node;
 
 import io.twofold.model.ShardId;
+import io.twofold.raft.CampaignDelay;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.runtime.EventLoop;
@@ -30,7 +31,7 @@ final class LeadershipPolicy {
   private static final int START_UP_MS = 15_000;
 
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
-  private static final int MAX_CAMPAIGN_DELAY_TIMEOUTS = 4;
+  private static final int MAX_TOLERATED_TIMEOUTS = 4;
   private static final int ROUND_TRIP_MS_PER_TIMEOUT = 100;
 
   private final ShardId shard;
@@ -96,7 +97,7 @@ final class LeadershipPolicy {
    * is likely overloaded, where an election would add to the load: one that has answered slowly,
    * has inherited the shards of a failed voter, or is starting up together with this node.
    */
-  private int computeCampaignDelay(RaftStatus status) {
+  private CampaignDelay computeCampaignDelay(RaftStatus status) {
     int ownRating = rateCandidate(loop.nodeId());
     boolean hasBetterCandidate = false;
     boolean hasFailedVoter = false;
@@ -107,16 +108,12 @@ final class LeadershipPolicy {
         hasFailedVoter |= rating == 0;
       }
     }
-    int minTimeoutCount = hasBetterCandidate ? 1 : 0;
-    if (lastLeaderNodeId < 0 || lastLeaderNodeId == loop.nodeId()) {
-      return minTimeoutCount;
-    }
-    if (hasFailedVoter || isStartingUp()) {
-      return MAX_CAMPAIGN_DELAY_TIMEOUTS;
-    }
-    long roundTripMs = topology.getLinks().getPeakRoundTripMs(lastLeaderNodeId);
-    return Math.clamp(
-        roundTripMs / ROUND_TRIP_MS_PER_TIMEOUT, minTimeoutCount, MAX_CAMPAIGN_DELAY_TIMEOUTS);
+    long timeoutCount =
+        hasFailedVoter || isStartingUp()
+            ? MAX_TOLERATED_TIMEOUTS
+            : topology.getLinks().getPeakRoundTripMs(lastLeaderNodeId) / ROUND_TRIP_MS_PER_TIMEOUT;
+    return new CampaignDelay(
+        hasBetterCandidate, Math.clamp(timeoutCount, 0, MAX_TOLERATED_TIMEOUTS));
   }
 
   /** Returns 0 for a node that cannot lead, 1 for one whose leader code is cold, and else 2. */

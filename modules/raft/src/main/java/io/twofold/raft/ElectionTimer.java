@@ -34,7 +34,9 @@ final class ElectionTimer {
       elapsedTicks++;
     }
     if (elapsedTicks == timeoutTicks && expiry == null && state.getTicksSinceSync() <= 1) {
-      long deferralMs = state.timing.tickMs() * timeoutTicks * state.getCampaignDelayTimeouts();
+      int timeoutCount =
+          state.getCampaignDelay().countTimeouts(leaderNodeId != ReplicaState.NO_NODE);
+      long deferralMs = state.timing.tickMs() * timeoutTicks * timeoutCount;
       expiry = state.loop.schedule(drawDelayMs() + deferralMs, this::expire);
     }
   }

@@ -28,8 +28,7 @@ public interface RaftGroup {
    */
   void takeOverLeadership();
 
-  /** Adds election timeouts to the wait before a campaign, since this node would lead badly. */
-  void setCampaignDelay(int timeoutCount);
+  void setCampaignDelay(CampaignDelay delay);
 
   /**
    * Moves the group toward {@code voters}: new members join as learners, and once they have caught

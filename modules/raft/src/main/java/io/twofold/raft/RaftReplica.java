@@ -51,7 +51,7 @@ public final class RaftReplica implements RaftGroup {
   private final List<Cancellable> registrations = new ArrayList<>();
 
   private RaftRole role;
-  private int campaignDelayTimeouts;
+  private CampaignDelay campaignDelay = CampaignDelay.NONE;
 
   /** The elections started since a leader was last known. Each lengthens the next timeout. */
   private int electionCount;
@@ -128,8 +128,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public void setCampaignDelay(int timeoutCount) {
-    campaignDelayTimeouts = timeoutCount;
+  public void setCampaignDelay(CampaignDelay delay) {
+    campaignDelay = delay;
   }
 
   @Override
@@ -188,7 +188,7 @@ public final class RaftReplica implements RaftGroup {
 
   private void onTick() {
     state.onTick();
-    state.setCampaignDelayTimeouts(Math.max(campaignDelayTimeouts, applier.isBehind() ? 1 : 0));
+    state.setCampaignDelay(applier.isBehind() ? campaignDelay.asLastCandidate() : campaignDelay);
     recovery.onTick();
     role.onTick();
     if (state.isClosed()) {
@@ -336,7 +336,7 @@ public final class RaftReplica implements RaftGroup {
         !request.preVote()
             && state.getVotedFor() == HardState.NO_VOTE
             && !role.hasLiveLeader()
-            && state.getCampaignDelayTimeouts() == 0;
+            && !state.getCampaignDelay().isLastCandidate();
     if (role instanceof Follower follower
         && (follower.hasLostLeader() || isTermVacant)
         && state.getTicksSinceSync() <= 1) {

@@ -46,7 +46,7 @@ final class ReplicaState {
   private long membershipVersion;
   private int pendingSyncCount;
   private int ticksSinceSync;
-  private int campaignDelayTimeouts;
+  private CampaignDelay campaignDelay = CampaignDelay.NONE;
   private boolean closed;
 
   ReplicaState(RaftOptions options, EventLoop loop, GroupLog log, MeterRegistry meters) {
@@ -132,12 +132,12 @@ final class ReplicaState {
     placement = newPlacement;
   }
 
-  int getCampaignDelayTimeouts() {
-    return campaignDelayTimeouts;
+  CampaignDelay getCampaignDelay() {
+    return campaignDelay;
   }
 
-  void setCampaignDelayTimeouts(int timeoutCount) {
-    campaignDelayTimeouts = timeoutCount;
+  void setCampaignDelay(CampaignDelay delay) {
+    campaignDelay = delay;
   }
 
   long getTerm() {

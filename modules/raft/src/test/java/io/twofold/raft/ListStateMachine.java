@@ -24,6 +24,7 @@ final class ListStateMachine implements StateMachine {
   private final Map<Integer, Checkpoint> checkpointsByNode;
   private List<Long> commands = new ArrayList<>();
   private int checkpointedCount;
+  private boolean requestsCheckpoints = true;
   private boolean writingState;
   private boolean leading;
   private boolean applyAllowed = true;
@@ -43,6 +44,10 @@ final class ListStateMachine implements StateMachine {
 
   List<Long> getCommands() {
     return commands;
+  }
+
+  void stopRequestingCheckpoints() {
+    requestsCheckpoints = false;
   }
 
   boolean isLeading() {
@@ -85,7 +90,7 @@ final class ListStateMachine implements StateMachine {
 
   @Override
   public boolean needsCheckpoint() {
-    return commands.size() - checkpointedCount >= CHECKPOINT_COMMAND_COUNT;
+    return requestsCheckpoints && commands.size() - checkpointedCount >= CHECKPOINT_COMMAND_COUNT;
   }
 
   @Override

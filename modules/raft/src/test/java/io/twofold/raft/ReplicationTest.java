@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.raft.RaftMessage.Append;
 import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
+import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
@@ -204,5 +205,19 @@ class ReplicationTest {
     cluster.awaitConvergence();
     assertThat(cluster.getCounter("checkpoints")).isPositive();
     assertThat(cluster.getStateMachine(2).getCommands()).hasSize(455);
+  }
+
+  @Test
+  void busyGroupCheckpointsLongBeforeItsLogIsFull() {
+    RaftCluster cluster =
+        new RaftCluster(1, 1, RaftCluster.SETTINGS.with(LogSettings.RETENTION_SIZE.key(), "4MiB"));
+    cluster.getStateMachine(1).stopRequestingCheckpoints();
+    cluster.commit(100);
+    cluster.world.runFor(30_000);
+    assertThat(cluster.getCounter("checkpoints")).isZero();
+
+    cluster.commit(2_000);
+    cluster.world.runFor(100);
+    assertThat(cluster.getCounter("checkpoints")).isOne();
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.raft.CampaignDelay;
 import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
@@ -247,7 +248,7 @@ final class ScriptedReplica implements RaftGroup {
   public void takeOverLeadership() {}
 
   @Override
-  public void setCampaignDelay(int timeoutCount) {}
+  public void setCampaignDelay(CampaignDelay delay) {}
 
   @Override
   public void transferLeadership(int targetNodeId) {}

@@ -65,6 +65,27 @@ class PartialFailureTest {
   }
 
   @Test
+  void takeoverSucceedsAtOnceAlthoughTheSuccessorsLogIsShorter() {
+    world.network().setLatencyUs(100, 8_000);
+    world.network().setSendDelayMs(6, 150);
+    for (int elapsedMs = 0; elapsedMs < RECOVERY_MS; elapsedMs++) {
+      submitWrite("first-" + elapsedMs);
+      submitWrite("second-" + elapsedMs);
+      world.runFor(1);
+    }
+    assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-6");
+  }
+
+  @Test
+  void resendsDoNotGrowWithTheBacklogOfUnresponsiveParticipants() {
+    dropResponsesToCoordinators();
+    int backlogSize = 3_000;
+    submitBacklog(backlogSize);
+    world.runFor(1_000);
+    assertThat(world.getCounter("twofold.coordinator.resends")).isBetween(1L, backlogSize * 2L / 3);
+  }
+
+  @Test
   void cutOffLeaderHandsOverWhileTheThirdReplicaIsDown() {
     world.getNode(8).crash(POWER_LOSS);
     world.runFor(RECOVERY_MS);
@@ -239,10 +260,12 @@ class PartialFailureTest {
   }
 
   private void submitBacklog(int keyCount) {
-    for (int key = 0; key < keyCount; key++) {
-      List<Operation> operations = List.of(new Operation.DocumentPut("items", "key-" + key, "{}"));
-      Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
-      var _ = cluster.hosts().get(GATEWAY).node().transactions().submit(request);
-    }
+    IntStream.range(0, keyCount).forEach(key -> submitWrite("key-" + key));
+  }
+
+  private void submitWrite(String key) {
+    List<Operation> operations = List.of(new Operation.DocumentPut("items", key, "{}"));
+    Request request = new Request.OneShot("transaction-" + transactionCount++, operations);
+    var _ = cluster.hosts().get(GATEWAY).node().transactions().submit(request);
   }
 }

@@ -1,0 +1,61 @@
+# Partial partitions, slow nodes and backlogs
+
+All figures are single runs on nine shared 4-core virtual machines with TLS, whose tunnelled network takes 1 to 1.9 cores of each. Other code changed between
+most runs, so few rows isolate one change. [The current figures](../docs/scaling.md#faults) are from the last runs.
+
+## Leaders that Raft finds healthy
+
+A leader cut from the coordinators, or delayed by 150 ms, still reaches its replicas, so no election started.
+
+| Option | Verdict |
+|---|---|
+| Relay all traffic around a cut | Does nothing for a slow node. Kept only for requests between coordinator nodes, where no move helps |
+| The leader notices and hands over | A capped node's handover waits behind its own queue. Kept for cut links when a second node has failed |
+| Followers take over, on a verdict that all nodes compute from reported links | Chosen |
+
+One cut link should cost one end its leaderships, not both, hence a vertex cover. It ranks by the *share* of impaired links, since a coordinator has twice as many as a
+store node. A verdict waits 200 ms, because the first report of a dead coordinator would count against the store node that sent it.
+
+Two mistakes. After a power loss every node is slow in turn, and they deposed each other for 10 s; a takeover now needs the rest of the cluster to have been sound for 15 s.
+And one number stood both for "tolerate a slow leader" and "I would lead badly", so the follower with the longer log declined to campaign and the delayed node won again.
+That cost 2 s in the published figures for a delayed coordinator; the fix, `CampaignDelay`, is tested in the simulator only.
+
+## Collapse under a backlog
+
+At 100,000 check-ins a second a restart of all nodes left goodput near 25,000 for 40 s and more, with a median of 50 ms and a p99 of 9 s. Cold code and caches were the suspects.
+The causes were of one kind: *periodic work proportional to the backlog*.
+
+| Work | Evidence | Now |
+|---|---|---|
+| Five resends of each waiting request to a new leader | Both surviving row nodes stalled, and called elections on each other | One resend; the leader holds early requests |
+| An inquiry every 25 ms for each in-doubt attempt | 12,000,000 inquiries in about 5 s, of which 8,000,000 were dropped | 16 for each sweep, plus two for each answer: 330,000 in 4 s |
+| Complete wait reports every 50 ms | The detector's loop was always busy | Changes only |
+| A coordinator's tick scanned all transactions, rebuilt an index of commits and resent all that was late | 40% of the loops' samples; 450,000 resends in 4 s | Bounded for each tick: 71,000 resends |
+
+Neither the second nor the third change ended the collapse, and the third was a guess made without a profile: the detector's loop stayed saturated, by ticks.
+The collapse was also partly our own making. To keep heartbeats flowing, a loop handled its inbox in slices of 10 ms. Ticks and new requests then ran between all slices and
+starved the replies, and the cluster collapsed at 70,000 a second with no fault at all. A slice now lasts four times as long as the work between slices. With that and the
+last row, the cluster works off its backlog at its full capacity.
+
+Admission that follows measured capacity was not built. One window for each coordinator shard cannot tell a failed participant from a slow cluster, and would throttle the
+transactions that avoid the failure.
+
+## Start and warm-up
+
+| Change | Effect |
+|---|---|
+| The JDK's ahead-of-time cache, with method profiles | A node accepts connections after 2.0 to 2.7 s on an empty disk. After a power loss with a full log: 4.0 s, against 7.3 s with `-XX:AOTMode=off`, which also disables the JDK's own class archive |
+| The same, alone, at 40,000 a second | p99 below 250 ms after 16 s instead of 18 s: replay and backlog dominated |
+| A checkpoint every 15 to 30 s | Reading the log took 2 to 4 s instead of 6 s. Its cost in steady state was not measured alone |
+| 2,000 frames a second instead of 32,000 | About 0.3 cores less on each node at 100,000 a second, and no higher latency. The default is now 600 for each core |
+| `-XX:InlineSmallCode=1000 -XX:MaxInlineLevel=6 -XX:FreqInlineSize=120` | The optimizing compiler used about half the time. Not adopted: its cost in steady state is unknown |
+
+The cache fits one build of the JDK, so a release cannot ship it. Training at a node's start would add 100 s to the restart after a JDK update, so `bin/train` is a step of the deployment.
+
+Leaderships returned 4 s apart to a cold node, and each moment of lag restarted the wait. They now return within 5.5 s, and a lag only pauses that. The price is a
+p99 of up to 2.2 s during a rolling restart at 40,000 a second.
+
+## Still missed
+
+At 100,000 a second these machines have a fifth of their capacity to spare. A fault of 0.7 s therefore takes 4 to 6 s to work off, not 2 s, and two coordinators alone barely keep up.
+After a power loss the compiler takes one to two of the four cores for 15 s, and the full rate returns after 22 s, not 10 s.

@@ -52,7 +52,10 @@ public final class SchemaProtos {
 
   public static Proto.Catalog toProto(Catalog catalog) {
     Proto.Catalog.Builder proto =
-        Proto.Catalog.newBuilder().setVersion(catalog.version()).setNextId(catalog.nextId());
+        Proto.Catalog.newBuilder()
+            .setVersion(catalog.version())
+            .setNextId(catalog.nextId())
+            .setFeedId(catalog.feedId());
     catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
     for (Catalog.Table table : catalog.tables().values()) {
       proto
@@ -149,7 +152,8 @@ public final class SchemaProtos {
         proto.getNextId(),
         tables,
         collections,
-        proto.getImportedCatalogsList().stream().map(SchemaProtos::fromProto).toList());
+        proto.getImportedCatalogsList().stream().map(SchemaProtos::fromProto).toList(),
+        proto.getFeedId());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto) {

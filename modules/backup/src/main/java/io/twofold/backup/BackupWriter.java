@@ -76,7 +76,8 @@ public final class BackupWriter {
   }
 
   private Manifest writeFiles(Executor executor) throws IOException {
-    Catalog catalog = reader.readCatalog();
+    // A restored cluster has none of the feed's entries, and must accept none of its cursors.
+    Catalog catalog = reader.readCatalog().withFeedId(Catalog.NO_FEED);
     for (ViewAddress view : cut.views()) {
       if (view.shard().role() == Role.COORDINATOR) {
 

@@ -52,7 +52,7 @@ final class FakeCluster implements UnaryOperator<byte[]> {
         openViews.addAll(shards.keySet());
         List<ViewAddress> views =
             shards.keySet().stream().map(shard -> new ViewAddress(shard, 0)).toList();
-        yield new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views).toBytes();
+        yield new Cut(1, new Lease(1, 1, true), 1_000, catalog.version(), views, null).toBytes();
       }
       case DriverRequest.Call call -> answer(call.view().shard(), call.request()).toBytes();
       case DriverRequest.Broadcast broadcast -> {

@@ -21,6 +21,8 @@ public record Violation(Kind kind, String description) {
     FALSE_REJECTION,
     /** An id had two outcomes, or applied twice. */
     OUTCOME,
+    /** Replaying the change feed does not give the live data. */
+    FEED,
     /** A reply does not fit its request. */
     REPLY
   }

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.twofold.backup.BackupException;
 import io.twofold.cli.admin.CollectionCommand;
+import io.twofold.cli.admin.FeedCommand;
 import io.twofold.cli.admin.InspectCommand;
 import io.twofold.cli.admin.SnapshotCommand;
 import io.twofold.cli.admin.StatusCommand;
@@ -42,6 +43,7 @@ import picocli.CommandLine.ScopeType;
       StatusCommand.class,
       TransactionCommand.class,
       SnapshotCommand.class,
+      FeedCommand.class,
       TableCommand.class,
       CollectionCommand.class,
       InspectCommand.class,

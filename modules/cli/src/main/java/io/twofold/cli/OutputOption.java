@@ -29,6 +29,11 @@ public final class OutputOption {
     }
   }
 
+  /** Flushes the output, and returns whether its reader has gone. */
+  public boolean isClosed() {
+    return command.commandLine().getOut().checkError() || System.out.checkError();
+  }
+
   public void printLine(String line) {
     command.commandLine().getOut().println(line);
   }

@@ -25,8 +25,10 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshot implements AutoCloseable {
   private final TwofoldClient client;
   private final String handle;
+  private final @Nullable String feedCursor;
 
-  Snapshot(TwofoldClient client, String handle) {
+  Snapshot(TwofoldClient client, String handle, @Nullable String feedCursor) {
+    this.feedCursor = feedCursor;
     this.client = client;
     this.handle = handle;
   }
@@ -34,6 +36,11 @@ public final class Snapshot implements AutoCloseable {
   /** Returns the name under which any client can read this snapshot. */
   public String getHandle() {
     return handle;
+  }
+
+  /** Returns the cursor of the transactions that this snapshot lacks, or null without a feed. */
+  public @Nullable String getFeedCursor() {
+    return feedCursor;
   }
 
   /** Returns a result for each operation, and renews the lease. */

@@ -169,7 +169,12 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     if (reply.status() != Status.ACTIVE) {
       throw Transaction.toException(reply);
     }
-    return new Snapshot(this, requireNonNull(reply.handle()));
+    Result.Feed page = reply.findFeedPage();
+    return new Snapshot(this, requireNonNull(reply.handle()), page == null ? null : page.cursor());
+  }
+
+  public ChangeFeed getFeed() {
+    return new ChangeFeed(this);
   }
 
   List<Result> callForResults(Request request) {

@@ -78,6 +78,7 @@ final class Attempt {
   private boolean isLastStep;
   private long deadlineMs;
   private long catalogVersion;
+  private long participantStamp;
   private int requestNumber;
   private int awaitedCount;
   private @Nullable ResendTimer resendTimer;
@@ -210,6 +211,11 @@ final class Attempt {
     return commitRecord;
   }
 
+  /** Returns the highest feed stamp that a participant has reported. */
+  long getParticipantStamp() {
+    return participantStamp;
+  }
+
   CommitRecord getCommitRecord() {
     return commitRecord;
   }
@@ -339,6 +345,7 @@ final class Attempt {
 
   private void onExecuted(Enlistment enlistment, ParticipantResponse.Executed executed) {
     enlistment.lockToken = executed.lockToken();
+    participantStamp = Math.max(participantStamp, executed.stamp());
     if (executed.voteToken().length > 0) {
       enlistment.hasVoted = true;
       listener.onVoted(enlistment.participant);

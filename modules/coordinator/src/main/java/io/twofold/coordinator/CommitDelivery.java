@@ -68,7 +68,10 @@ final class CommitDelivery {
 
     ParticipantRequest createRequest(Delivery delivery, long number) {
       return new ParticipantRequest.Commit(
-          delivery.commit.getAttempt(), delivery.commit.getVoteToken(participant), number);
+          delivery.commit.getAttempt(),
+          delivery.commit.getVoteToken(participant),
+          number,
+          delivery.commit.stamp);
     }
 
     @Nullable ParticipantRequest findRequest(AttemptId attempt) {
@@ -142,7 +145,8 @@ final class CommitDelivery {
         (participant, token) -> {
           long number = getStream(participant).deliveries.add(delivery);
           links.send(
-              participant, new ParticipantRequest.Commit(commit.getAttempt(), token, number));
+              participant,
+              new ParticipantRequest.Commit(commit.getAttempt(), token, number, commit.stamp));
         });
   }
 

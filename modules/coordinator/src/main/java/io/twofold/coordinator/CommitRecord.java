@@ -19,6 +19,9 @@ public final class CommitRecord implements Message {
   private final ByteWriter votes = new ByteWriter();
   private int voteCount;
 
+  /** The position in the change feed, or 0, which is not stored. */
+  long stamp;
+
   CommitRecord(AttemptId attempt) {
     this.attempt = attempt;
   }
@@ -31,6 +34,7 @@ public final class CommitRecord implements Message {
     for (int remaining = reader.readVarintAsInt(); remaining > 0; remaining--) {
       record.addVote(ShardId.fromCode(reader.readVarintAsInt()), reader.readBytes());
     }
+    record.stamp = reader.hasRemaining() ? reader.readLong() : 0;
     return record;
   }
 
@@ -71,5 +75,8 @@ public final class CommitRecord implements Message {
   @Override
   public void encode(ByteWriter writer) {
     writer.writeVarint(voteCount).writeRaw(votes.array(), 0, votes.size());
+    if (stamp != 0) {
+      writer.writeLong(stamp);
+    }
   }
 }

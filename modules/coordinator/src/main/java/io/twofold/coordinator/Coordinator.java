@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.Calls.Call;
+import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
@@ -55,6 +56,7 @@ public final class Coordinator {
   final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
   final CatalogFence catalogFence;
+  final FeedLog feed;
   final Counter retryCounter;
   final StageTimers stageTimers;
   final Counter deadlockCounter;
@@ -72,13 +74,17 @@ public final class Coordinator {
   private boolean isClosed;
 
   private Coordinator(
-      ReplicatedStore store, ClusterContext context, Retention.Policy retentionPolicy) {
+      ReplicatedStore store,
+      ClusterContext context,
+      Retention.Policy retentionPolicy,
+      Retention.Policy feedPolicy) {
     this.store = store;
     loop = store.loop();
     table = new TransactionTable(store.shard().index(), store.term());
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     catalogFence = new CatalogFence(store, context.catalog());
+    feed = new FeedLog(store, context.catalog(), feedPolicy);
     links = new ParticipantLinks(loop, context);
     preparedGauge = new PreparedAttemptGauge(context.meters(), store.shard());
     store.onClose(preparedGauge::close);
@@ -105,21 +111,35 @@ public final class Coordinator {
       ReplicatedStore store,
       ClusterContext context,
       Retention.Policy retentionPolicy,
+      Retention.Policy feedPolicy,
       Consumer<Coordinator> onReady) {
-    Coordinator coordinator = new Coordinator(store, context, retentionPolicy);
-    coordinator.catalogFence.load(
+    Coordinator coordinator = new Coordinator(store, context, retentionPolicy, feedPolicy);
+    Runnable recover =
         () ->
             coordinator.decisionLog.recover(
                 coordinator::resumeCommit,
                 () -> {
                   coordinator.serve();
                   onReady.accept(coordinator);
-                }));
+                });
+    coordinator.catalogFence.load(() -> coordinator.feed.load(recover));
   }
 
   /** Has {@code listener} told by how much the queue of requests that await admission grows. */
   public void setQueueListener(IntConsumer listener) {
     admission.setQueueListener(listener);
+  }
+
+  /** Returns whether {@code work} is bound to a catalog under which it may commit. */
+  boolean admits(Work work) {
+    return catalogFence.admits(work)
+        && (!feed.isEnabled()
+            || !work.hasUnrecordedWrites()
+            || feed.admitsUnrecordedWrites(work.catalogVersion()));
+  }
+
+  public FeedLog getFeed() {
+    return feed;
   }
 
   public DecisionGate getDecisionGate() {
@@ -184,7 +204,7 @@ public final class Coordinator {
 
   /** Handles a call whose id, if it has one, has no outcome and belongs to {@code running}. */
   private void handleUndecided(Call call, @Nullable Transaction running) {
-    if (!catalogFence.admits(call.request().work())) {
+    if (!admits(call.request().work())) {
       call.reply(STALE_CATALOG);
       return;
     }
@@ -200,6 +220,13 @@ public final class Coordinator {
           decisionLog.logExpiry(
               OutcomeImport.getWatermarkMs(call.request()) - 1, () -> call.reply(DONE));
       case CHECK_ID -> checkId(call, running);
+      case FEED ->
+          feed.handleCall(
+              call.request().fingerprint(),
+              answer ->
+                  call.reply(
+                      CoordinatorReply.ofResults(
+                          Status.COMMITTED, List.of(new ShardResult(0, answer.toBytes())))));
     }
   }
 

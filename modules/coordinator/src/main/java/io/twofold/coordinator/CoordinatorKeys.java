@@ -23,6 +23,11 @@ public final class CoordinatorKeys {
   /** The single record of {@link CatalogFence}. */
   public static final byte CATALOG_FENCE = 4;
 
+  /** The state and the entries of the change feed. */
+  public static final byte FEED_STATE = 5;
+
+  public static final byte FEED_ENTRIES = 6;
+
   /** The time of an id that carries none. It is above every watermark. */
   static final long NO_TIME = Long.MAX_VALUE;
 

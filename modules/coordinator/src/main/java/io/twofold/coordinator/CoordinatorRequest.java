@@ -48,7 +48,9 @@ public record CoordinatorRequest(
     /** Gives the id another cluster's outcome, unless it has one. See {@link OutcomeImport}. */
     IMPORT_OUTCOME,
     /** Raises the expiry watermark to another cluster's. */
-    IMPORT_WATERMARK
+    IMPORT_WATERMARK,
+    /** A call to the shard's part of the change feed, encoded in {@code fingerprint}. */
+    FEED
   }
 
   public CoordinatorRequest(

@@ -10,6 +10,9 @@ public final class CoordinatorSettings {
           "outcome_retention",
           "35d",
           "How long after the time in a transaction id its outcome is remembered.");
+  public static final Setting<Long> FEED_RETENTION =
+      Setting.ofDuration("feed_retention", "24h", "How long the change feed keeps a transaction.");
+
   public static final Setting<Integer> ADMISSION_WINDOW =
       Setting.ofCount(
           "admission_window",
@@ -22,7 +25,7 @@ public final class CoordinatorSettings {
           "Requests that may wait to start on a coordinator node before it refuses new transactions. HTTP batches may fill six times as many.");
 
   public static final List<Setting<?>> ALL =
-      List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, ADMISSION_WINDOW);
+      List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);
 
   private CoordinatorSettings() {}
 }

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.coordinator.CoordinatorRequest.Kind;
+import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -39,6 +41,11 @@ final class InteractiveTransaction extends Transaction {
 
   /** A catalog version in which all of {@link #storeIds} are as the steps saw them. */
   private long boundVersion;
+
+  private final ByteWriter feedWrites = new ByteWriter();
+
+  /** The catalog version of the latest writes that were bound without a feed, or 0. */
+  private long unrecordedVersion;
 
   private long retainedResultBytes;
   private long commandBytes;
@@ -100,6 +107,12 @@ final class InteractiveTransaction extends Transaction {
 
   @Override
   boolean endIfSchemaChanged() {
+    if (unrecordedVersion != 0 && !coordinator.feed.admitsUnrecordedWrites(unrecordedVersion)) {
+      refuse(
+          new TransactionError(
+              ErrorCode.LOCK_LOST, "the change feed was enabled after the transaction wrote"));
+      return true;
+    }
     long stepVersion = requireNonNull(activeCall).request().work().catalogVersion();
     if (coordinator.catalogFence.areUnchanged(storeIds, boundVersion, stepVersion)) {
       return false;
@@ -109,6 +122,18 @@ final class InteractiveTransaction extends Transaction {
             ErrorCode.LOCK_LOST,
             "a table or collection that the transaction uses was dropped or altered"));
     return true;
+  }
+
+  @Override
+  long appendToFeed(long commitTimeMs) {
+    return feedWrites.size() == 0
+        ? 0
+        : coordinator.feed.append(
+            attempt.getParticipantStamp(),
+            requireNonNull(key).id(),
+            commitTimeMs,
+            boundVersion,
+            feedWrites.toByteArray());
   }
 
   @Override
@@ -174,6 +199,10 @@ final class InteractiveTransaction extends Transaction {
           "the transaction's operations exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
       return;
     }
+    if (feedWrites.size() + work.feedWrites().length > Limits.MAX_FEED_TRANSACTION_BYTES) {
+      call.reply(CoordinatorReply.ofError(Status.INVALID, FeedLog.OVERSIZE_WRITES));
+      return;
+    }
     if (work.catalogVersion() < boundVersion && !work.isEmpty()) {
       call.reply(Coordinator.STALE_CATALOG);
       return;
@@ -182,6 +211,10 @@ final class InteractiveTransaction extends Transaction {
     activeCall = call;
     if (endIfSchemaChanged()) {
       return;
+    }
+    feedWrites.writeRaw(work.feedWrites());
+    if (work.hasUnrecordedWrites()) {
+      unrecordedVersion = work.catalogVersion();
     }
     storeIds.addAll(work.storeIds());
     boundVersion = Math.max(boundVersion, work.catalogVersion());

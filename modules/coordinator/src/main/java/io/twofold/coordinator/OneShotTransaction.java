@@ -73,6 +73,21 @@ final class OneShotTransaction extends Transaction {
   }
 
   @Override
+  long appendToFeed(long commitTimeMs) {
+    long stamp =
+        coordinator.feed.append(
+            attempt.getParticipantStamp(),
+            requireNonNull(key).id(),
+            commitTimeMs,
+            getWork().catalogVersion(),
+            getWork().feedWrites());
+    for (int index = 0; index < members.size(); index++) {
+      stamp = members.get(index).appendToFeed(commitTimeMs);
+    }
+    return stamp;
+  }
+
+  @Override
   void onCommitLogged(long commitTimeMs) {
     if (!members.isEmpty()) {
       takeMembers().forEach(member -> member.commitAsGroupMember(commitTimeMs));
@@ -109,7 +124,7 @@ final class OneShotTransaction extends Transaction {
   /** Any change counts, since the gateway binds the request again unseen by the client. */
   @Override
   boolean endIfSchemaChanged() {
-    if (coordinator.catalogFence.admits(call.request().work())) {
+    if (coordinator.admits(getWork())) {
       return false;
     }
     endWithoutOutcome(Coordinator.STALE_CATALOG);

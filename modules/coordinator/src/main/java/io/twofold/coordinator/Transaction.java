@@ -57,6 +57,9 @@ abstract sealed class Transaction implements Attempt.Listener
   /** Ends the transaction if a schema change has outdated the binding of its operations (R24). */
   abstract boolean endIfSchemaChanged();
 
+  /** Appends what the attempt commits to the enabled feed. Returns the last stamp, or 0. */
+  abstract long appendToFeed(long commitTimeMs);
+
   /** Returns what lets the outcome recognize a repeated step. */
   List<Integer> listStepDigests() {
     return List.of();
@@ -192,6 +195,9 @@ abstract sealed class Transaction implements Attempt.Listener
       long commitTimeMs = Math.max(0, coordinator.loop.wallClockMs());
       Outcome outcome =
           Outcome.ofCommit(attempt.id, fingerprint, work, results, commitTimeMs, listStepDigests());
+      if (coordinator.feed.isEnabled()) {
+        commit.stamp = appendToFeed(commitTimeMs);
+      }
       commitHandle = coordinator.decisionLog.logCommit(key, outcome, commit);
       stageStartMs = coordinator.loop.nowMs();
       coordinator.committing.add(this);

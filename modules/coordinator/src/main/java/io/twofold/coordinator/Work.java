@@ -23,6 +23,7 @@ import java.util.TreeMap;
  * @param storeIds the ids of the tables and collections that a step of an interactive transaction
  *     names
  * @param groupKey equal for the requests that {@link WriteGroups} may join, or {@link #NO_GROUP}
+ * @param feedWrites the writes as the change feed stores them; empty unless the catalog has a feed
  */
 public record Work(
     long catalogVersion,
@@ -30,8 +31,10 @@ public record Work(
     boolean writes,
     byte[] parts,
     List<Integer> storeIds,
-    int groupKey)
+    int groupKey,
+    byte[] feedWrites)
     implements Message {
+  public static final byte[] NO_FEED_WRITES = {};
   public static final int NO_GROUP = 0;
   public static final Work NONE = createEmpty(0, new byte[0]);
 
@@ -45,12 +48,17 @@ public record Work(
   }
 
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
-    return new Work(catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP);
+    return new Work(
+        catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP, NO_FEED_WRITES);
   }
 
   /** Groups a request's operations by shard. */
   public static Work create(
-      long catalogVersion, byte[] fingerprint, BoundOperation[] operations, int groupKey) {
+      long catalogVersion,
+      byte[] fingerprint,
+      BoundOperation[] operations,
+      int groupKey,
+      byte[] feedWrites) {
     long[] commands = sortCommands(operations);
     int capacity = 0;
     for (long command : commands) {
@@ -73,7 +81,8 @@ public record Work(
       endPart(writer, offset);
       writes |= partWrites;
     }
-    return new Work(catalogVersion, fingerprint, writes, writer.toByteArray(), List.of(), groupKey);
+    return new Work(
+        catalogVersion, fingerprint, writes, writer.toByteArray(), List.of(), groupKey, feedWrites);
   }
 
   /**
@@ -103,7 +112,8 @@ public record Work(
         true,
         writer.toByteArray(),
         List.of(),
-        NO_GROUP);
+        NO_GROUP,
+        NO_FEED_WRITES);
   }
 
   private static int beginPart(ByteWriter writer, long shardCode, boolean writes) {
@@ -128,7 +138,11 @@ public record Work(
   }
 
   public Work withStoreIds(List<Integer> newStoreIds) {
-    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey);
+    return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, feedWrites);
+  }
+
+  boolean hasUnrecordedWrites() {
+    return writes && feedWrites.length == 0;
   }
 
   public boolean isEmpty() {
@@ -167,7 +181,8 @@ public record Work(
         .writeBoolean(writes)
         .writeBytes(parts)
         .writeList(storeIds, (id, output) -> output.writeVarint(id))
-        .writeInt(groupKey);
+        .writeInt(groupKey)
+        .writeBytes(feedWrites);
   }
 
   static Work decode(ByteReader reader) {
@@ -177,6 +192,7 @@ public record Work(
         reader.readBoolean(),
         reader.readBytes(),
         reader.readList(ByteReader::readVarintAsInt),
-        reader.readInt());
+        reader.readInt(),
+        reader.readBytes());
   }
 }

@@ -18,13 +18,17 @@ import java.util.regex.Pattern;
  * @param nextId the id of the next table or collection. Ids start at 1 and are never reused, so a
  *     smaller id that is not listed was dropped.
  * @param importedCatalogs the catalogs of the clusters whose outcomes were imported, newest first
+ * @param feedId drawn when the change feed is enabled, or {@link #NO_FEED}
  */
 public record Catalog(
     long version,
     int nextId,
     Map<String, Table> tables,
     Map<String, DocumentCollection> collections,
-    List<Catalog> importedCatalogs) {
+    List<Catalog> importedCatalogs,
+    long feedId) {
+  public static final long NO_FEED = 0;
+
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
   private static final Pattern NAME = Pattern.compile("[A-Za-z_][A-Za-z0-9_-]{0,63}");
 
@@ -102,7 +106,7 @@ public record Catalog(
       int nextId,
       Map<String, Table> tables,
       Map<String, DocumentCollection> collections) {
-    this(version, nextId, tables, collections, List.of());
+    this(version, nextId, tables, collections, List.of(), NO_FEED);
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -130,7 +134,18 @@ public record Catalog(
     }
     return importedCatalogs.containsAll(kept)
         ? this
-        : new Catalog(version + 1, nextId, tables, collections, kept);
+        : new Catalog(version + 1, nextId, tables, collections, kept, feedId);
+  }
+
+  public boolean hasFeed() {
+    return feedId != NO_FEED;
+  }
+
+  /** Returns the next version, or this one if it has that feed. */
+  public Catalog withFeedId(long newFeedId) {
+    return newFeedId == feedId
+        ? this
+        : new Catalog(version + 1, nextId, tables, collections, importedCatalogs, newFeedId);
   }
 
   public Catalog withoutImported() {
@@ -142,7 +157,7 @@ public record Catalog(
     Table table = getTable(tableName);
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     newTables.put(tableName, table.withCheckedColumns(table.listCheckedColumnsExcept(columnName)));
-    return new Catalog(version + 1, nextId, newTables, collections, importedCatalogs);
+    return new Catalog(version + 1, nextId, newTables, collections, importedCatalogs, feedId);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -190,7 +205,12 @@ public record Catalog(
     }
     boolean usedId = newTables.size() > tables.size() || newCollections.size() > collections.size();
     return new Catalog(
-        version + 1, usedId ? nextId + 1 : nextId, newTables, newCollections, importedCatalogs);
+        version + 1,
+        usedId ? nextId + 1 : nextId,
+        newTables,
+        newCollections,
+        importedCatalogs,
+        feedId);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

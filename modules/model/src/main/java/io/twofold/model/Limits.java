@@ -13,6 +13,8 @@ public final class Limits {
   public static final int MAX_NESTING_DEPTH = 100;
   public static final int MAX_STORED_RESULT_BYTES = 64 << 10;
   public static final int MAX_SCAN_ROWS = 10_000;
+  public static final int MAX_FEED_PAGE_TRANSACTIONS = 10_000;
+  public static final int MAX_FEED_TRANSACTION_BYTES = 24 << 20;
   public static final int DEFAULT_TIMEOUT_MS = 5_000;
   public static final int MAX_TIMEOUT_MS = 600_000;
   public static final int MAX_DEFAULT_VALUE_BYTES = 1024;

@@ -51,4 +51,9 @@ public record Reply(
   public boolean isCommitted() {
     return status == Status.COMMITTED;
   }
+
+  /** Returns the feed's page in the reply to EnableFeed, ReadFeed or OpenSnapshot, if any. */
+  public Result.@Nullable Feed findFeedPage() {
+    return !results.isEmpty() && results.get(0) instanceof Result.Feed page ? page : null;
+  }
 }

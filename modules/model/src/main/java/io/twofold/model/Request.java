@@ -72,4 +72,26 @@ public sealed interface Request {
 
   /** Frees a snapshot. The reply is COMMITTED, also if the snapshot had ended. */
   record CloseSnapshot(String snapshot) implements SnapshotRequest {}
+
+  /** A call about the change feed. Its reply is COMMITTED if it succeeds. */
+  sealed interface FeedRequest extends Request {}
+
+  /** Starts the feed unless it runs. The result is an empty page with its oldest cursor. */
+  record EnableFeed(@Nullable ChangeToken token) implements FeedRequest {}
+
+  /** Ends the feed, deletes its transactions and expires its cursors. */
+  record DisableFeed(@Nullable ChangeToken token) implements FeedRequest {}
+
+  /**
+   * Reads the {@link Result.Feed} that follows a cursor.
+   *
+   * @param limit the most transactions in the page, or 0 for the default
+   * @param partitionCount if not 0, narrows the cursor to {@code partition} of so many
+   */
+  record ReadFeed(String cursor, int limit, int partition, int partitionCount)
+      implements FeedRequest {
+    public ReadFeed(String cursor, int limit) {
+      this(cursor, limit, 0, 0);
+    }
+  }
 }

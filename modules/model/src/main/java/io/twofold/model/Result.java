@@ -24,4 +24,7 @@ public sealed interface Result {
 
   /** A document of a page. {@code json} is null if the document has no value at the scan's path. */
   record ScannedDocument(String key, @Nullable String json) {}
+
+  /** A page of the change feed, and the cursor that follows it. */
+  record Feed(List<FeedTransaction> transactions, String cursor) implements Result {}
 }

@@ -1,20 +1,20 @@
 package io.twofold.node;
 
-import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.Retention;
+import io.twofold.runtime.Setting;
 import io.twofold.topology.Topology;
 
-/** Takes the retention of outcomes from the cluster, never from this node's file or clock (R23). */
-record ClusterRetentionPolicy(Topology topology) implements Retention.Policy {
+/** Takes a retention period from the cluster, never from this node's file or clock (R23). */
+record ClusterRetentionPolicy(Topology topology, Setting<Long> setting)
+    implements Retention.Policy {
   @Override
   public long getTimeMs() {
-    boolean isRecorded =
-        topology.getMetadata().state().hasSetting(CoordinatorSettings.OUTCOME_RETENTION);
+    boolean isRecorded = topology.getMetadata().state().hasSetting(setting);
     return isRecorded ? topology.getClusterTimeMs() : 0;
   }
 
   @Override
   public long getRetentionMs() {
-    return topology.getMetadata().state().settings().get(CoordinatorSettings.OUTCOME_RETENTION);
+    return topology.getMetadata().state().settings().get(setting);
   }
 }

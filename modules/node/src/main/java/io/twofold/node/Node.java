@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.api.wire.FeedWire;
 import io.twofold.backup.cut.BackupDriver;
 import io.twofold.backup.cut.BackupSettings;
 import io.twofold.backup.cut.CutScheduler;
@@ -8,6 +9,7 @@ import io.twofold.backup.snapshot.SnapshotService;
 import io.twofold.backup.view.ShardViews;
 import io.twofold.backup.view.ViewResources;
 import io.twofold.coordinator.CoordinatorSettings;
+import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.external.DocumentDatabases;
@@ -83,7 +85,7 @@ public final class Node implements AutoCloseable {
               DocumentSettings.WRITE_MODE,
               TopologySettings.ROW_STORE_SERVERS,
               TopologySettings.DOCUMENT_STORE_SERVERS),
-          List.of(CoordinatorSettings.OUTCOME_RETENTION));
+          List.of(CoordinatorSettings.OUTCOME_RETENTION, CoordinatorSettings.FEED_RETENTION));
 
   private static final int MAX_VIEW_COUNT = 64;
 
@@ -104,7 +106,7 @@ public final class Node implements AutoCloseable {
   private final ExternalStores externalStores;
   private final ShardCreations shardCreations;
   private final Gateway gateway;
-  private final SnapshotService snapshotService;
+  private final TransactionService transactionService;
   private final ViewResources viewResources;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -154,21 +156,29 @@ public final class Node implements AutoCloseable {
             runtime.loops(),
             runtime.createWorker("result-decoder", 2),
             context,
-            new OperationCodec(rowBinder, documentBinder),
+            new OperationCodec(rowBinder, documentBinder, FeedWire::encodeOperations),
             catalogFetcher);
     firstLoop = runtime.loops().getFirst();
     Executor snapshotWorker = runtime.createWorker("snapshot-reader", 2);
     ViewClient viewClient = new ViewClient(firstLoop);
     CutScheduler cutScheduler = new CutScheduler(firstLoop, context, viewClient, catalogFetcher);
-    snapshotService =
+    SnapshotService snapshotService =
         new SnapshotService(
             gateway,
             firstLoop,
             context,
             viewClient,
             cutScheduler,
-            new OperationCodec(rowBinder, new DocumentBinder(shardCounts)),
+            new OperationCodec(
+                rowBinder, new DocumentBinder(shardCounts), FeedWire::encodeOperations),
             snapshotWorker);
+    FeedShards feedShards =
+        new FeedShards(
+            shardCounts,
+            gateway::deliver,
+            FeedWire::decodeOperations,
+            runtime.createWorker("feed-reader", 2));
+    transactionService = new FeedService(snapshotService, firstLoop, topology, feedShards);
     BackupDriver backupDriver =
         new BackupDriver(
             firstLoop,
@@ -213,7 +223,7 @@ public final class Node implements AutoCloseable {
   }
 
   public TransactionService transactions() {
-    return snapshotService;
+    return transactionService;
   }
 
   public BufferBudgets budgets() {
@@ -270,7 +280,7 @@ public final class Node implements AutoCloseable {
             context,
             viewResources,
             externalRows == null ? MAX_VIEW_COUNT : MAX_DATABASE_VIEW_COUNT,
-            gateway::findDecisionGate);
+            gateway::findLocalLeader);
     List<LeaderService> services = new ArrayList<>();
     switch (shard.role()) {
       case ROW ->
@@ -289,7 +299,11 @@ public final class Node implements AutoCloseable {
         services.add(new PendingBounds(topology, gateway));
       }
       case COORDINATOR -> {
-        services.add(gateway.createCoordinatorService(loop, new ClusterRetentionPolicy(topology)));
+        services.add(
+            gateway.createCoordinatorService(
+                loop,
+                new ClusterRetentionPolicy(topology, CoordinatorSettings.OUTCOME_RETENTION),
+                new ClusterRetentionPolicy(topology, CoordinatorSettings.FEED_RETENTION)));
         services.add(documentServices.forCoordinatorShard());
       }
     }

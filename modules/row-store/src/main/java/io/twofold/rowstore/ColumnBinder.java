@@ -10,6 +10,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -81,6 +82,24 @@ final class ColumnBinder {
     }
     bound.sort(Comparator.comparingInt(ColumnValue::index));
     return bound;
+  }
+
+  /** Converts values that have been bound to the types of their columns. */
+  static Map<String, Value> convertColumns(TableLayout layout, Map<String, Value> values) {
+    Map<String, Value> copy = null;
+    for (Map.Entry<String, Value> entry : values.entrySet()) {
+      int index = layout.findValueIndex(entry.getKey());
+      Column column =
+          index >= 0
+              ? layout.getValueColumns().get(index)
+              : layout.getKeyColumns().get(layout.findKeyIndex(entry.getKey()));
+      Value converted = column.convert(entry.getValue());
+      if (!converted.equals(entry.getValue())) {
+        copy = copy == null ? new LinkedHashMap<>(values) : copy;
+        copy.put(entry.getKey(), converted);
+      }
+    }
+    return copy == null ? values : copy;
   }
 
   /** Throws unless {@code values} has every NOT NULL column without a default. */

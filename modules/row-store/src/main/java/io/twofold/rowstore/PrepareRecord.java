@@ -81,6 +81,7 @@ final class PrepareRecord {
                 false,
                 stored.results(),
                 null,
+                0,
                 0);
     RowAttempt attempt = server.adoptPrepared(stored.id(), vote);
     attempt.voteToken = LockToken.decode(new ByteReader(token));

@@ -68,6 +68,25 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
   }
 
   @Override
+  public Operation.RowOperation normalizeWrite(Operation.RowOperation write, Catalog catalog) {
+    String table = write.table();
+    TableLayout layout = layouts.getLayout(catalog, table);
+    Map<String, Value> key = ColumnBinder.convertColumns(layout, write.key());
+    return switch (write) {
+      case Operation.RowAdd add ->
+          new Operation.RowAdd(table, key, ColumnBinder.convertColumns(layout, add.deltas()));
+      case Operation.RowInsert insert ->
+          new Operation.RowInsert(table, key, ColumnBinder.convertColumns(layout, insert.values()));
+      case Operation.RowPut put ->
+          new Operation.RowPut(table, key, ColumnBinder.convertColumns(layout, put.values()));
+      case Operation.RowUpdate update ->
+          new Operation.RowUpdate(table, key, ColumnBinder.convertColumns(layout, update.values()));
+      case Operation.RowDelete _ -> new Operation.RowDelete(table, key);
+      default -> throw new IllegalArgumentException("not a write: " + write);
+    };
+  }
+
+  @Override
   public Result decodeResult(
       Operation.RowOperation operation, Catalog catalog, List<byte[]> shardResults) {
     if (shardResults.getFirst().length == 0) {

@@ -19,6 +19,7 @@ import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
+import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
@@ -58,7 +59,14 @@ final class RowParticipant implements Participant<RowAttempt> {
     this.restrictions = restrictions;
     this.catalog = context.catalog();
     this.writtenCatalogVersion = new WrittenCatalogVersion(store, catalog);
-    this.server = new ParticipantServer<>(store.loop(), store.shard(), store.term(), context, this);
+    this.server =
+        new ParticipantServer<>(
+            store.loop(),
+            store.shard(),
+            store.term(),
+            context,
+            new ParticipantStamp(store, store.shard(), false),
+            this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
     this.tableLocks = new TableLocks(server.getLockTable(), server.getAttempts());
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);

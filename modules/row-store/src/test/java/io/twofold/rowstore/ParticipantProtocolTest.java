@@ -69,7 +69,7 @@ class ParticipantProtocolTest {
 
     shard.send(transaction.lastRequest);
     assertThat(transaction.getReply().voteToken()).isNotEqualTo(firstToken);
-    shard.send(new ParticipantRequest.Commit(transaction.id, firstToken, 0));
+    shard.send(new ParticipantRequest.Commit(transaction.id, firstToken, 0, 0));
 
     assertThat(transaction.listResponses(Committed.class)).hasSize(2);
     assertThat(readStock(shard, 1)).isEqualTo(9);
@@ -108,7 +108,7 @@ class ParticipantProtocolTest {
     Transaction unseen = shard.begin();
 
     reader.confirm();
-    shard.send(new ParticipantRequest.Commit(unseen.id, new byte[] {2, 0}, 0));
+    shard.send(new ParticipantRequest.Commit(unseen.id, new byte[] {2, 0}, 0, 0));
 
     assertThat(shard.begin().prepare(putDepot(2, 1)).isWaiting()).isTrue();
     assertThat(reader.listResponses(Confirmed.class)).isEmpty();
@@ -120,7 +120,7 @@ class ParticipantProtocolTest {
     Transaction transaction = shard.begin().prepare(addStock(1, -1));
     shard.store.loseQuorum();
     ParticipantRequest commit =
-        new ParticipantRequest.Commit(transaction.id, transaction.getReply().voteToken(), 0);
+        new ParticipantRequest.Commit(transaction.id, transaction.getReply().voteToken(), 0, 0);
     shard.send(commit);
     shard.send(commit);
     assertThat(transaction.listResponses(Committed.class)).isEmpty();

@@ -152,7 +152,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     void commit() {
-      send(new ParticipantRequest.Commit(id, getReply().voteToken(), 0));
+      send(new ParticipantRequest.Commit(id, getReply().voteToken(), 0, 0));
       assertThat(listResponses(ParticipantResponse.Committed.class)).isNotEmpty();
     }
 

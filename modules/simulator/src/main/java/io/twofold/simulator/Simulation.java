@@ -1,5 +1,7 @@
 package io.twofold.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.Violation;
@@ -86,6 +88,11 @@ public final class Simulation {
   private void runPhases() {
     cluster.waitUntilHealthy();
     Workload.SCHEMA.forEach(cluster::changeSchema);
+    if (world.random().nextBoolean()) {
+      timeline.count("feed.enabled");
+      Reply reply = cluster.waitFor("the feed starts", client.submit(new Request.EnableFeed(null)));
+      workload.followFeed(requireNonNull(reply.findFeedPage(), reply::toString).cursor());
+    }
 
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
     workload.start();

@@ -10,6 +10,11 @@ public interface OperationBinder<T extends Operation> {
   /** Validates and encodes an operation, or throws an INVALID {@link TwofoldException}. */
   BoundOperation bind(T operation, Catalog catalog);
 
+  /** Returns a valid write with each value in its column's type, as a read would return it. */
+  default T normalizeWrite(T write, Catalog catalog) {
+    return write;
+  }
+
   /**
    * Decodes an operation's result from the results of its shards, in the order that bind gave.
    *

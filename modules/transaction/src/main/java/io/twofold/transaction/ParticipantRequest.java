@@ -104,13 +104,14 @@ public sealed interface ParticipantRequest extends Message {
    * Applies the prepare that matches the token and aborts any other (R6). Answered by Committed.
    *
    * @param deliveryNumber counts the commits that one coordinator leader sends to the participant
+   * @param stamp the commit's position in the change feed, or 0
    */
-  record Commit(AttemptId attempt, byte[] voteToken, long deliveryNumber)
+  record Commit(AttemptId attempt, byte[] voteToken, long deliveryNumber, long stamp)
       implements ParticipantRequest {
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writer.writeByte(2));
-      writer.writeBytes(voteToken).writeLong(deliveryNumber);
+      writer.writeBytes(voteToken).writeLong(deliveryNumber).writeVarint(stamp);
     }
   }
 
@@ -142,7 +143,7 @@ public sealed interface ParticipantRequest extends Message {
       case 1 ->
           new Confirm(
               attempt, reader.readVarintAsInt(), LockToken.decode(reader), reader.readBoolean());
-      case 2 -> new Commit(attempt, reader.readBytes(), reader.readLong());
+      case 2 -> new Commit(attempt, reader.readBytes(), reader.readLong(), reader.readVarint());
       case 3 -> new Abort(attempt);
       case 4 -> new Release(attempt, LockToken.decode(reader));
       default -> throw new DecodingException("unknown participant request type " + type);

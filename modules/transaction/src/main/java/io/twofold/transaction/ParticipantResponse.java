@@ -31,6 +31,7 @@ public sealed interface ParticipantResponse extends Message {
    *     prepared, and the transaction aborts once that is confirmed.
    * @param withheldBytes if not 0, the size of the results, which are too large to send unasked.
    *     The coordinator fetches them with a Confirm once it has the memory.
+   * @param stamp see {@link ParticipantStamp}
    */
   record Executed(
       AttemptId attempt,
@@ -41,8 +42,23 @@ public sealed interface ParticipantResponse extends Message {
       boolean needsConfirmation,
       List<byte[]> results,
       @Nullable TransactionError rejection,
-      long withheldBytes)
+      long withheldBytes,
+      long stamp)
       implements ParticipantResponse {
+    Executed withStamp(long newStamp) {
+      return new Executed(
+          attempt,
+          participant,
+          requestNumber,
+          lockToken,
+          voteToken,
+          needsConfirmation,
+          results,
+          rejection,
+          withheldBytes,
+          newStamp);
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       LockToken.encode(
@@ -51,7 +67,8 @@ public sealed interface ParticipantResponse extends Message {
           .writeBoolean(needsConfirmation);
       CommandResults.encode(results, writer)
           .writeOptional(rejection, ErrorCodec::encode)
-          .writeVarint(withheldBytes);
+          .writeVarint(withheldBytes)
+          .writeVarint(stamp);
     }
   }
 
@@ -122,6 +139,7 @@ public sealed interface ParticipantResponse extends Message {
               reader.readBoolean(),
               CommandResults.decode(reader),
               reader.readOptional(ErrorCodec::decode),
+              reader.readVarint(),
               reader.readVarint());
       case 1 ->
           new Confirmed(

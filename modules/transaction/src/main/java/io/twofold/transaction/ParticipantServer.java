@@ -2,6 +2,7 @@ package io.twofold.transaction;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -48,6 +49,7 @@ public final class ParticipantServer<A extends Attempt> {
 
   private final ClusterContext context;
   private final Participant<A> participant;
+  private final ParticipantStamp stamp;
   private final LockTable lockTable;
   private final ParticipantInspector inspector;
   private final int maxAttemptCount;
@@ -69,7 +71,9 @@ public final class ParticipantServer<A extends Attempt> {
       ShardId shard,
       long hostTerm,
       ClusterContext context,
+      ParticipantStamp stamp,
       Participant<A> participant) {
+    this.stamp = stamp;
     this.loop = loop;
     this.shard = shard;
 
@@ -109,7 +113,7 @@ public final class ParticipantServer<A extends Attempt> {
             new RequestPreloader<>(attempts, participant)::preload,
             earlyRequests);
     loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler);
-    participant.recover(earlyRequests::onRecovered);
+    stamp.load(() -> participant.recover(earlyRequests::onRecovered));
   }
 
   /** Frees the server's gauge and memory. To be called when the host's term ends. */
@@ -145,7 +149,7 @@ public final class ParticipantServer<A extends Attempt> {
       if (vote != null) {
         attempt.requestNumber = vote.requestNumber();
         attempt.lockToken = vote.lockToken();
-        attempt.reply = vote;
+        attempt.reply = vote.withStamp(stamp.getValue());
       }
     }
     if (attempt.isActive()) {
@@ -263,9 +267,15 @@ public final class ParticipantServer<A extends Attempt> {
     AttemptId id = request.attempt();
     A known = attempts.find(id, participant.guessLockToken(request.voteToken()));
     A attempt = known != null ? known : addAttempt(id);
-    if (beginEnding(attempt)) {
-      participant.commit(
-          attempt, request.voteToken(), acknowledger.createTask(senderNodeId, request));
+    if (!beginEnding(attempt)) {
+      return;
+    }
+    Runnable onDurable = acknowledger.createTask(senderNodeId, request);
+    if (request.stamp() == 0) {
+      participant.commit(attempt, request.voteToken(), onDurable);
+    } else {
+      stamp.raise(
+          request.stamp(), () -> participant.commit(attempt, request.voteToken(), onDurable));
     }
   }
 
@@ -354,8 +364,7 @@ public final class ParticipantServer<A extends Attempt> {
     Invariants.check(
         voteToken.length == 0 || (attempt.isPrepared && execution.rejection() == null),
         "only a prepared attempt without a rejection votes");
-    finishRequest(
-        attempt,
+    Executed reply =
         new Executed(
             attempt.getId(),
             shard,
@@ -365,7 +374,23 @@ public final class ParticipantServer<A extends Attempt> {
             needsConfirmation,
             isWithheld ? List.of() : execution.results(),
             execution.rejection(),
-            withheldBytes));
+            withheldBytes,
+            stamp.getValue());
+    if (stamp.canBeStale() && mayEnterFeed(attempt)) {
+      stamp.confirmValue(
+          () -> {
+            if (attempt.requestNumber == reply.requestNumber()) {
+              finishRequest(attempt, reply);
+            }
+          });
+    } else {
+      finishRequest(attempt, reply);
+    }
+  }
+
+  private boolean mayEnterFeed(A attempt) {
+    Catalog catalog = context.catalog().get();
+    return catalog.hasFeed() || catalog.version() > attempt.catalogVersion;
   }
 
   private void finishRequest(Attempt attempt, ParticipantResponse reply) {

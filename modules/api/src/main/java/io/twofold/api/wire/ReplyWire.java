@@ -122,6 +122,8 @@ public final class ReplyWire {
       writer.endMessage(start);
     } else if (result instanceof Result.Documents page) {
       DocumentPageWire.write(writer, page);
+    } else if (result instanceof Result.Feed page) {
+      FeedWire.writePage(writer, page);
     }
   }
 
@@ -139,6 +141,7 @@ public final class ReplyWire {
         case Proto.Result.ROW_FIELD_NUMBER -> result = new Result.Row(readRow(reader));
         case Proto.Result.PAGE_FIELD_NUMBER -> result = readPage(reader);
         case Proto.Result.DOCUMENT_PAGE_FIELD_NUMBER -> result = DocumentPageWire.read(reader);
+        case Proto.Result.FEED_PAGE_FIELD_NUMBER -> result = FeedWire.readPage(reader);
         case Proto.Result.DOCUMENT_JSON_FIELD_NUMBER ->
             result = new Result.Document(reader.readString());
         default -> reader.skipField();

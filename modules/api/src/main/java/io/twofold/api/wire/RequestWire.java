@@ -79,6 +79,8 @@ public final class RequestWire {
     } else if (request instanceof Request.OpenSnapshot open) {
       start = writer.beginMessage(OPEN_SNAPSHOT_FIELD_NUMBER);
       writer.writeUnlessZero(LEASE_MS, open.leaseMs());
+    } else if (request instanceof Request.FeedRequest feed) {
+      start = FeedWire.beginRequest(writer, feed);
     } else if (request instanceof Request.CloseSnapshot close) {
       start = writer.beginMessage(CLOSE_SNAPSHOT_FIELD_NUMBER);
       writer.writeString(SNAPSHOT, close.snapshot());
@@ -124,7 +126,7 @@ public final class RequestWire {
     return WireReader.parseOwnBytes(Proto.Request.parser(), encode(request));
   }
 
-  private static void writeOperations(WireWriter writer, List<Operation> operations) {
+  static void writeOperations(WireWriter writer, List<Operation> operations) {
     for (Operation operation : operations) {
       int start = writer.beginMessage(OPERATIONS);
       if (operation instanceof Operation.RowOperation row) {
@@ -139,7 +141,8 @@ public final class RequestWire {
   private static Request readRequest(WireReader reader) throws IOException {
     int kind = beginKind(reader, "Request");
     int limit = reader.beginMessage();
-    Request request = readKind(reader, kind);
+    Request request =
+        FeedWire.isRequestKind(kind) ? FeedWire.readRequest(reader, kind) : readKind(reader, kind);
     endKind(reader, limit, "Request");
     return request;
   }
@@ -182,7 +185,7 @@ public final class RequestWire {
     };
   }
 
-  private static Operation readOperation(WireReader reader, int index) throws IOException {
+  static Operation readOperation(WireReader reader, int index) throws IOException {
     if (index == Limits.MAX_OPERATIONS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "a request has more than " + Limits.MAX_OPERATIONS + " operations");

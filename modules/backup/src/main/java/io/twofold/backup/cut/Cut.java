@@ -1,5 +1,6 @@
 package io.twofold.backup.cut;
 
+import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
@@ -7,13 +8,21 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Open views, one for each shard but the metadata shard, and one reader's lease on them.
  *
  * @param timeMs the Unix time of the cut, for operators
+ * @param feedCursor the feed's transactions after it are exactly those that the cut lacks
  */
-public record Cut(long id, Lease lease, long timeMs, long catalogVersion, List<ViewAddress> views)
+public record Cut(
+    long id,
+    Lease lease,
+    long timeMs,
+    long catalogVersion,
+    List<ViewAddress> views,
+    @Nullable FeedCursor feedCursor)
     implements Message {
   public static Cut decode(ByteReader reader) {
     return new Cut(
@@ -21,7 +30,8 @@ public record Cut(long id, Lease lease, long timeMs, long catalogVersion, List<V
         Lease.decode(reader),
         reader.readLong(),
         reader.readVarint(),
-        reader.readList(ViewAddress::decode));
+        reader.readList(ViewAddress::decode),
+        reader.readOptional(input -> FeedCursor.ofStamp(input.readLong(), input.readLong())));
   }
 
   /** Returns the shards of a cut, in the order of its views. */
@@ -45,5 +55,8 @@ public record Cut(long id, Lease lease, long timeMs, long catalogVersion, List<V
   public void encode(ByteWriter writer) {
     lease.encode(writer.writeLong(id));
     writer.writeLong(timeMs).writeVarint(catalogVersion).writeList(views, ViewAddress::encode);
+    writer.writeOptional(
+        feedCursor,
+        (cursor, output) -> output.writeLong(cursor.feedId()).writeLong(cursor.stamp()));
   }
 }

@@ -2,6 +2,8 @@ package io.twofold.backup.cut;
 
 import io.twofold.backup.cut.ShardRequest.Kind;
 import io.twofold.coordinator.CommitRecord;
+import io.twofold.coordinator.feed.FeedCursor;
+import io.twofold.coordinator.feed.FeedState;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
@@ -26,6 +28,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one cut. Each step is sent only once every shard has answered the one before:
@@ -42,6 +45,8 @@ import java.util.function.Supplier;
  * the commit was not yet acknowledged, so the coordinator's view still has its commit record. No
  * other commit was decided before step 3, so no store view has applied one. And none of the others
  * precedes a transaction of the cut, because its reads are prepared or confirmed after step 3.
+ *
+ * <p>Step 3 also raises every feed watermark to the highest of step 1, so the cut is one stamp.
  */
 final class CutDriver {
   private static final long STEP_TIMEOUT_MS = 1_000;
@@ -57,6 +62,7 @@ final class CutDriver {
   private final Map<ShardId, Long> viewTokens = new HashMap<>();
   private final Map<ShardId, List<ShardRequest.Vote>> committedVotes = new HashMap<>();
   private final Set<Long> catalogVersions = new HashSet<>();
+  private final List<FeedState> feedStates = new ArrayList<>();
   private long holdDurationMs;
 
   CutDriver(
@@ -99,7 +105,8 @@ final class CutDriver {
                                 lease,
                                 loop.wallClockMs(),
                                 Collections.max(catalogVersions),
-                                views))
+                                views,
+                                findFeedCursor()))
                     .toList())
         .whenCompleteAsync(
             (_, failure) -> {
@@ -122,13 +129,32 @@ final class CutDriver {
     return runStep(isCoordinator, Kind.OPEN, noBody, this::onOpened)
         .thenCompose(_ -> runStep(isCoordinator.negate(), Kind.OPEN, noBody, this::onOpened))
         .thenCompose(
-            _ -> runStep(isCoordinator, Kind.RELEASE, noBody, (_, body) -> onReleased(body)))
+            _ ->
+                runStep(
+                    isCoordinator,
+                    Kind.RELEASE,
+                    _ -> encodeFeedStamp(),
+                    (_, body) -> onReleased(body)))
         .whenComplete((_, _) -> holdDurationMs = loop.nowMs() - startMs);
   }
 
   private void onOpened(ShardId shard, ByteReader body) {
     viewTokens.put(shard, body.readLong());
     catalogVersions.add(body.readVarint());
+    if (shard.role() == Role.COORDINATOR) {
+      feedStates.add(FeedState.decode(body));
+    }
+  }
+
+  private byte[] encodeFeedStamp() {
+    return new ByteWriter().writeLong(FeedState.getMaxWatermark(feedStates)).toByteArray();
+  }
+
+  private @Nullable FeedCursor findFeedCursor() {
+    long feedId = FeedState.findStartedFeedId(feedStates);
+    return feedId == Catalog.NO_FEED
+        ? null
+        : FeedCursor.ofStamp(feedId, FeedState.getMaxWatermark(feedStates));
   }
 
   private void onReleased(ByteReader body) {

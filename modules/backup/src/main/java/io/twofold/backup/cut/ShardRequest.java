@@ -23,11 +23,12 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
     PROBE,
     /**
      * Opens the view, and returns its token and catalog version. A coordinator shard first holds
-     * its commit decisions back.
+     * its commit decisions back, and adds its feed state.
      */
     OPEN,
     /**
-     * Ends that hold. Returns the view's commit records if the shard has decided no commit since.
+     * Raises the feed watermark to the body, and ends that hold. Returns the view's commit records
+     * if the shard has decided no commit since.
      */
     RELEASE,
     /** Makes the view readable. The body is a {@link Settlement}. */

@@ -1,6 +1,9 @@
 package io.twofold.backup.cut;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Reply;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
@@ -28,8 +31,16 @@ public record ShardResponse(@Nullable TransactionError error, byte[] body) imple
     if (cause instanceof TwofoldException expected) {
       return new ShardResponse(expected.getError(), new byte[0]);
     }
-    LOG.error("A request for a snapshot failed unexpectedly", failure);
+    LOG.error("A request for a snapshot or the feed failed unexpectedly", failure);
     return ofFailure(TwofoldException.unavailable("internal error; see the node's log"));
+  }
+
+  /** Like {@link #ofFailure}, for a client. */
+  public static Reply toFailureReply(Throwable failure) {
+    return Reply.ofError(
+        null,
+        failure.getCause() instanceof TwofoldException cause ? cause.getStatus() : Status.RETRY,
+        requireNonNull(ofFailure(failure).error()));
   }
 
   public static TwofoldException createError(ErrorCode code, ShardId shard, String cause) {

@@ -1,7 +1,5 @@
 package io.twofold.backup.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.CutScheduler;
 import io.twofold.backup.cut.Lease;
@@ -10,6 +8,7 @@ import io.twofold.backup.cut.ShardResponse;
 import io.twofold.backup.cut.ViewAddress;
 import io.twofold.backup.cut.ViewClient;
 import io.twofold.coordinator.ShardResult;
+import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.model.Catalog;
@@ -90,14 +89,7 @@ public final class SnapshotService implements TransactionService {
     }
     return CompletableFuture.completedFuture(snapshotRequest)
         .thenComposeAsync(this::dispatch, loop)
-        .exceptionally(
-            failure ->
-                Reply.ofError(
-                    null,
-                    failure.getCause() instanceof TwofoldException cause
-                        ? cause.getStatus()
-                        : Status.RETRY,
-                    requireNonNull(ShardResponse.ofFailure(failure).error())));
+        .exceptionally(ShardResponse::toFailureReply);
   }
 
   @Override
@@ -118,7 +110,7 @@ public final class SnapshotService implements TransactionService {
           takeCut(
                   Limits.resolveDuration(leaseMs, DEFAULT_LEASE_MS, "lease_ms"),
                   loop.nowMs() + OPEN_RETRY_MS)
-              .thenApply(cut -> createReply(Status.ACTIVE, List.of(), formatName(cut)));
+              .thenApply(cut -> createReply(Status.ACTIVE, listFeedPage(cut), formatName(cut)));
       case Request.ReadSnapshot read ->
           readSnapshot(read).thenApply(results -> createReply(Status.COMMITTED, results, null));
       case Request.CloseSnapshot(String name) -> {
@@ -221,6 +213,11 @@ public final class SnapshotService implements TransactionService {
               fetchedCatalog = CatalogCodec.decode(body);
               return fetchedCatalog;
             });
+  }
+
+  private static List<Result> listFeedPage(Cut cut) {
+    FeedCursor cursor = cut.feedCursor();
+    return cursor == null ? List.of() : List.of(new Result.Feed(List.of(), cursor.format()));
   }
 
   private static String formatName(Cut cut) {

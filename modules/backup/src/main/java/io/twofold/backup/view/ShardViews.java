@@ -6,7 +6,9 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.backup.cut.BackupSettings;
 import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ShardResponse;
+import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.DecisionGate;
+import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
@@ -48,7 +50,7 @@ public final class ShardViews implements LeaderService {
   private final ShardId shard;
   private final ClusterContext context;
   private final ViewResources resources;
-  private final Function<ShardId, @Nullable DecisionGate> gates;
+  private final Function<ShardId, @Nullable Coordinator> coordinators;
   private final int maxViewCount;
   private final long holdTimeoutMs;
   private final long maxWrittenBytes;
@@ -72,6 +74,7 @@ public final class ShardViews implements LeaderService {
     final Cancellable timer = loop.scheduleRepeating(CHECK_INTERVAL_MS, () -> closeIfEnded(this));
     @Nullable ViewReader reader;
     @Nullable DecisionGate heldGate;
+    @Nullable FeedLog feed;
     @Nullable CompletableFuture<Message> settled;
     long pinnedBytes;
 
@@ -84,7 +87,7 @@ public final class ShardViews implements LeaderService {
   /**
    * Creates the service of one replica.
    *
-   * @param gates gives a coordinator shard's gate, or null while its leader is still recovering
+   * @param coordinators gives a coordinator shard's leader, or null while that is still recovering
    */
   public ShardViews(
       EventLoop loop,
@@ -92,13 +95,13 @@ public final class ShardViews implements LeaderService {
       ClusterContext context,
       ViewResources resources,
       int maxViewCount,
-      Function<ShardId, @Nullable DecisionGate> gates) {
+      Function<ShardId, @Nullable Coordinator> coordinators) {
     this.loop = loop;
     this.shard = shard;
     this.context = context;
     this.resources = resources;
     this.maxViewCount = maxViewCount;
-    this.gates = gates;
+    this.coordinators = coordinators;
     this.holdTimeoutMs = context.settings().get(BackupSettings.HOLD_TIMEOUT);
     this.maxWrittenBytes = context.settings().get(BackupSettings.SNAPSHOT_WRITE_LIMIT);
     this.lapsedHoldCounter = context.meters().counter("twofold.backup.lapsed.holds");
@@ -138,6 +141,7 @@ public final class ShardViews implements LeaderService {
       case OPEN -> openSession(request.cutId());
       case RELEASE -> {
         Session session = getOpenedSession(request);
+        requireNonNull(session.feed).raiseWatermark(body.readLong());
         // A task, because a future would swallow the failure of a delayed decision.
         CompletableFuture<Message> released = new CompletableFuture<>();
         loop.execute(
@@ -177,7 +181,7 @@ public final class ShardViews implements LeaderService {
   /** Returns the leader's store, or throws why no view of it can be opened. */
   private ReplicatedStore requireRoom(boolean isForBackup) {
     ReplicatedStore store = leaderStore;
-    if (store == null || (shard.role() == Role.COORDINATOR && gates.apply(shard) == null)) {
+    if (store == null || (shard.role() == Role.COORDINATOR && coordinators.apply(shard) == null)) {
       throw ShardResponse.createError(ErrorCode.UNAVAILABLE, shard, "its leader is changing");
     }
     String obstacle = null;
@@ -223,9 +227,13 @@ public final class ShardViews implements LeaderService {
             session.pinnedBytes = session.reader.getCost().pinnedBytes();
             resources.pinnedBytes().addAndGet(session.pinnedBytes);
             resources.viewCount().incrementAndGet();
+            Message feedState = session.feed == null ? NO_BODY : session.feed.getState();
             opened.complete(
                 writer ->
-                    writer.writeLong(session.viewToken).writeVarint(session.catalog.version()));
+                    feedState.encode(
+                        writer
+                            .writeLong(session.viewToken)
+                            .writeVarint(session.catalog.version())));
           }
         };
     if (shard.role() == Role.COORDINATOR) {
@@ -239,7 +247,9 @@ public final class ShardViews implements LeaderService {
   }
 
   private void holdGate(Session session) {
-    session.heldGate = requireNonNull(gates.apply(shard));
+    Coordinator coordinator = requireNonNull(coordinators.apply(shard));
+    session.feed = coordinator.getFeed();
+    session.heldGate = coordinator.getDecisionGate();
     session.heldGate.hold();
     loop.schedule(
         holdTimeoutMs,

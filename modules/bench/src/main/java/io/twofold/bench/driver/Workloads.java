@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.bench.interfaces.InterfacesWorkload;
 import io.twofold.bench.neighbor.BulkRead;
 import io.twofold.bench.neighbor.DropTable;
+import io.twofold.bench.neighbor.FeedConsumer;
 import io.twofold.bench.neighbor.HotDocument;
 import io.twofold.bench.neighbor.LargeEdit;
 import io.twofold.bench.neighbor.LargePuts;
@@ -46,6 +47,7 @@ public final class Workloads {
     FACTORIES.put("sparse-scan", () -> new NeighborWorkload(new SparseScan()));
     FACTORIES.put("bulk-read", () -> new NeighborWorkload(new BulkRead()));
     FACTORIES.put("snapshot", () -> new NeighborWorkload(new SnapshotReport()));
+    FACTORIES.put("feed", () -> new NeighborWorkload(new FeedConsumer()));
     FACTORIES.put("interfaces", InterfacesWorkload::new);
   }
 

@@ -15,6 +15,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TransactionService;
+import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -88,6 +89,14 @@ public final class NeighborRun {
 
   Reply writeUntilFinal(Operation write) {
     return BulkRunner.submitUntilFinal(service, new Request.OneShot(createId(), List.of(write)));
+  }
+
+  Reply callOrThrow(Request request) {
+    Reply reply = service.submit(request).join();
+    if (reply.error() != null) {
+      throw new TwofoldException(reply.status(), reply.error());
+    }
+    return reply;
   }
 
   Reply read(Operation read) {

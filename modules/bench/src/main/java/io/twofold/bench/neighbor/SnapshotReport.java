@@ -6,10 +6,8 @@ import io.twofold.bench.fleet.Fleet;
 import io.twofold.bench.fleet.SnapshotTotals;
 import io.twofold.bench.load.BulkRunner;
 import io.twofold.model.Operation;
-import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
-import io.twofold.model.TwofoldException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,14 +35,14 @@ public final class SnapshotReport implements Neighbor {
   @Override
   public Map<String, Object> measure(NeighborRun run) {
     long startNanos = System.nanoTime();
-    String snapshot = requireNonNull(callOrThrow(run, new Request.OpenSnapshot(0)).handle());
+    String snapshot = requireNonNull(run.callOrThrow(new Request.OpenSnapshot(0)).handle());
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("open_seconds", NeighborRun.getSecondsSince(startNanos));
 
     Fleet fleet = run.benchmark.getFleet();
     Function<Operation, Result> reader =
         read ->
-            callOrThrow(run, new Request.ReadSnapshot(snapshot, List.of(read), 0))
+            run.callOrThrow(new Request.ReadSnapshot(snapshot, List.of(read), 0))
                 .results()
                 .getFirst();
     CompletableFuture<SnapshotTotals> billingScan =
@@ -54,7 +52,7 @@ public final class SnapshotReport implements Neighbor {
     figures.put("trips_seconds", NeighborRun.getSecondsSince(startNanos));
     SnapshotTotals billing = billingScan.join();
     figures.put("seconds", NeighborRun.getSecondsSince(startNanos));
-    callOrThrow(run, new Request.CloseSnapshot(snapshot));
+    run.callOrThrow(new Request.CloseSnapshot(snapshot));
 
     run.check(
         billing.agreesWith(trips) && billing.recordCount() >= fleet.getVehicleCount(),
@@ -64,13 +62,5 @@ public final class SnapshotReport implements Neighbor {
     figures.put("readings", trips.readingCount());
     figures.put("total_cents", billing.cents());
     return figures;
-  }
-
-  private static Reply callOrThrow(NeighborRun run, Request request) {
-    Reply reply = run.service.submit(request).join();
-    if (reply.error() != null) {
-      throw new TwofoldException(reply.status(), reply.error());
-    }
-    return reply;
   }
 }

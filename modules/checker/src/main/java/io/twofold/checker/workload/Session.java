@@ -183,7 +183,7 @@ final class Session {
       case Request.Rollback rollback -> Handle.parse(rollback.handle()).id();
       case Request.Resolve resolve -> resolve.id();
       case Request.GetOutcome query -> query.id();
-      case Request.SnapshotRequest _ -> null;
+      case Request.SnapshotRequest _, Request.FeedRequest _ -> null;
     };
   }
 

@@ -48,6 +48,7 @@ public final class Workload {
   private final Counters counters;
   private final ActionGenerator generator;
   private int openTransactionCount;
+  private @Nullable FeedClient feedClient;
 
   public Workload(
       TransactionService service, Scheduler scheduler, long seed, WorkloadOptions options) {
@@ -64,6 +65,11 @@ public final class Workload {
     return new SchemaChange.AddColumn(
         random.nextBoolean() ? Counters.TABLE : RowRegister.TABLE,
         Column.of("added_" + random.nextInt(4), ColumnType.INT64).withDefault(Value.of(1)));
+  }
+
+  /** Checks the feed too, from a cursor that precedes {@link #start}. */
+  public void followFeed(String cursor) {
+    scheduler.schedule(0, () -> feedClient = new FeedClient(session, cursor));
   }
 
   /** Starts the clients. May be called from any thread. */
@@ -176,7 +182,12 @@ public final class Workload {
 
   private void readEverything() {
     session.setTimeoutMs(FINAL_READ_TIMEOUT_MS);
-    readFrom(generator.readEverything(), 0);
+    Runnable readKeys = () -> readFrom(generator.readEverything(), 0);
+    if (feedClient == null) {
+      readKeys.run();
+    } else {
+      feedClient.checkReplicas(readKeys);
+    }
   }
 
   private void readFrom(List<Action> reads, int start) {

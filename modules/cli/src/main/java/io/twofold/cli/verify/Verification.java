@@ -75,6 +75,9 @@ public record Verification(
             Fleet.DepotLayout.EVEN,
             progress);
     checkIns.loadFleet();
+    if (seed % 2 != 0) {
+      workload.followFeed(client.getFeed().enable());
+    }
     workload.start();
     FleetTransactions transactions = checkIns.getTransactions();
     List<Traffic> traffic =

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.coordinator.DecisionGate;
 import io.twofold.coordinator.Retention;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.gateway.RequestBinder.BoundRequest;
@@ -80,19 +79,20 @@ public final class Gateway implements TransactionService {
    *
    * @param retentionPolicy decides when ids expire
    */
-  public LeaderService createCoordinatorService(EventLoop loop, Retention.Policy retentionPolicy) {
+  public LeaderService createCoordinatorService(
+      EventLoop loop, Retention.Policy retentionPolicy, Retention.Policy feedPolicy) {
     return store ->
         Coordinator.start(
             store,
             context,
             retentionPolicy,
+            feedPolicy,
             coordinator -> router.addLocalLeader(store, loop, coordinator));
   }
 
-  /** Returns the gate of a coordinator shard that serves on this node, for use on its loop. */
-  public @Nullable DecisionGate findDecisionGate(ShardId shard) {
-    Coordinator leader = router.findLocalLeader(shard);
-    return leader == null ? null : leader.getDecisionGate();
+  /** Returns the leader of a coordinator shard that serves on this node, for use on its loop. */
+  public @Nullable Coordinator findLocalLeader(ShardId shard) {
+    return router.findLocalLeader(shard);
   }
 
   @Override
@@ -119,6 +119,12 @@ public final class Gateway implements TransactionService {
   public CompletableFuture<CoordinatorReply> deliver(CoordinatorRequest request) {
     CompletableFuture<CoordinatorReply> reply = new CompletableFuture<>();
     router.deliver(request, reply::complete);
+    return reply;
+  }
+
+  public CompletableFuture<CoordinatorReply> deliver(ShardId shard, CoordinatorRequest request) {
+    CompletableFuture<CoordinatorReply> reply = new CompletableFuture<>();
+    router.deliver(shard, request, reply::complete);
     return reply;
   }
 

@@ -3,11 +3,13 @@ package io.twofold.coordinator.gateway;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.Work;
+import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
@@ -18,16 +20,20 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the operations of a request to shards, and decodes their results. Thread-safe. */
 public final class OperationCodec {
   private final OperationBinder<Operation.RowOperation> rowBinder;
   private final OperationBinder<Operation.DocumentOperation> documentBinder;
+  private final Function<List<Operation>, byte[]> feedEncoder;
 
   public OperationCodec(
       OperationBinder<Operation.RowOperation> rowBinder,
-      OperationBinder<Operation.DocumentOperation> documentBinder) {
+      OperationBinder<Operation.DocumentOperation> documentBinder,
+      Function<List<Operation>, byte[]> feedEncoder) {
+    this.feedEncoder = feedEncoder;
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
   }
@@ -65,7 +71,25 @@ public final class OperationCodec {
         catalog.version(),
         computeFingerprint(meaning.array(), meaning.size()),
         boundOperations,
-        computeGroupKey(operations));
+        computeGroupKey(operations),
+        catalog.hasFeed() ? encodeFeedWrites(operations, catalog) : Work.NO_FEED_WRITES);
+  }
+
+  private byte[] encodeFeedWrites(List<Operation> operations, Catalog catalog) {
+    List<Operation> writes = new ArrayList<>(operations.size());
+    for (Operation operation : operations) {
+      if (operation.isWrite()) {
+        writes.add(
+            operation instanceof Operation.RowOperation row
+                ? rowBinder.normalizeWrite(row, catalog)
+                : operation);
+      }
+    }
+    byte[] encoded = feedEncoder.apply(writes);
+    if (encoded.length > Limits.MAX_FEED_TRANSACTION_BYTES) {
+      throw new TwofoldException(Status.INVALID, FeedLog.OVERSIZE_WRITES);
+    }
+    return encoded;
   }
 
   /** Returns a hash of the first document of a request that only writes. */

@@ -64,7 +64,7 @@ final class RequestBinder {
           bindStep(Kind.ABANDON, handle, 0, List.of(), 0, catalog);
       case Request.Resolve(String id) -> bindQuery(Kind.RESOLVE, id);
       case Request.GetOutcome(String id) -> bindQuery(Kind.GET_OUTCOME, id);
-      case Request.SnapshotRequest _ ->
+      case Request.SnapshotRequest _, Request.FeedRequest _ ->
           throw new IllegalArgumentException("no coordinator shard serves " + request);
     };
   }

@@ -20,6 +20,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
+import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
       ShardId shard,
       long hostTerm,
       ClusterContext context,
+      ParticipantStamp stamp,
       DocumentStore store,
       BodyWorker worker) {
     this.loop = loop;
@@ -59,7 +61,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     this.collections = new CollectionDirectory(context.catalog());
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
-    this.server = new ParticipantServer<>(loop, shard, hostTerm, context, this);
+    this.server = new ParticipantServer<>(loop, shard, hostTerm, context, stamp, this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
   }
 
@@ -73,10 +75,11 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
       ShardId shard,
       long hostTerm,
       ClusterContext context,
+      ParticipantStamp stamp,
       DocumentStore store,
       BodyWorker worker) {
     DocumentParticipant participant =
-        new DocumentParticipant(loop, shard, hostTerm, context, store, worker);
+        new DocumentParticipant(loop, shard, hostTerm, context, stamp, store, worker);
     participant.server.start();
     new Sweeper(participant).start();
     return participant;

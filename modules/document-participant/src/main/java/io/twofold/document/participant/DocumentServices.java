@@ -2,6 +2,7 @@ package io.twofold.document.participant;
 
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
+import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.document.participant.DocumentSettings.Placement;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
@@ -19,6 +20,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
+import io.twofold.transaction.ParticipantStamp;
 import java.util.concurrent.Executor;
 
 /** Assembles document stores and participants according to {@link DocumentSettings#PLACEMENT}. */
@@ -68,14 +70,16 @@ public final class DocumentServices {
   public LeaderService forExternalShard(
       DocumentDatabases databases, DatabaseMonitor monitor, LeaderService views) {
     return host -> {
+      WriteMode mode = context.settings().get(DocumentSettings.WRITE_MODE);
       ExternalDocumentStore store =
           ExternalDocumentStore.create(
-              context.settings().get(DocumentSettings.WRITE_MODE),
+              mode,
               host,
               databases.getDatabase(host.shard()),
               context.catalog(),
               createWorker(host));
-      store.start(monitor, () -> startParticipant(host, host.shard(), store));
+      store.start(
+          monitor, () -> startParticipant(host, host.shard(), store, mode == WriteMode.DIRECT));
       views.start(
           new ForwardingStore(host) {
             @Override
@@ -97,7 +101,7 @@ public final class DocumentServices {
         ShardId shard = new ShardId(Role.DOCUMENT, index);
         if (getHostShard(shard, shardCounts).equals(host.shard())) {
           startParticipant(
-              host, shard, new RemoteDocumentStore(host.loop(), context.router(), shard));
+              host, shard, new RemoteDocumentStore(host.loop(), context.router(), shard), true);
         }
       }
     };
@@ -105,7 +109,7 @@ public final class DocumentServices {
 
   private void serveStore(ReplicatedStore host, DocumentStore store) {
     switch (placement) {
-      case STORE -> startParticipant(host, host.shard(), store);
+      case STORE -> startParticipant(host, host.shard(), store, false);
       case COORDINATOR -> DocumentStoreServer.register(host.loop(), host.shard(), store);
     }
   }
@@ -115,10 +119,12 @@ public final class DocumentServices {
         host.loop(), executor, context.settings().get(DocumentSettings.INLINE_SIZE));
   }
 
-  private void startParticipant(ReplicatedStore host, ShardId shard, DocumentStore store) {
+  private void startParticipant(
+      ReplicatedStore host, ShardId shard, DocumentStore store, boolean bypassesHostLog) {
+    ParticipantStamp stamp = new ParticipantStamp(host, shard, bypassesHostLog);
     DocumentParticipant participant =
         DocumentParticipant.start(
-            host.loop(), shard, host.term(), context, store, createWorker(host));
+            host.loop(), shard, host.term(), context, stamp, store, createWorker(host));
     host.onClose(participant::close);
   }
 }

@@ -17,6 +17,7 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
+import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.CommitAcknowledger;
@@ -25,8 +26,10 @@ import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantResponse.Executed;
+import io.twofold.transaction.ParticipantStamp;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /** Participants of one shard over one store, with the test in the role of the coordinator. */
@@ -85,6 +88,11 @@ abstract class ParticipantFixture {
                 runtime.nodeId(),
                 new ClusterContext(
                     SHARD_COUNTS, ROUTER, () -> catalog, Settings.DEFAULTS, runtime.meters()),
+                new ParticipantStamp(
+                    new SimulatedStore(
+                        SHARD, runtime.nodeId(), runtime.loops().getFirst(), new TreeMap<>()),
+                    SHARD,
+                    false),
                 store,
                 new BodyWorker(runtime.loops().getFirst(), Runnable::run, 16)));
   }
@@ -139,7 +147,7 @@ abstract class ParticipantFixture {
 
   final void commit(Executed vote) {
     call(
-        new ParticipantRequest.Commit(vote.attempt(), vote.voteToken(), 0),
+        new ParticipantRequest.Commit(vote.attempt(), vote.voteToken(), 0, 0),
         ParticipantResponse.Committed.class);
   }
 

@@ -50,8 +50,10 @@ final class Batch implements TransactionService {
   }
 
   static boolean isReadOnly(Request request) {
-    return request instanceof Request.OneShot oneShot
-        && oneShot.operations().stream().noneMatch(Operation::isWrite);
+    return request instanceof Request.ReadFeed
+        || request instanceof Request.ReadSnapshot
+        || (request instanceof Request.OneShot oneShot
+            && oneShot.operations().stream().noneMatch(Operation::isWrite));
   }
 
   static Reply omitResults(Reply reply) {

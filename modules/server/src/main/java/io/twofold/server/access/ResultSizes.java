@@ -1,6 +1,8 @@
 package io.twofold.server.access;
 
 import io.netty.buffer.ByteBufUtil;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Result;
 import io.twofold.model.Value;
@@ -24,6 +26,8 @@ public final class ResultSizes {
   private static long estimateByteCount(Result result) {
     return switch (result) {
       case Result.None _ -> 0;
+      case Result.Feed page ->
+          page.transactions().stream().mapToLong(ResultSizes::estimateByteCount).sum();
       case Result.Row row -> estimateByteCount(row.columns());
       case Result.Rows page ->
           page.rows().stream().mapToLong(ResultSizes::estimateByteCount).sum()
@@ -54,5 +58,36 @@ public final class ResultSizes {
     return (long) FRAMING_BYTES_PER_COLUMN
         + ByteBufUtil.utf8Bytes(document.key())
         + (document.json() == null ? 0 : ByteBufUtil.utf8Bytes(document.json()));
+  }
+
+  private static long estimateByteCount(FeedTransaction transaction) {
+    long byteCount = 3L * FRAMING_BYTES_PER_COLUMN + transaction.id().length();
+    for (Operation write : transaction.operations()) {
+      byteCount += FRAMING_BYTES_PER_COLUMN + estimateKeyBytes(write) + estimateValueBytes(write);
+    }
+    return byteCount;
+  }
+
+  private static long estimateKeyBytes(Operation write) {
+    return switch (write) {
+      case Operation.RowOperation row -> row.table().length() + estimateByteCount(row.key());
+      case Operation.DocumentOperation document ->
+          (long) document.collection().length() + document.key().length();
+    };
+  }
+
+  private static long estimateValueBytes(Operation write) {
+    return switch (write) {
+      case Operation.RowAdd add -> estimateByteCount(add.deltas());
+      case Operation.RowInsert insert -> estimateByteCount(insert.values());
+      case Operation.RowPut put -> estimateByteCount(put.values());
+      case Operation.RowUpdate update -> estimateByteCount(update.values());
+      case Operation.DocumentInsert insert -> insert.json().length();
+      case Operation.DocumentPut put -> put.json().length();
+      case Operation.DocumentSet set -> (long) set.path().length() + set.json().length();
+      case Operation.DocumentAppend append ->
+          (long) append.path().length() + append.json().length();
+      default -> 0;
+    };
   }
 }

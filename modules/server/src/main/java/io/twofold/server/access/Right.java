@@ -27,7 +27,8 @@ public enum Right {
           findRequired(Handle.parse(rollback.handle()).id(), List.of());
       case Request.Abandon abandon -> findRequired(Handle.parse(abandon.handle()).id(), List.of());
       case Request.Resolve _ -> WRITE;
-      case Request.GetOutcome _, Request.SnapshotRequest _ -> READ;
+      case Request.GetOutcome _, Request.SnapshotRequest _, Request.ReadFeed _ -> READ;
+      case Request.EnableFeed _, Request.DisableFeed _ -> ADMIN;
     };
   }
 

@@ -51,6 +51,8 @@ public final class Session {
         if (request instanceof Request.Begin begin) {
           request = new Request.Begin(null, begin.leaseMs(), begin.fingerprint(), true);
         }
+      } else if (request instanceof Request.FeedRequest) {
+        requireRight(Right.findRequired(request));
       }
       return transactionService.submit(request);
     } catch (RuntimeException e) {

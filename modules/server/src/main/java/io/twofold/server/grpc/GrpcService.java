@@ -118,6 +118,21 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   @Override
+  public void enableFeed(Proto.ChangeFeedRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setEnableFeed(request), observer);
+  }
+
+  @Override
+  public void disableFeed(Proto.ChangeFeedRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setDisableFeed(request), observer);
+  }
+
+  @Override
+  public void readFeed(Proto.ReadFeedRequest request, StreamObserver<Proto.Reply> observer) {
+    submit(Proto.Request.newBuilder().setReadFeed(request), observer);
+  }
+
+  @Override
   public void transactBatch(
       Proto.TransactBatchRequest request, StreamObserver<Proto.TransactBatchReply> observer) {
     respond(

@@ -43,11 +43,13 @@ record HttpCall(
 
   /** Applies a change under the optional query parameter {@code change_token}. */
   CompletableFuture<Catalog> changeSchema(SchemaChange change) {
-    ChangeToken token =
-        uri.parameters().isEmpty()
-            ? null
-            : ChangeToken.parse(getParameters("change_token").getFirst());
-    return openSession().changeSchema(change, token);
+    return openSession().changeSchema(change, findChangeToken());
+  }
+
+  @Nullable ChangeToken findChangeToken() {
+    return uri.parameters().isEmpty()
+        ? null
+        : ChangeToken.parse(getParameters("change_token").getFirst());
   }
 
   String getLastSegment() {

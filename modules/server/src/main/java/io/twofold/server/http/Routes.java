@@ -13,6 +13,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
@@ -20,6 +21,7 @@ import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.GuardedServices;
 import io.twofold.server.access.Right;
 import io.twofold.server.access.Session;
+import io.twofold.server.json.FeedJson;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.RecordJson;
@@ -63,6 +65,12 @@ final class Routes {
     add("POST", "/v1/transactions/abandon", call -> submit(call, RequestJson::readAbandon));
     add("POST", "/v1/snapshots", Routes::openSnapshot);
     add("POST", "/v1/snapshots/close", call -> submit(call, RequestJson::readCloseSnapshot));
+    add("POST", "/v1/feed/enable", call -> changeFeed(call, true));
+    add("POST", "/v1/feed/disable", call -> changeFeed(call, false));
+    add(
+        "POST",
+        "/v1/feed/read",
+        call -> callFeed(call, FeedJson::readRequest, FeedJson::encodePage));
     add("POST", "/v1/outcomes/resolve", Routes::resolve);
     add("GET", "/v1/outcomes", Routes::getOutcome);
 
@@ -235,6 +243,27 @@ final class Routes {
                 reply.error() == null
                     ? Response.ofJson(200, ReplyJson.encodeSnapshot(reply))
                     : Response.ofReply(reply));
+  }
+
+  private static CompletableFuture<Response> changeFeed(HttpCall call, boolean enables) {
+    return callFeed(
+        call,
+        body -> FeedJson.readChange(body, enables, call.findChangeToken()),
+        FeedJson::encodeCursor);
+  }
+
+  private static CompletableFuture<Response> callFeed(
+      HttpCall call,
+      Function<JsonInput, Request> reader,
+      Function<Result.Feed, JsonOutput> encoder) {
+    return submit(call.openSession(), call.parseBody(), reader)
+        .thenApply(
+            reply -> {
+              Result.Feed page = reply.findFeedPage();
+              return page == null
+                  ? Response.ofReply(reply)
+                  : Response.ofJson(200, encoder.apply(page));
+            });
   }
 
   private static CompletableFuture<Response> resolve(HttpCall call) {

@@ -30,7 +30,8 @@ public final class ReplyJson {
         json -> {
           json.writeStringField("status", reply.status().name());
           json.writeStringField("snapshot", reply.handle());
-          json.writeNullField("feed_cursor");
+          Result.Feed page = reply.findFeedPage();
+          json.writeStringField("feed_cursor", page == null ? null : page.cursor());
         });
   }
 
@@ -114,6 +115,7 @@ public final class ReplyJson {
   public static JsonOutput encodeResult(Result result) {
     return switch (result) {
       case Result.None _ -> JsonGenerator::writeNull;
+      case Result.Feed page -> FeedJson.encodePage(page);
       case Result.Row row -> encodeRow(row.columns());
       case Result.Rows page ->
           JsonOutput.ofObject(

@@ -105,7 +105,7 @@ public enum Counters {
       case Result.Document document -> Long.valueOf(document.json());
       case Result.Rows page -> Long.valueOf(page.rows().size());
       case Result.Documents page -> Long.valueOf(page.documents().size());
-      case Result.None _ -> null;
+      case Result.None _, Result.Feed _ -> null;
     };
   }
 }

@@ -48,6 +48,7 @@ abstract class ScriptedCluster {
   final SimulatedNetwork network = world.network();
   SimulatedCluster cluster;
   StoreKind store;
+  int coordinatorShardCount = 1;
 
   /** Tallies at 0, on two shards of the store under test. */
   Tally first;
@@ -79,7 +80,8 @@ abstract class ScriptedCluster {
     cluster =
         new SimulatedCluster(
             world,
-            SimulatedCluster.createConfig(nodeRoles, new ShardCounts(1, 2, 2), 3, settings),
+            SimulatedCluster.createConfig(
+                nodeRoles, new ShardCounts(coordinatorShardCount, 2, 2), 3, settings),
             1);
   }
 

@@ -1,0 +1,35 @@
+# The change feed
+
+## Problem
+
+Nothing could reach a queue or a warehouse. The decisions are spread over the coordinator shards, and their logs share no order:
+two appends to one document may be decided on different shards, whose clocks disagree.
+
+## Order
+
+| Option | Verdict |
+|---|---|
+| Wall clocks alone | Wrong as soon as the skew exceeds one commit's latency. |
+| Sort by the vote tokens | Document versions give an order, but a row's token is drawn on arrival, not at the grant. |
+| One sequencer shard | Adds a round to each commit, and its outage stops all writes. |
+| Stamps through the participants, stored in each document | Changes the document format, tombstones and MongoDB's reserved field. |
+| **Stamps through the participants, one stored for each shard** | Chosen. One small record for each Raft entry, and neither store changes. |
+
+Only the last was built. It needs care where writes bypass the log of the participant's host: with participants at the coordinators, and with direct writes to
+MongoDB. A stale participant can apply a commit whose stamp its successor never learns, or prepare on top of the successor's commit. So there a commit waits until
+its stamp is durable, and a reply until the host's term is confirmed. That costs two rounds under the lock, in those modes only, and only while the feed is enabled.
+
+A stamp's time stays within 2 s of the cluster's median clock. Otherwise one clock that is a year ahead would suspend retention for a year.
+
+## Watermarks
+
+A timer that advances idle shards writes forever, and lags by the clock skew. Here the reader raises them, to the highest watermark of any shard.
+A read takes two rounds, but an idle cluster logs nothing, and an empty page proves that the reader has caught up.
+
+## Entries
+
+Bound commands are smaller than requests, but decoding them needs every past catalog. So the gateway encodes the writes with their names and
+converted values, and an entry stands alone. The catalog says whether to do so, which lets the existing rebinding of stale requests fence the start of the feed.
+The price is that the feed has no record of a schema change.
+
+Disabled, the feed adds one zero byte to each vote, commit message and forwarded request, and nothing to any log.

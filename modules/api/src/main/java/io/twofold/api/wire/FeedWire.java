@@ -1,0 +1,146 @@
+package io.twofold.api.wire;
+
+import static io.twofold.api.v1.Proto.ChangeFeedRequest.CHANGE_TOKEN_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.CATALOG_VERSION_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.COMMIT_TIME_MS_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.ID_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.OPERATIONS_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.POSITION_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.ReadFeedRequest.CURSOR_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.ReadFeedRequest.LIMIT_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.ReadFeedRequest.PARTITION_COUNT_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.ReadFeedRequest.PARTITION_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Request.DISABLE_FEED_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Request.ENABLE_FEED_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.Request.READ_FEED_FIELD_NUMBER;
+
+import io.twofold.api.v1.Proto;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages of the change feed. */
+public final class FeedWire {
+  private FeedWire() {}
+
+  /** Encodes a repeated field, so the concatenation of several results is one too. */
+  public static byte[] encodeOperations(List<Operation> operations) {
+    WireWriter writer = new WireWriter(512);
+    RequestWire.writeOperations(writer, operations);
+    return writer.toByteArray();
+  }
+
+  public static List<Operation> decodeOperations(byte[] bytes) {
+    return WireReader.decode(bytes, FeedWire::readTransaction).operations();
+  }
+
+  static boolean isRequestKind(int kind) {
+    return kind >= ENABLE_FEED_FIELD_NUMBER && kind <= READ_FEED_FIELD_NUMBER;
+  }
+
+  /** Writes a field of {@code Request}, and returns the start of its unfinished message. */
+  static int beginRequest(WireWriter writer, Request.FeedRequest request) {
+    if (request instanceof Request.ReadFeed read) {
+      int start = writer.beginMessage(READ_FEED_FIELD_NUMBER);
+      writer.writeString(CURSOR_FIELD_NUMBER, read.cursor());
+      writer.writeUnlessZero(LIMIT_FIELD_NUMBER, read.limit());
+      writer.writeUnlessZero(PARTITION_FIELD_NUMBER, read.partition());
+      writer.writeUnlessZero(PARTITION_COUNT_FIELD_NUMBER, read.partitionCount());
+      return start;
+    }
+    return request instanceof Request.EnableFeed enable
+        ? beginChange(writer, ENABLE_FEED_FIELD_NUMBER, enable.token())
+        : beginChange(writer, DISABLE_FEED_FIELD_NUMBER, ((Request.DisableFeed) request).token());
+  }
+
+  private static int beginChange(WireWriter writer, int kind, @Nullable ChangeToken token) {
+    int start = writer.beginMessage(kind);
+    writer.writeString(CHANGE_TOKEN_FIELD_NUMBER, token == null ? null : token.format());
+    return start;
+  }
+
+  static Request readRequest(WireReader reader, int kind) throws IOException {
+    ChangeToken token = null;
+    String cursor = "";
+    int limit = 0;
+    int partition = 0;
+    int partitionCount = 0;
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case CHANGE_TOKEN_FIELD_NUMBER -> token = ChangeToken.parse(reader.readString());
+        case CURSOR_FIELD_NUMBER -> cursor = reader.readString();
+        case LIMIT_FIELD_NUMBER -> limit = reader.readInt();
+        case PARTITION_FIELD_NUMBER -> partition = reader.readInt();
+        case PARTITION_COUNT_FIELD_NUMBER -> partitionCount = reader.readInt();
+        default -> throw reader.createUnknownFieldException("the request");
+      }
+    }
+    return switch (kind) {
+      case ENABLE_FEED_FIELD_NUMBER -> new Request.EnableFeed(token);
+      case DISABLE_FEED_FIELD_NUMBER -> new Request.DisableFeed(token);
+      default -> new Request.ReadFeed(cursor, limit, partition, partitionCount);
+    };
+  }
+
+  static void writePage(WireWriter writer, Result.Feed page) {
+    int pageStart = writer.beginMessage(Proto.Result.FEED_PAGE_FIELD_NUMBER);
+    for (FeedTransaction transaction : page.transactions()) {
+      int start = writer.beginMessage(Proto.FeedPage.TRANSACTIONS_FIELD_NUMBER);
+      writer.writeString(ID_FIELD_NUMBER, transaction.id());
+      RequestWire.writeOperations(writer, transaction.operations());
+      writer.writeVarint(COMMIT_TIME_MS_FIELD_NUMBER, transaction.commitTime().toEpochMilli());
+      writer.writeString(POSITION_FIELD_NUMBER, transaction.position());
+      writer.writeVarint(CATALOG_VERSION_FIELD_NUMBER, transaction.catalogVersion());
+      writer.endMessage(start);
+    }
+    writer.writeString(Proto.FeedPage.CURSOR_FIELD_NUMBER, page.cursor());
+    writer.endMessage(pageStart);
+  }
+
+  static Result readPage(WireReader reader) throws IOException {
+    List<FeedTransaction> transactions = new ArrayList<>();
+    String cursor = "";
+    int pageLimit = reader.beginMessage();
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case Proto.FeedPage.TRANSACTIONS_FIELD_NUMBER -> {
+          int limit = reader.beginMessage();
+          transactions.add(readTransaction(reader));
+          reader.endMessage(limit);
+        }
+        case Proto.FeedPage.CURSOR_FIELD_NUMBER -> cursor = reader.readString();
+        default -> reader.skipField();
+      }
+    }
+    reader.endMessage(pageLimit);
+    return new Result.Feed(transactions, cursor);
+  }
+
+  private static FeedTransaction readTransaction(WireReader reader) throws IOException {
+    String id = "";
+    List<Operation> operations = new ArrayList<>(4);
+    long commitTimeMs = 0;
+    String position = "";
+    long catalogVersion = 0;
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case ID_FIELD_NUMBER -> id = reader.readString();
+        // Index 0, because a transaction of several steps may exceed a request's operation limit.
+        case OPERATIONS_FIELD_NUMBER -> operations.add(RequestWire.readOperation(reader, 0));
+        case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
+        case POSITION_FIELD_NUMBER -> position = reader.readString();
+        case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();
+        default -> reader.skipField();
+      }
+    }
+    return new FeedTransaction(
+        id, Instant.ofEpochMilli(commitTimeMs), position, catalogVersion, operations);
+  }
+}

@@ -1,0 +1,56 @@
+package io.twofold.coordinator.feed;
+
+import io.twofold.model.Catalog;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.Message;
+
+/** A request to a {@link FeedLog}. It may be repeated or delayed. */
+sealed interface FeedCall extends Message {
+  /** Reports the feed of a catalog version. Answered by the shard's current {@link FeedState}. */
+  record Sync(long catalogVersion, long feedId) implements FeedCall {
+    static final Sync QUERY = new Sync(0, Catalog.NO_FEED);
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(0).writeVarint(catalogVersion).writeLong(feedId);
+    }
+  }
+
+  /** Raises the watermark, and sets the floor unless there is one. Answered like {@link Sync}. */
+  record Start(long feedId, long stamp) implements FeedCall {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(1).writeLong(feedId).writeLong(stamp);
+    }
+  }
+
+  /** Raises the watermark to {@code lastStamp}. Answered by a {@link ShardPage}. */
+  record Read(long afterStamp, long lastStamp, int maxCount, int maxBytes) implements FeedCall {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeByte(2)
+          .writeLong(afterStamp)
+          .writeLong(lastStamp)
+          .writeVarint(maxCount)
+          .writeVarint(maxBytes);
+    }
+  }
+
+  static FeedCall decode(ByteReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 -> new Sync(reader.readVarint(), reader.readLong());
+      case 1 -> new Start(reader.readLong(), reader.readLong());
+      case 2 ->
+          new Read(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readVarintAsInt(),
+              reader.readVarintAsInt());
+      default -> throw new DecodingException("unknown feed call type " + type);
+    };
+  }
+}

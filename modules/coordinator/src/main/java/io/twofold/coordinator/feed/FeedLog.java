@@ -1,0 +1,258 @@
+package io.twofold.coordinator.feed;
+
+import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.coordinator.Retention;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Message;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One coordinator shard's part of the feed. An entry is written atomically with its decision.
+ *
+ * <p>A stamp is a hybrid logical clock value: Unix milliseconds, then a counter. The entries of one
+ * Raft entry form a chunk, whose key is its last stamp.
+ */
+public final class FeedLog {
+  public static final TransactionError OVERSIZE_WRITES =
+      new TransactionError(
+          ErrorCode.TOO_LARGE,
+          "while the change feed is enabled, a transaction's writes may have "
+              + Limits.MAX_FEED_TRANSACTION_BYTES
+              + " bytes");
+
+  private static final byte[] STATE_KEY = {CoordinatorKeys.FEED_STATE};
+  private static final int FORMAT_VERSION = 1;
+  private static final int COUNTER_BITS = 16;
+  private static final int CHUNK_BYTES = 32 << 10;
+  private static final int TICK_MS = 250;
+  private static final long MAX_DELETE_INTERVAL_MS = 600_000;
+
+  /** Bounds the effect of a wrong wall clock, which every later stamp would inherit. */
+  private static final int MAX_CLOCK_OFFSET_MS = 2_000;
+
+  private final ReplicatedStore store;
+  private final EventLoop loop;
+  private final Supplier<Catalog> localCatalog;
+  private final Retention.Policy policy;
+  private ByteWriter chunk = new ByteWriter();
+  private boolean isWritePending;
+
+  /** A catalog version that has {@link #feedId}. */
+  private long catalogVersion;
+
+  private long feedId = Catalog.NO_FEED;
+  private long startStamp;
+  private long deletedStamp;
+  private long watermark;
+  private long newestStamp;
+  private long clusterTimeMs;
+  private long deletedAtMs;
+
+  public FeedLog(ReplicatedStore store, Supplier<Catalog> localCatalog, Retention.Policy policy) {
+    this.store = store;
+    this.loop = store.loop();
+    this.localCatalog = localCatalog;
+    this.policy = policy;
+    this.deletedAtMs = loop.nowMs() - MAX_DELETE_INTERVAL_MS;
+    store.excludeFromCache(CoordinatorKeys.FEED_ENTRIES);
+  }
+
+  public void load(Runnable onLoaded) {
+    store.get(
+        STATE_KEY,
+        value -> {
+          if (value != null) {
+            decodeState(new ByteReader(value));
+          }
+          onTick();
+          loop.scheduleRepeating(TICK_MS, this::onTick);
+          onLoaded.run();
+        });
+  }
+
+  public boolean isEnabled() {
+    return feedId != Catalog.NO_FEED;
+  }
+
+  public FeedState getState() {
+    return new FeedState(
+        feedId, startStamp == 0 ? 0 : Math.max(startStamp, deletedStamp), watermark);
+  }
+
+  /** Learns that a catalog version has no feed, and returns whether its writes may commit. */
+  public boolean admitsUnrecordedWrites(long boundVersion) {
+    adoptFeed(boundVersion, Catalog.NO_FEED);
+    return !isEnabled();
+  }
+
+  /** Appends a transaction, in the loop callback that logs its commit, and returns its stamp. */
+  public long append(
+      long participantStamp, String id, long commitTimeMs, long boundVersion, byte[] writes) {
+    Invariants.check(isEnabled() && writes.length > 0, "a feed entry has its writes");
+    long timeMs =
+        clusterTimeMs == 0
+            ? commitTimeMs
+            : Math.clamp(
+                commitTimeMs,
+                clusterTimeMs - MAX_CLOCK_OFFSET_MS,
+                clusterTimeMs + MAX_CLOCK_OFFSET_MS);
+    watermark = Math.max(timeMs << COUNTER_BITS, Math.max(watermark, participantStamp) + 1);
+    if (chunk.size() + writes.length > CHUNK_BYTES) {
+      writeChunk();
+    }
+    newestStamp = watermark;
+    new FeedEntry(newestStamp, id, commitTimeMs, boundVersion, writes).encode(chunk);
+    scheduleWrite();
+    return newestStamp;
+  }
+
+  /** Promises that later entries get stamps above {@code stamp}, once this write is durable. */
+  public void raiseWatermark(long stamp) {
+    if (stamp > watermark) {
+      watermark = stamp;
+      scheduleWrite();
+    }
+  }
+
+  /** Answers an encoded {@link FeedCall}. */
+  public void handleCall(byte[] call, Consumer<Message> responder) {
+    switch (FeedCall.decode(new ByteReader(call))) {
+      case FeedCall.Sync sync -> {
+        adoptFeed(sync.catalogVersion(), sync.feedId());
+        respondWithState(responder);
+      }
+      case FeedCall.Start start -> {
+        raiseWatermark(start.stamp());
+        if (start.feedId() == feedId && startStamp == 0) {
+          startStamp = start.stamp();
+          scheduleWrite();
+        }
+        respondWithState(responder);
+      }
+      case FeedCall.Read read -> {
+        // The scan waits until the watermark and all entries below it are durable.
+        raiseWatermark(read.lastStamp());
+        long scannedStamp = newestStamp;
+        store.scan(
+            encodeKey(read.afterStamp() + 1),
+            encodeKey(Long.MAX_VALUE),
+            read.maxCount(),
+            read.maxBytes(),
+            chunks -> responder.accept(ShardPage.create(getState(), read, chunks, scannedStamp)));
+      }
+    }
+  }
+
+  private void respondWithState(Consumer<Message> responder) {
+    FeedState state = getState();
+    store.confirmLeadership(() -> responder.accept(state));
+  }
+
+  private void adoptFeed(long version, long newFeedId) {
+    if (version > catalogVersion && newFeedId != feedId) {
+      if (isEnabled()) {
+        chunk.truncate(0);
+        store.deleteRange(encodeKey(0), encodeKey(newestStamp + 1));
+      }
+      catalogVersion = version;
+      feedId = newFeedId;
+      startStamp = 0;
+      newestStamp = 0;
+      scheduleWrite();
+    }
+  }
+
+  private void onTick() {
+    Catalog catalog = localCatalog.get();
+    adoptFeed(catalog.version(), catalog.feedId());
+    clusterTimeMs = policy.getTimeMs();
+    long intervalMs = Math.min(policy.getRetentionMs() / 8, MAX_DELETE_INTERVAL_MS);
+    if (isEnabled() && loop.nowMs() - deletedAtMs >= intervalMs) {
+      deletedAtMs = loop.nowMs();
+      deleteChunksBelow(Math.max(0, clusterTimeMs - policy.getRetentionMs()) << COUNTER_BITS);
+    }
+  }
+
+  /** The floor rises only to the last deleted entry, so a cursor that missed none stays valid. */
+  private void deleteChunksBelow(long stamp) {
+    long scannedFeedId = feedId;
+    store.scanReverse(
+        encodeKey(0),
+        encodeKey(stamp + 1),
+        1,
+        1,
+        chunks -> {
+          if (!chunks.isEmpty() && feedId == scannedFeedId) {
+            long lastStamp = new ByteReader(chunks.getFirst().key(), 1, Long.BYTES).readLong();
+            store.deleteRange(encodeKey(0), encodeKey(lastStamp + 1));
+            deletedStamp = Math.max(deletedStamp, lastStamp);
+            scheduleWrite();
+          }
+        });
+  }
+
+  private void scheduleWrite() {
+    if (!isWritePending) {
+      isWritePending = true;
+      store.writeAtBatchEnd(
+          () -> {
+            isWritePending = false;
+            writeChunk();
+            store.put(STATE_KEY, encodeState());
+          });
+    }
+  }
+
+  private void writeChunk() {
+    if (chunk.size() > 0) {
+      store.put(encodeKey(newestStamp), chunk.toByteArray());
+      if (chunk.size() > 2 * CHUNK_BYTES) {
+        chunk = new ByteWriter();
+      }
+      chunk.truncate(0);
+    }
+  }
+
+  private byte[] encodeState() {
+    return new ByteWriter()
+        .writeByte(FORMAT_VERSION)
+        .writeVarint(catalogVersion)
+        .writeLong(feedId)
+        .writeLong(startStamp)
+        .writeLong(deletedStamp)
+        .writeLong(watermark)
+        .writeLong(newestStamp)
+        .toByteArray();
+  }
+
+  private void decodeState(ByteReader reader) {
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new DecodingException(
+          "the feed has format version " + version + ", expected " + FORMAT_VERSION);
+    }
+    catalogVersion = reader.readVarint();
+    feedId = reader.readLong();
+    startStamp = reader.readLong();
+    deletedStamp = reader.readLong();
+    watermark = reader.readLong();
+    newestStamp = reader.readLong();
+  }
+
+  private static byte[] encodeKey(long stamp) {
+    return new ByteWriter(1 + Long.BYTES)
+        .writeByte(CoordinatorKeys.FEED_ENTRIES)
+        .writeLong(stamp)
+        .toByteArray();
+  }
+}

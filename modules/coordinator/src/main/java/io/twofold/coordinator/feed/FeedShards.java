@@ -1,0 +1,235 @@
+package io.twofold.coordinator.feed;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.Work;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteReader;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Starts, stops and merges the {@link FeedLog}s of all coordinator shards. Thread-safe. */
+public final class FeedShards {
+  private static final int TIMEOUT_MS = 2_000;
+  private static final int DEFAULT_LIMIT = 1_000;
+  private static final int MAX_PAGE_BYTES = 4 << 20;
+
+  private final List<ShardId> allShards;
+  private final BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>>
+      transport;
+  private final Function<byte[], List<Operation>> writeDecoder;
+  private final Executor worker;
+
+  private record ShardEntry(int shardIndex, FeedEntry entry) {}
+
+  public FeedShards(
+      ShardCounts shardCounts,
+      BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>> transport,
+      Function<byte[], List<Operation>> writeDecoder,
+      Executor worker) {
+    this.allShards = shardCounts.listShards(Role.COORDINATOR);
+    this.transport = transport;
+    this.writeDecoder = writeDecoder;
+    this.worker = worker;
+  }
+
+  /** Completes once every shard has the feed of {@code catalog} or of a later version. */
+  public CompletableFuture<?> announceCatalog(Catalog catalog) {
+    return fetchStates(allShards, new FeedCall.Sync(catalog.version(), catalog.feedId()));
+  }
+
+  /**
+   * Starts the feed of {@code catalog} unless it has started, and returns its oldest cursor.
+   *
+   * <p>The start is chosen only when all shards record, so no unrecorded commit follows an entry
+   * above it. A concurrent call may choose a higher one, to which the last round raises all shards.
+   */
+  public CompletableFuture<FeedCursor> startFeed(Catalog catalog) {
+    long feedId = catalog.feedId();
+    return announceCatalog(catalog)
+        .thenCompose(_ -> fetchStates(allShards, FeedCall.Sync.QUERY))
+        .thenCompose(
+            states ->
+                fetchStates(
+                    allShards, new FeedCall.Start(feedId, FeedState.getMaxWatermark(states) + 1)))
+        .thenCompose(
+            states -> {
+              if (FeedState.findStartedFeedId(states) != feedId) {
+                throw TwofoldException.unavailable("the feed was disabled while it started");
+              }
+              long floor = states.stream().mapToLong(FeedState::floor).max().orElseThrow();
+              return fetchStates(allShards, new FeedCall.Start(feedId, floor))
+                  .thenApply(_ -> FeedCursor.ofStamp(feedId, floor));
+            });
+  }
+
+  /** Reads a page, which is empty only if the cursor follows every acknowledged commit. */
+  public CompletableFuture<Result.Feed> readPage(Request.ReadFeed request) {
+    if (request.limit() < 0 || request.limit() > Limits.MAX_FEED_PAGE_TRANSACTIONS) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "limit is " + request.limit() + ", expected 1 to " + Limits.MAX_FEED_PAGE_TRANSACTIONS);
+    }
+    int limit = request.limit() == 0 ? DEFAULT_LIMIT : request.limit();
+    FeedCursor cursor =
+        FeedCursor.parse(request.cursor()).narrowTo(request.partition(), request.partitionCount());
+    List<ShardId> shards = cursor.selectShards(allShards);
+    return fetchStates(shards, FeedCall.Sync.QUERY)
+        .thenCompose(
+            states -> {
+              String expiry = findExpiry(cursor, shards, states);
+              if (expiry != null) {
+                throw new TwofoldException(
+                    Status.EXPIRED, new TransactionError(ErrorCode.EXPIRED, expiry));
+              }
+              long lastStamp = FeedState.getMaxWatermark(states);
+              if (cursor.stamp() > lastStamp) {
+                throw FeedCursor.createMalformedError();
+              }
+              return readUpTo(cursor, lastStamp, shards, limit);
+            });
+  }
+
+  private CompletableFuture<Result.Feed> readUpTo(
+      FeedCursor cursor, long lastStamp, List<ShardId> shards, int limit) {
+    // Ids hash evenly, so a shard rarely has much more than its share of a page.
+    int maxCount = Math.min(limit, 32 + limit / shards.size() * 5 / 4);
+    int maxBytes = MAX_PAGE_BYTES / shards.size();
+    return callShards(
+            shards,
+            shard -> new FeedCall.Read(cursor.getReadStamp(shard), lastStamp, maxCount, maxBytes),
+            Function.identity())
+        .thenComposeAsync(
+            answers -> {
+              List<ShardPage> pages = answers.stream().map(ShardPage::decode).toList();
+              // These states may be a stale leader's, so only the next call can report an expiry.
+              if (findExpiry(cursor, shards, pages.stream().map(ShardPage::state).toList())
+                  != null) {
+                throw TwofoldException.unavailable("the feed changed during the read");
+              }
+              long completeStamp =
+                  pages.stream().mapToLong(ShardPage::completeStamp).min().orElseThrow();
+              List<ShardEntry> entries = mergeEntries(shards, pages, completeStamp);
+              FeedCursor next = cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS);
+              if (entries.isEmpty() && completeStamp < lastStamp) {
+                return readUpTo(next, lastStamp, shards, limit);
+              }
+              int count = countPageEntries(entries, limit);
+              if (count < entries.size()) {
+                entries = entries.subList(0, count);
+                next =
+                    cursor.advanceTo(entries.getLast().entry.stamp(), entries.getLast().shardIndex);
+              }
+              return CompletableFuture.completedFuture(
+                  new Result.Feed(entries.stream().map(this::decodeEntry).toList(), next.format()));
+            },
+            worker);
+  }
+
+  private static @Nullable String findExpiry(
+      FeedCursor cursor, List<ShardId> shards, List<FeedState> states) {
+    for (int index = 0; index < shards.size(); index++) {
+      FeedState state = states.get(index);
+      if (state.feedId() != cursor.feedId() || state.floor() == 0) {
+        return "the cursor's feed was disabled, or is another cluster's";
+      }
+      if (cursor.getReadStamp(shards.get(index)) < state.floor()) {
+        return "transactions after the cursor were older than feed_retention, and are deleted";
+      }
+    }
+    return null;
+  }
+
+  private static List<ShardEntry> mergeEntries(
+      List<ShardId> shards, List<ShardPage> pages, long completeStamp) {
+    List<ShardEntry> entries = new ArrayList<>();
+    for (int index = 0; index < shards.size(); index++) {
+      for (ByteReader reader = new ByteReader(pages.get(index).entries());
+          reader.hasRemaining(); ) {
+        FeedEntry entry = FeedEntry.decode(reader);
+        if (entry.stamp() > completeStamp) {
+          break;
+        }
+        entries.add(new ShardEntry(shards.get(index).index(), entry));
+      }
+    }
+    // The sort is stable, so equal stamps stay in shard order.
+    entries.sort(Comparator.comparingLong(merged -> merged.entry.stamp()));
+    return entries;
+  }
+
+  /** A page ends with the entry that exceeds its bytes, so that it fits one reply. */
+  private static int countPageEntries(List<ShardEntry> entries, int limit) {
+    int count = 0;
+    for (long byteCount = 0;
+        count < Math.min(limit, entries.size()) && byteCount <= MAX_PAGE_BYTES;
+        count++) {
+      byteCount += entries.get(count).entry.writes().length;
+    }
+    return count;
+  }
+
+  private FeedTransaction decodeEntry(ShardEntry merged) {
+    FeedEntry entry = merged.entry;
+    String position =
+        HexFormat.of().toHexDigits(entry.stamp())
+            + HexFormat.of().toHexDigits((short) merged.shardIndex);
+    return new FeedTransaction(
+        entry.id(),
+        Instant.ofEpochMilli(entry.commitTimeMs()),
+        position,
+        entry.catalogVersion(),
+        writeDecoder.apply(entry.writes()));
+  }
+
+  private CompletableFuture<List<FeedState>> fetchStates(List<ShardId> shards, FeedCall call) {
+    return callShards(shards, _ -> call, FeedState::decode);
+  }
+
+  private <T> CompletableFuture<List<T>> callShards(
+      List<ShardId> shards, Function<ShardId, FeedCall> calls, Function<ByteReader, T> decoder) {
+    List<CompletableFuture<T>> answers =
+        shards.stream()
+            .map(shard -> callShard(shard, calls.apply(shard)).thenApply(decoder))
+            .toList();
+    return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> answers.stream().map(CompletableFuture::join).toList());
+  }
+
+  private CompletableFuture<ByteReader> callShard(ShardId shard, FeedCall call) {
+    CoordinatorRequest request =
+        new CoordinatorRequest(
+            CoordinatorRequest.Kind.FEED, null, null, 0, TIMEOUT_MS, call.toBytes(), Work.NONE);
+    return transport
+        .apply(shard, request)
+        .thenApply(
+            reply -> {
+              if (reply.error() != null) {
+                throw new TwofoldException(Status.RETRY, reply.error());
+              }
+              return new ByteReader(requireNonNull(reply.results()).getFirst().bytes());
+            });
+  }
+}

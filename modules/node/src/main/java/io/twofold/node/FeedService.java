@@ -1,0 +1,115 @@
+package io.twofold.node;
+
+import io.twofold.backup.cut.ShardResponse;
+import io.twofold.coordinator.feed.FeedShards;
+import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TransactionService;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.EventLoop;
+import io.twofold.topology.Topology;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests about the change feed, and passes all others on. */
+final class FeedService implements TransactionService {
+  private static final String SUBJECT = "the change feed";
+
+  /** Bounds the memory of pages that are being merged. */
+  private static final int MAX_CONCURRENT_READS = 16;
+
+  private final TransactionService transactions;
+  private final EventLoop loop;
+  private final Topology topology;
+  private final FeedShards shards;
+  private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
+
+  FeedService(
+      TransactionService transactions, EventLoop loop, Topology topology, FeedShards shards) {
+    this.transactions = transactions;
+    this.loop = loop;
+    this.topology = topology;
+    this.shards = shards;
+  }
+
+  @Override
+  public CompletableFuture<Reply> submit(Request request) {
+    if (!(request instanceof Request.FeedRequest feedRequest)) {
+      return transactions.submit(request);
+    }
+    return CompletableFuture.completedFuture(feedRequest)
+        .thenComposeAsync(this::dispatch, loop)
+        .thenApply(
+            results -> new Reply(null, Status.COMMITTED, results, null, false, false, null, null))
+        .exceptionally(ShardResponse::toFailureReply);
+  }
+
+  @Override
+  public CompletableFuture<Reply> submitInBatch(Request request) {
+    return request instanceof Request.FeedRequest
+        ? submit(request)
+        : transactions.submitInBatch(request);
+  }
+
+  @Override
+  public boolean isSaturated() {
+    return transactions.isSaturated();
+  }
+
+  private CompletableFuture<List<Result>> dispatch(Request.FeedRequest request) {
+    return switch (request) {
+      case Request.EnableFeed(ChangeToken token) ->
+          setEnabled(true, token)
+              .thenCompose(shards::startFeed)
+              .thenApply(cursor -> List.of(new Result.Feed(List.of(), cursor.format())));
+      case Request.DisableFeed(ChangeToken token) ->
+          setEnabled(false, token).thenCompose(shards::announceCatalog).thenApply(_ -> List.of());
+      case Request.ReadFeed read -> readPage(read).thenApply(List::of);
+    };
+  }
+
+  private CompletableFuture<Catalog> setEnabled(boolean isEnabled, @Nullable ChangeToken token) {
+    // Random, so that no other cluster and no later feed accepts this one's cursors.
+    long feedId = isEnabled ? loop.random().nextLong() | 1 : Catalog.NO_FEED;
+    return topology
+        .getAdministration()
+        .applyOnce(
+            token,
+            SUBJECT + isEnabled,
+            SUBJECT,
+            metadata ->
+                metadata.catalog().hasFeed() == isEnabled
+                    ? metadata
+                    : metadata.withCatalog(metadata.catalog().withFeedId(feedId)))
+        .thenApply(
+            metadata -> {
+              if (metadata.catalog().hasFeed() != isEnabled) {
+                throw TwofoldException.invalid(
+                    ErrorCode.STALE_CHANGE,
+                    "an earlier copy of the request was applied, and a later request has undone it");
+              }
+              return metadata.catalog();
+            });
+  }
+
+  private CompletableFuture<Result.Feed> readPage(Request.ReadFeed request) {
+    if (!readPermits.tryAcquire()) {
+      throw new TwofoldException(
+          Status.RETRY,
+          new TransactionError(
+              ErrorCode.OVERLOADED,
+              "the node already serves " + MAX_CONCURRENT_READS + " reads of the feed"));
+    }
+    return CompletableFuture.completedFuture(request)
+        .thenCompose(shards::readPage)
+        .whenComplete((_, _) -> readPermits.release());
+  }
+}

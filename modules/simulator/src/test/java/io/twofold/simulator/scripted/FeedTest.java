@@ -1,0 +1,268 @@
+package io.twofold.simulator.scripted;
+
+import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.FeedTransaction;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The feed's order and completeness, with three coordinator shards whose clocks disagree. */
+final class FeedTest extends ScriptedCluster {
+  private static final ShardId AHEAD = new ShardId(Role.COORDINATOR, 1);
+  private static final ShardId BEHIND = new ShardId(Role.COORDINATOR, 2);
+
+  private String start;
+
+  @ParameterizedTest
+  @EnumSource
+  void overwriteAndReaderFollowTheWriter(StoreKind kind) {
+    startFeed(kind);
+    String writer = commitOn(AHEAD, first.increment());
+    String reader = commitOn(BEHIND, first.read(), second.increment());
+    String overwriter = commitOn(COORDINATOR, second.delete());
+
+    assertThat(readIds(start)).containsExactly(writer, reader, overwriter);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void orderSurvivesTheParticipantsFailover(StoreKind kind) {
+    startFeed(kind);
+    String writer = commitOn(AHEAD, first.increment());
+    pauseLeader(getHostShard(first.shard()));
+    String overwriter = commitOn(BEHIND, first.delete());
+
+    assertThat(readIds(start)).containsExactly(writer, overwriter);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void waiterFollowsTheHolderOfItsLock(StoreKind kind) {
+    startFeed(kind);
+    String holder = createIdOn(AHEAD);
+    String waiter = createIdOn(BEHIND);
+    String handle = beginWith(holder, first.increment());
+    CompletableFuture<Reply> reply = submit(waiter, first.delete());
+    world.runFor(50);
+    call(createCommit(handle));
+    waitFor(reply);
+
+    assertThat(readIds(start)).containsExactly(holder, waiter);
+  }
+
+  /** Such a participant may have a successor, which knows only what its host has logged (R8). */
+  @Test
+  void remoteParticipantWithoutItsQuorumNeitherCommitsNorVotes() {
+    startFeed(StoreKind.DOCUMENTS_AT_COORDINATOR);
+    Tally other = createTally(first.shard());
+    Interceptor commits =
+        network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
+    commitOn(AHEAD, first.increment());
+    Interceptor replication = holdReplication();
+
+    commits.release();
+    world.runFor(40);
+    assertThat(countPreparedAttempts()).isEqualTo(1);
+    CompletableFuture<Reply> reply = submit(createIdOn(BEHIND), other.increment());
+    world.runFor(40);
+    assertThat(reply).isNotDone();
+
+    replication.release();
+    assertThat(waitFor(reply).isCommitted()).isTrue();
+  }
+
+  @Test
+  void commitThatIsDecidedAfterAReadFollowsItsCursor() {
+    startFeed(StoreKind.ROWS);
+    String early = createIdOn(BEHIND);
+    String handle = beginWith(early, second.increment());
+    commitOn(AHEAD, first.increment());
+    String cursor = readPage(new Request.ReadFeed(start, 0)).cursor();
+
+    call(createCommit(handle));
+
+    assertThat(readIds(cursor)).containsExactly(early);
+  }
+
+  @Test
+  void watermarkOfAnIdleShardSurvivesItsFailover() {
+    startFeed(StoreKind.ROWS);
+    commitOn(AHEAD, first.increment());
+    String cursor = readPage(new Request.ReadFeed(start, 0)).cursor();
+    getLeader(AHEAD).machine().setWallClockOffsetMs(0);
+    pauseLeader(BEHIND);
+
+    String late = commitOn(BEHIND, second.increment());
+
+    assertThat(readIds(cursor)).containsExactly(late);
+  }
+
+  @Test
+  void snapshotsCursorSeparatesWhatItHoldsFromWhatItLacks() {
+    startFeed(StoreKind.ROWS);
+    commitOn(AHEAD, first.increment());
+    String cursor = readPage(new Request.OpenSnapshot(0)).cursor();
+
+    String late = commitOn(BEHIND, second.increment());
+
+    assertThat(readIds(cursor)).containsExactly(late);
+  }
+
+  @Test
+  void eachMemberOfAWriteGroupHasItsOwnEntryInOrder() {
+    startFeed(StoreKind.DOCUMENTS);
+    IntStream.range(0, 200)
+        .mapToObj(
+            index ->
+                submit(
+                    createId(),
+                    new Operation.DocumentAppend(
+                        StoreKind.COLLECTION, "" + first.key(), "", "" + index, false)))
+        .toList()
+        .forEach(this::waitFor);
+
+    String replayed =
+        readAll(start, 0, 0).stream()
+            .map(
+                transaction ->
+                    ((Operation.DocumentAppend) transaction.operations().getFirst()).json())
+            .collect(Collectors.joining(",", "[", "]"));
+
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isPositive();
+    assertThat(commit(first.read()).results()).containsExactly(new Result.Document(replayed));
+  }
+
+  @Test
+  void partitionsMergeByPositionToTheWholeFeed() {
+    startFeed(StoreKind.ROWS);
+    for (int count = 0; count < 30; count++) {
+      commit(first.increment());
+    }
+
+    assertThat(
+            Stream.of(0, 1)
+                .flatMap(partition -> readAll(start, partition, 2).stream())
+                .sorted(Comparator.comparing(FeedTransaction::position)))
+        .hasSize(30)
+        .isEqualTo(readAll(start, 0, 0));
+    String narrowed = readPage(new Request.ReadFeed(start, 1, 0, 2)).cursor();
+    for (Request invalid :
+        List.of(
+            new Request.ReadFeed(narrowed, 0, 1, 2),
+            new Request.ReadFeed(start, 0, 0, 4),
+            new Request.ReadFeed(start, 0, 1, 0),
+            new Request.ReadFeed(start, -1),
+            new Request.ReadFeed(start.replace("ffff", "fffe"), 0))) {
+      assertThat(call(invalid).status()).isEqualTo(Status.INVALID);
+    }
+  }
+
+  @Test
+  void writesFromBeforeTheFeedMustRunAgain() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    start = readPage(new Request.EnableFeed(null)).cursor();
+
+    assertThat(call(createCommit(handle, second.increment())).status()).isEqualTo(Status.RETRY);
+    call(createCommit(beginWith(ID, first.read(), first.increment()), second.increment()));
+
+    assertThat(readAll(start, 0, 0))
+        .map(FeedTransaction::operations)
+        .containsExactly(List.of(first.increment(), second.increment()));
+  }
+
+  @Test
+  void cursorExpiresOnlyOnceItMissesATransaction() {
+    startFeed(StoreKind.ROWS, "feed_retention=1s");
+    commitOn(AHEAD, first.increment());
+    String current = readPage(new Request.ReadFeed(start, 0)).cursor();
+
+    world.runFor(5_000);
+
+    assertThat(call(new Request.ReadFeed(start, 0)).status()).isEqualTo(Status.EXPIRED);
+    assertThat(readIds(current)).isEmpty();
+    assertThat(readIds(readPage(new Request.EnableFeed(null)).cursor())).isEmpty();
+  }
+
+  @Test
+  void disablingExpiresCursorsAndItsDelayedCopySparesTheNextFeed() {
+    startFeed(StoreKind.ROWS);
+    commit(first.increment());
+    assertThat(readPage(new Request.EnableFeed(null)).cursor()).isEqualTo(start);
+    Request disable =
+        new Request.DisableFeed(waitFor(getGateway().node().cluster().issueChangeToken()));
+    call(disable);
+    commit(first.increment());
+    String restart = readPage(new Request.EnableFeed(null)).cursor();
+
+    assertThat(call(disable).error().code()).isEqualTo(ErrorCode.STALE_CHANGE);
+
+    String id = commitOn(BEHIND, second.increment());
+    assertThat(call(new Request.ReadFeed(start, 0)).status()).isEqualTo(Status.EXPIRED);
+    assertThat(readIds(restart)).containsExactly(id);
+  }
+
+  private void startFeed(StoreKind kind, String... overrides) {
+    coordinatorShardCount = 3;
+    startCluster(kind, overrides);
+    cluster.waitUntilSettled();
+    assertThat(Stream.of(COORDINATOR, AHEAD, BEHIND).map(this::getLeader)).doesNotHaveDuplicates();
+    getLeader(AHEAD).machine().setWallClockOffsetMs(60_000);
+    getLeader(BEHIND).machine().setWallClockOffsetMs(-60_000);
+    start = readPage(new Request.EnableFeed(null)).cursor();
+  }
+
+  private String createIdOn(ShardId shard) {
+    ShardCounts counts = new ShardCounts(coordinatorShardCount, 1, 1);
+    return Stream.generate(this::createId)
+        .filter(id -> counts.locateId(id).equals(shard))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private String commitOn(ShardId shard, Operation... operations) {
+    String id = createIdOn(shard);
+    assertThat(waitFor(submit(id, operations)).error()).isNull();
+    world.runFor(50);
+    return id;
+  }
+
+  private Result.Feed readPage(Request request) {
+    Reply reply = call(request);
+    assertThat(reply.error()).isNull();
+    return reply.findFeedPage();
+  }
+
+  private List<String> readIds(String cursor) {
+    return readAll(cursor, 0, 0).stream().map(FeedTransaction::id).toList();
+  }
+
+  private List<FeedTransaction> readAll(String cursor, int partition, int partitionCount) {
+    List<FeedTransaction> transactions = new ArrayList<>();
+    Result.Feed page = readPage(new Request.ReadFeed(cursor, 7, partition, partitionCount));
+    while (transactions.addAll(page.transactions())) {
+      page = readPage(new Request.ReadFeed(page.cursor(), 7));
+    }
+    return transactions;
+  }
+}

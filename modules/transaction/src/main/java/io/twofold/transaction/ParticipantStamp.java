@@ -1,0 +1,74 @@
+package io.twofold.transaction;
+
+import io.twofold.model.ShardId;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+
+/**
+ * The highest feed stamp among the commits that a participant has applied. Each reply to Execute
+ * carries it, so a transaction is stamped above all whose writes it has seen or overwritten.
+ *
+ * <p>It enters the host's log before the commit's writes do. If those bypass that log, a stale
+ * participant can still write (R8). Then the stamp is durable before a commit applies, and a reply
+ * waits for proof that no successor has applied one.
+ */
+public final class ParticipantStamp {
+  private static final int KEYSPACE = 0x20;
+
+  private final ReplicatedStore host;
+  private final boolean bypassesHostLog;
+  private final byte[] key;
+  private long value;
+  private boolean isWritePending;
+
+  /** Creates the stamp of {@code shard}'s participant, which the leader of {@code host} runs. */
+  public ParticipantStamp(ReplicatedStore host, ShardId shard, boolean bypassesHostLog) {
+    this.host = host;
+    this.bypassesHostLog = bypassesHostLog;
+    this.key = new ByteWriter().writeByte(KEYSPACE).writeVarint(shard.code()).toByteArray();
+  }
+
+  void load(Runnable onLoaded) {
+    host.get(
+        key,
+        stored -> {
+          value = stored == null ? 0 : new ByteReader(stored).readLong();
+          onLoaded.run();
+        });
+  }
+
+  long getValue() {
+    return value;
+  }
+
+  /** Records a commit's stamp, and runs {@code commit} once its writes cannot outlast that. */
+  void raise(long stamp, Runnable commit) {
+    if (stamp > value) {
+      value = stamp;
+      if (!isWritePending) {
+        isWritePending = true;
+        host.writeAtBatchEnd(this::writeValue);
+      }
+    }
+    if (bypassesHostLog) {
+      host.whenDurable(commit);
+    } else {
+      commit.run();
+    }
+  }
+
+  /** Returns whether the participant can prepare on top of commits that it knows nothing of. */
+  boolean canBeStale() {
+    return bypassesHostLog;
+  }
+
+  void confirmValue(Runnable onConfirmed) {
+    host.confirmTerm(onConfirmed);
+  }
+
+  private void writeValue() {
+    isWritePending = false;
+    host.put(key, new ByteWriter(Long.BYTES).writeLong(value).toByteArray());
+  }
+}

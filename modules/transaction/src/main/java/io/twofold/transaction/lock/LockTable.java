@@ -183,10 +183,11 @@ public final class LockTable {
   void preemptHolders() {
     List<LockOwner> victims = new ArrayList<>();
     for (Lock lock : contendedLocks) {
-      Waiter blocked = requireNonNull(lock.queue).findConflictingWaiter(lock.mode);
-      if (lock.mode == LockMode.SHARED
-          && blocked != null
-          && loop.nowMs() - blocked.startTimeMs >= PREEMPTION_DELAY_MS) {
+      Waiter blocked =
+          lock.mode == LockMode.SHARED
+              ? requireNonNull(lock.queue).findConflictingWaiter(lock.mode)
+              : null;
+      if (blocked != null && loop.nowMs() - blocked.startTimeMs >= PREEMPTION_DELAY_MS) {
         for (Hold hold = lock.oldestHold; hold != null; hold = hold.next) {
           if (hold.owner.isPreemptible()) {
             victims.add(hold.owner);

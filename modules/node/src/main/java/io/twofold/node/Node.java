@@ -160,7 +160,7 @@ public final class Node implements AutoCloseable {
             catalogFetcher);
     firstLoop = runtime.loops().getFirst();
     Executor snapshotWorker = runtime.createWorker("snapshot-reader", 2);
-    ViewClient viewClient = new ViewClient(firstLoop);
+    ViewClient viewClient = new ViewClient(firstLoop, this::isMember);
     CutScheduler cutScheduler = new CutScheduler(firstLoop, context, viewClient, catalogFetcher);
     SnapshotService snapshotService =
         new SnapshotService(
@@ -254,6 +254,10 @@ public final class Node implements AutoCloseable {
   public void close() {
     replicaHost.close();
     externalStores.close();
+  }
+
+  private boolean isMember(int nodeId) {
+    return topology.getMetadata().members().stream().anyMatch(member -> member.id() == nodeId);
   }
 
   private void watchDiskSpace() {

@@ -35,9 +35,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <ol>
  *   <li>Every coordinator shard holds its commit decisions back and opens a view.
- *   <li>Every store shard confirms its leadership and opens a view.
+ *   <li>Every store shard opens a view.
  *   <li>Every coordinator shard ends its hold, and confirms that it lasted and that it still leads.
- *   <li>Every shard learns which of its prepared attempts the commit records name.
+ *   <li>Every store shard confirms that it led then, and learns which of its prepared attempts the
+ *       commit records name.
  * </ol>
  *
  * <p>The cut's transactions are those committed in the coordinators' views. Their prepares were

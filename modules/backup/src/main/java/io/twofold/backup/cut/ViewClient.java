@@ -11,6 +11,7 @@ import io.twofold.runtime.RpcClient;
 import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /** Calls the views of cuts. Used on one loop, where its futures complete. */
@@ -20,7 +21,11 @@ public final class ViewClient {
 
   private final RpcClient rpc;
 
-  public ViewClient(EventLoop loop) {
+  private final IntPredicate isMember;
+
+  /** Creates a client that calls only members, since node ids come from a snapshot's name. */
+  public ViewClient(EventLoop loop, IntPredicate isMember) {
+    this.isMember = isMember;
     this.rpc = new RpcClient(loop, Endpoint.BACKUP_NODE_ADDRESS);
   }
 
@@ -79,7 +84,7 @@ public final class ViewClient {
                         timeoutError)
                     : CompletableFuture.completedFuture(
                         ShardResponse.decodeBody(reader.orElseThrow(timeoutError))));
-    if (nodeId == ShardRouter.NO_LEADER) {
+    if (!isMember.test(nodeId)) {
       response.complete(Optional.empty());
     } else {
       rpc.call(

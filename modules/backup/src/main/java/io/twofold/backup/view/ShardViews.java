@@ -76,6 +76,7 @@ public final class ShardViews implements LeaderService {
     @Nullable DecisionGate heldGate;
     @Nullable FeedLog feed;
     @Nullable CompletableFuture<Message> settled;
+    CompletableFuture<Message> confirmed = CompletableFuture.completedFuture(NO_BODY);
     long pinnedBytes;
 
     Session(long cutId, ReplicatedStore store) {
@@ -118,7 +119,7 @@ public final class ShardViews implements LeaderService {
   private void onLeadershipLost() {
     leaderStore = null;
     for (Session session : List.copyOf(sessions.values())) {
-      if (session.heldGate != null || session.reader == null) {
+      if (session.heldGate != null || session.reader == null || !session.confirmed.isDone()) {
         session.heldGate = null;
         closeSession(session);
       }
@@ -137,7 +138,10 @@ public final class ShardViews implements LeaderService {
   private CompletableFuture<Message> handleRequest(ShardRequest request) {
     ByteReader body = new ByteReader(request.body());
     return switch (request.kind()) {
-      case PROBE -> confirmLeadership(requireRoom(body.readBoolean()));
+      case PROBE -> {
+        ReplicatedStore store = requireRoom(body.readBoolean());
+        yield resources.isWarm().getAndSet(true) ? confirmLeadership(store) : warmUp();
+      }
       case OPEN -> openSession(request.cutId());
       case RELEASE -> {
         Session session = getOpenedSession(request);
@@ -205,6 +209,18 @@ public final class ShardViews implements LeaderService {
     return confirmed;
   }
 
+  /** Opens and closes a view, so that no cut holds decisions back while that code is linked. */
+  private CompletableFuture<Message> warmUp() {
+    long cutId = loop.random().nextLong();
+    return openSession(cutId)
+        .thenApply(
+            body -> {
+              Session session = requireNonNull(sessions.get(cutId));
+              loop.execute(() -> closeSession(session));
+              return body;
+            });
+  }
+
   /** A duplicate request gets no response. */
   private CompletableFuture<Message> openSession(long cutId) {
     CompletableFuture<Message> opened = new CompletableFuture<>();
@@ -241,7 +257,10 @@ public final class ShardViews implements LeaderService {
       // RELEASE confirms the leadership, so the view need only include the decisions made so far.
       session.store.whenDurable(openView);
     } else {
-      session.store.confirmLeadership(openView);
+      // The view has all that this leader has acknowledged. SETTLE awaits the proof that no
+      // successor has acknowledged more, which keeps that round out of the hold.
+      openView.run();
+      session.confirmed = confirmLeadership(session.store);
     }
     return opened;
   }
@@ -265,8 +284,9 @@ public final class ShardViews implements LeaderService {
       Session session, ShardRequest.Settlement settlement) {
     if (session.settled == null) {
       session.settled =
-          requireNonNull(session.reader)
-              .settle(settlement.votes())
+          session
+              .confirmed
+              .thenCompose(_ -> requireNonNull(session.reader).settle(settlement.votes()))
               .thenApplyAsync(
                   _ -> {
                     settlement.leases().forEach(lease -> session.leases.add(lease, loop.nowMs()));

@@ -32,6 +32,9 @@ public final class LocalStore {
   /** Each deleted range slows every lookup until a checkpoint takes it to the disk. */
   private static final int MAX_DELETED_RANGE_COUNT = 64;
 
+  /** Each view freezes a memtable, and each of those slows lookups until the next checkpoint. */
+  private static final int MAX_FROZEN_COUNT = 8;
+
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
@@ -142,7 +145,7 @@ public final class LocalStore {
   public boolean needsCheckpoint() {
     flushBatches();
     return reportedBytes > resources.getMemtableShare() * checkpointFraction
-        || !memtables.equals(active)
+        || (!memtables.equals(active) && memtables.listFrozen().size() > MAX_FROZEN_COUNT)
         || active.getMemtable().getDeletedRanges().size() > MAX_DELETED_RANGE_COUNT;
   }
 

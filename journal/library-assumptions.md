@@ -90,13 +90,13 @@ Read by a model that did not write `modules/mongodb`. Experiments sent raw comma
 
 | Assumption | What the documentation or an experiment says | Result |
 |---|---|---|
-| A read notices a dropped collection | `find` on a missing collection returned an empty batch, even with a hint. | **Wrong** for key scans, which sent no `collectionUUID`. A backup could omit such a collection. |
-| Only an index with `unique` rejects duplicates | So does one with `prepareUnique` (manual, "Convert an Existing Index to a Unique Index"). Reproduced. | **Wrong.** `collection attach` did not test for it. |
-| An ordinary index on one field rejects nothing | `{"a.0": 1}` rejected `{a: [{"0": 1}]}` with error 16746. A wildcard index, 200,000 keys in one document and a key of 15 MB passed. | **Wrong** for a path with a numeric part. |
-| A misspelt URL option is an error | `?tsl=true` connected without TLS. | **Wrong.** |
+| A read notices a dropped collection | `find` on a missing collection returned an empty batch, even with a hint. | **Wrong** for key scans, which sent no `collectionUUID`. A backup could omit such a collection. Fixed. |
+| Only an index with `unique` rejects duplicates | So does one with `prepareUnique` (manual, "Convert an Existing Index to a Unique Index"). Reproduced. | **Wrong.** `collection attach` did not test for it. Fixed. |
+| An ordinary index on one field rejects nothing | `{"a.0": 1}` rejected `{a: [{"0": 1}]}` with error 16746. A wildcard index, 200,000 keys in one document and a key of 15 MB passed. | **Wrong** for a path with a numeric part. Fixed. |
+| A misspelt URL option is an error | `?tsl=true` connected without TLS. | **Wrong.** Fixed. |
 | `runCommand` adds no concern and never retries | Both are required by the drivers' specification "Run Command". | Holds. |
 | An ordered `bulkWrite` stops at its first error, and takes `collectionUUID` | The manual lists the field in `nsInfo`. The command succeeded, and the error was its last result. | Holds. |
 | A `snapshot` read is majority-committed and of one moment | Yes, but of a "recent" moment, which need not be the latest (manual, "Read Concern snapshot"). | Holds, because the fence shows an older one. |
 | `$replaceWith` with `$literal` stores a document as given | It kept a change from 1 to 1.0, and empty, dotted and DBRef names. It accepted 100 levels, 16 MiB less 64 KiB, and 1,200,000 elements. | Holds. |
 
-Not checked: that `$unionWith` reads at the outer query's snapshot, and that the role `readWrite` suffices.
+Tests show that `$unionWith` reads at the outer query's snapshot, and that the role `readWrite` suffices.

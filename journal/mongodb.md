@@ -59,6 +59,20 @@ change. The record takes the version of the last change in it, so a new leader k
 one write needs tombstones. It is the setting `document_writes=deferred`. It is off because the default should leave MongoDB with the whole
 state and no tombstones, and should show the intent protocol on a store that has nothing but CAS.
 
+One run each of `bench checkin` for 12 s, with 500,000 vehicles and the built-in row store. `mongod` had 8 cores, and one unreplicated node of each role
+shared 8 others with the generator. Every audit passed.
+
+| Writes | Offered | Committed/s | p50 | p99 | `mongod` cores |
+|---|--:|--:|--:|--:|--:|
+| `direct` | 5,000/s | 4,485 | 1,204 ms | 3,588 ms | 4 to 5 |
+| `direct` | 5,000/s | 5,021 | 109 ms | 453 ms | 5.4 |
+| `deferred` | 5,000/s | 4,969 | 7 ms | 26 ms | 3.8 |
+| `deferred`, still clearing its backlog from the start | 20,000/s | 22,128 | 223 ms | 1,942 ms | 4 to 5 |
+
+Raw commands reached 7,000 to 8,400 on the same 8 cores, with or without the index, so `direct` is bound by the server, whose profile is flat. Neither mode has been
+shown to reach 40,000 a second. `deferred` spends much of its server time on commands, not on documents: a fourth of the rate took nearly the same CPU. The next step
+is one read and one write for all shards of a node. With nine nodes and both servers on about 12 busy cores, `mongod` got under 2 of them, and neither mode held 5,000.
+
 ## Small batches and overload
 
 At 3,000 check-ins a second, 32 shards that each called as fast as they could sent tiny batches, and `mongod` used about 1,400 µs for each

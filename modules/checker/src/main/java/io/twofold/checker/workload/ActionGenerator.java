@@ -19,6 +19,9 @@ final class ActionGenerator {
     DOCUMENT_REGISTER
   }
 
+  /** A document scan locks most keys, so it is drawn less often if there are more than this. */
+  private static final int MAX_SCANNED_KEY_COUNT = 16;
+
   private final RandomGenerator random;
   private final int keyCount;
   private final int maxActionCount;
@@ -45,7 +48,8 @@ final class ActionGenerator {
 
   /** Draws at least one write unless {@code readOnly}, because only writes log an outcome. */
   List<Action> drawActions(boolean readOnly) {
-    return drawActions(readOnly, scansDocumentsUnderLocks);
+    return drawActions(
+        readOnly, scansDocumentsUnderLocks && random.nextInt(keyCount) < MAX_SCANNED_KEY_COUNT);
   }
 
   List<Action> drawSnapshotReads() {

@@ -64,6 +64,7 @@ final class SnapshotClient {
         reply -> {
           if (reply.isCommitted()) {
             recorder.addSnapshotReads(actions, reply);
+            session.replyCounts().merge("COMMITTED.on_snapshot", 1L, Long::sum);
           } else if (!Session.isRetryable(reply)) {
             session.reportReply("a read has no condition", request, reply);
           }

@@ -47,7 +47,8 @@ Buffered, a 5 KB sync was also *counted* as 21 KB, because Linux charges whole f
 second is 1,000 bytes for each check-in at 40,000/s and 100 at 400,000/s. `O_DSYNC` saved another 0 to 20% and was left out, since it merges a full disk and a failed sync into one error.
 
 A seal is now a real write. A log that is busy, and so proves each frame by the next one, seals only at its polls four times a second. If it is killed
-and exactly its last frame is then damaged, that frame passes for torn. The witness does not vouch for such a log, so the replicas recover the frame from their peers.
+and exactly its last frame is then damaged, the witness shows that the frame was synced, and the node reports the damage. Without that check,
+a cluster with one replica lost the frame silently. Damage to the frame's header still passes for a torn write. The witness does not vouch for such a log, so the replicas recover the frame from their peers.
 
 ## Checkpoints and compaction
 

@@ -61,6 +61,7 @@ final class LogRecovery {
       }
       recovery.replaySegments(segments);
       recovery.checkNothingSyncedIsMissing();
+      recovery.checkDroppedFrameIsUnsynced(runtime.witness());
       // After a process crash, what was just read may be in the page cache alone.
       recovery.chain.getActive().file().sync();
       disk.syncDirectory(Segment.DIRECTORY);
@@ -174,6 +175,20 @@ final class LogRecovery {
             "records of group %d before %s are missing"
                 .formatted(group.getKey(), chain.getOldest().path()));
       }
+    }
+  }
+
+  /**
+   * A busy log does not seal its last frame, so only the witness tells damage from a torn write.
+   */
+  private void checkDroppedFrameIsUnsynced(Witness witness) throws IOException {
+    Segment segment = chain.getActive();
+    FrameHeader header =
+        FrameHeader.parse(segment.read(chain.getActiveOffset(), FrameHeader.SIZE), 0, logId);
+    if (header != null && header.bodyLength() > 0 && SyncedState.isLastSynced(header, witness)) {
+      throw new LogDamagedException(
+          "frame %d of %s is unreadable, but the witness shows that it was synced"
+              .formatted(header.number(), segment.path()));
     }
   }
 

@@ -38,6 +38,18 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
         && oldestSequence <= reader.readLong();
   }
 
+  /** Returns whether {@code frame} is the last one that {@code witness} saw synced. */
+  static boolean isLastSynced(FrameHeader frame, Witness witness) {
+    byte[] value = witness.read();
+    if (value == null) {
+      return false;
+    }
+    ByteReader reader = new ByteReader(value);
+    return reader.readByte() <= FORMAT_VERSION
+        && frame.runId() == reader.readLong()
+        && frame.number() == reader.readLong();
+  }
+
   @Override
   public void encode(ByteWriter writer) {
     writer

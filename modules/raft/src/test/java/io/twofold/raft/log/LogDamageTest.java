@@ -1,5 +1,6 @@
 package io.twofold.raft.log;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -48,6 +49,28 @@ class LogDamageTest {
     }
 
     assertThat(reportedCount).isGreaterThan(ENTRY_COUNT * PAYLOAD_SIZE);
+  }
+
+  @Test
+  void reportsDamageToTheUnsealedLastFrameOfABusyLog() throws IOException {
+    for (long endMs = fixture.world.nowMs() + 600; fixture.world.nowMs() < endMs; ) {
+      fixture.appendAndSync(1, 1, 16);
+    }
+    byte[] lastPayload = LogFixture.createPayload(fixture.getGroup(1).getLastIndex(), 16);
+    node.crash(CrashMode.PROCESS_KILL);
+
+    for (long sequence : Segment.listSequences(node.disk())) {
+      Segment segment = Segment.open(node.disk(), sequence);
+      int position =
+          new String(segment.read(0, (int) segment.capacity()), ISO_8859_1)
+              .indexOf(new String(lastPayload, ISO_8859_1));
+      if (position >= 0) {
+        node.disk().flipBit(segment.path(), position);
+      }
+    }
+    node.start();
+
+    assertThat(fixture.openFailure).hasMessageContaining("the witness shows that it was synced");
   }
 
   @Test

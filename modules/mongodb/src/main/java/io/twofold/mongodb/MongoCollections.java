@@ -20,6 +20,7 @@ import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
@@ -71,7 +72,12 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     if (description == null) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
-    return new ManagedCollection(collection.id(), collection.name(), getUuid(description));
+    BsonDocument reply = connection.runCommand(new BsonDocument("ping", new BsonInt32(1)));
+    return new ManagedCollection(
+        collection.id(),
+        collection.name(),
+        getUuid(description),
+        reply.getTimestamp("operationTime").getValue());
   }
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */

@@ -11,6 +11,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,13 @@ record Registration(
   static final BsonDocument FILTER = new BsonDocument(RecordFormat.ID, new BsonString("cluster"));
   private static final int FORMAT_VERSION = 1;
 
-  /** A collection of the catalog, and the UUID by which MongoDB tells it from a later namesake. */
-  record ManagedCollection(int id, String name, BsonBinary uuid) {}
+  /**
+   * A collection of the catalog.
+   *
+   * @param uuid tells it from a later collection of the same name
+   * @param startTime a cluster time after its creation or attachment, and before any shard's write
+   */
+  record ManagedCollection(int id, String name, BsonBinary uuid, long startTime) {}
 
   static MongoCollection<BsonDocument> getCollection(MongoConnection connection) {
     return connection.database().getCollection(COLLECTION, BsonDocument.class);
@@ -51,7 +57,8 @@ record Registration(
       entries.add(
           new BsonDocument("id", new BsonInt32(collection.id))
               .append("name", new BsonString(collection.name))
-              .append("uuid", collection.uuid));
+              .append("uuid", collection.uuid)
+              .append("startTime", new BsonTimestamp(collection.startTime)));
     }
     return FILTER
         .clone()
@@ -82,7 +89,8 @@ record Registration(
                     new ManagedCollection(
                         entry.getNumber("id").intValue(),
                         entry.getString("name").getValue(),
-                        entry.getBinary("uuid")))
+                        entry.getBinary("uuid"),
+                        entry.getTimestamp("startTime").getValue()))
             .toList());
   }
 }

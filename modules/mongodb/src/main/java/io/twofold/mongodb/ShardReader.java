@@ -59,7 +59,7 @@ record ShardReader(
       }
     }
     if (keysByCollection.isEmpty()) {
-      BsonDocument reply = runQuery(createAggregation(Registration.COLLECTION, fenceStages, 0));
+      BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
       return new ReadResult(Fences.decodeLast(getFirstBatch(reply)), documents);
     }
     long fence = Long.MAX_VALUE;
@@ -93,6 +93,7 @@ record ShardReader(
             new BsonDocument("$unionWith", union));
     BsonDocument reply =
         runQuery(
+            collection.startTime(),
             createAggregation(collection.name(), new BsonArray(stages), keys.size())
                 .append("collectionUUID", collection.uuid()));
     BsonInt64 cursorId = reply.getDocument("cursor").getInt64("id");
@@ -170,6 +171,7 @@ record ShardReader(
     BsonDocument idField = new BsonDocument(RecordFormat.ID, new BsonInt32(1));
     BsonDocument reply =
         runQuery(
+            collection.startTime(),
             new BsonDocument("find", new BsonString(collection.name()))
                 .append("collectionUUID", collection.uuid())
                 .append("filter", query)
@@ -196,11 +198,15 @@ record ShardReader(
         keys.stream().map(key -> new BsonString(DocumentKeys.getName(key))).toList());
   }
 
-  /** Without a time, the server reads at its latest majority-committed one. */
-  private BsonDocument runQuery(BsonDocument command) {
+  /**
+   * Without a snapshot time, the server reads at a recent majority-committed one.
+   *
+   * @param minTime replaces an earlier snapshot time, as an idle shard has for a new collection
+   */
+  private BsonDocument runQuery(long minTime, BsonDocument command) {
     BsonDocument readConcern = ReadConcern.SNAPSHOT.asDocument();
     if (snapshotTime != DocumentDatabase.LATEST) {
-      readConcern.put("atClusterTime", new BsonTimestamp(snapshotTime));
+      readConcern.put("atClusterTime", new BsonTimestamp(Math.max(snapshotTime, minTime)));
     }
     return connection.runCommand(command.append("readConcern", readConcern));
   }

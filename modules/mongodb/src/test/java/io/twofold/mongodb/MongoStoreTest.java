@@ -152,6 +152,19 @@ final class MongoStoreTest {
   }
 
   @Test
+  void snapshotOfAnIdleShardHasTheDocumentsOfANewlyAttachedCollection() {
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    long snapshotTime = shard.write(Catalog.EMPTY, List.of(), 0, 1).join().snapshotTime();
+    runCommand("{insert: 'c', documents: [{_id: 'k', a: 1}]}");
+    store.attach("c").join();
+
+    ByteKey key = DocumentKeys.encode(1, "k");
+    assertThat(shard.read(CATALOG, List.of(key), snapshotTime).join().documents().get(key).text())
+        .asString()
+        .isEqualTo("{\"a\":1}");
+  }
+
+  @Test
   void scanOfACollectionThatAnotherProgramDroppedFails() {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
     store.applyCatalog(CATALOG).join();

@@ -85,7 +85,10 @@ record DatabaseView(
                         }));
   }
 
-  /** Lists the next keys that may have a record in {@code keyspace}; none only at the end. */
+  /**
+   * Lists the next keys that may have a record in {@code keyspace}; fewer than a page only at the
+   * end.
+   */
   private CompletableFuture<List<ByteKey>> listKeys(byte keyspace, ByteKey fromKey, int limit) {
     KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
     return database
@@ -130,7 +133,7 @@ record DatabaseView(
         byteCount += recordKey.length + value.length;
       }
     }
-    return keys.isEmpty() ? null : DocumentKeys.getSuccessor(keys.getLast());
+    return keys.size() < PAGE_KEYS ? null : DocumentKeys.getSuccessor(keys.getLast());
   }
 
   private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {

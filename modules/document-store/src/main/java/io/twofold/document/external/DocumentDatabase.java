@@ -97,7 +97,7 @@ public interface DocumentDatabase {
   CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence);
 
-  /** Lists up to {@code limit} keys from {@code fromKey} on, in order; none only at the end. */
+  /** Lists up to {@code limit} keys from {@code fromKey} on, in order; fewer only at the end. */
   CompletableFuture<List<ByteKey>> scanKeys(
       Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime);
 }

@@ -2,8 +2,8 @@
 
 The simulator, the history checker and `verify` share their authors' assumptions with the code. This check took its promises from the
 requirements, the README, [the guarantees](../docs/guarantees.md) and [the API](../docs/api.md), and tested them from outside: over HTTP,
-with a Python client and checker that share no code with Twofold and are not in the repository. It ran twice: first on nine processes of
-`local start`, then on the final code, also on separate machines.
+with a Python client and checker that share no code with Twofold and are not in the repository. For 0.1.0 it ran twice: first on nine processes of
+`local start`, then on the final code, also on separate machines. [The check of 0.2.0](#release-020) is at the end.
 
 ## Method
 
@@ -186,3 +186,47 @@ all nodes was followed by about 40 s with almost no commit.
 | `commitIsResentThrough…` waits 5 s for a resend | Too loose: resends back off to 1,600 ms, and the slowest came after 1,587 ms. The limit is now 1,650 ms. |
 | `readerThatStallsOnAnIntent…` accepts a repeated inquiry | As strict: it requires one distinct inquiry, and an abort for each copy. |
 | The workload gives no id to a read-only one-shot transaction ([78 violations](failover.md)) | Right. With that rule undone, 40 simulated seeds gave 568 violations, and each named such an id. Five were cycles, which vanished once such a request no longer shared its id with a write, whose commit time it had falsified. The fix changed what is sent, not what is checked. |
+
+## Release 0.2.0
+
+`verify --rate 1000` ran all ten node faults on nine processes of one loaded machine, with the built-in stores. For the first 230 s, 16 HTTP sessions of a new Python
+client recorded every call beside it. Each write changes the counter rows and the id lists of up to three of 150 skewed keys. In both runs, one read made stale on purpose gave a cycle.
+
+| Seed | Code | Faults | `verify` transactions | Recorded calls | Committed ids | Violations |
+|--:|---|--:|--:|--:|--:|--:|
+| 20801 | `9dfc76c` | 22 | 345,079 | 18,413 | 2,169 | 0 |
+| 20803 | `1ae547b` with the fix of finding 2 | 66 | 497,921 | 54,188 | 11,666 | 0 |
+
+| Promise | What the record shows |
+|---|---|
+| Durable | Each COMMITTED id is in all of its final lists, and no ABORTED id is in any |
+| Never partial | Each counter equals its list's length in every read, 2,939 of them in abandoned transactions |
+| Strictly serializable | The graph of write, read and real-time dependencies has no cycle. It includes 844 snapshots. Only `verify` scanned. |
+| At most once for each id | 19,223 requests were resent after the load. No id is listed twice, has two outcomes, or has two replies without `duplicate`. |
+| Resolvable within 30 s | All 4,690 and 4,985 open ids were resolved in 22 and 15 s, while the faults continued |
+| Refusals, never wrong answers | No write got INVALID, ID_CONFLICT or EXPIRED. On another cluster with its row node paused and `maxInFlight` at 500, 395 of 400 document transactions committed; 5 of the first 100 got OVERLOADED. |
+| Faults cost only time | All of the above, with empty and old disks among the faults |
+| The feed has each commit once, in order | In seed 20803 it had exactly the committed ids, and replayed to the final rows and lists |
+
+Power loss, wrong clocks, expiry, separate machines and external databases were not covered.
+
+### Findings
+
+1. **Idle connections halted a node.** With 2,048 file descriptors, 2,200 connections to the gRPC or the peer port left none for storage. Every port now has a limit.
+2. **Damage to a busy log's last frame passed for a torn write** ([disk bytes](disk-bytes.md)).
+3. **A crash during a change of bounds left rows outside them** ([columns](columns.md)).
+4. **Changes without a token** applied after a short pause, and were refused needlessly after a long one ([delayed requests](delayed-requests.md)).
+5. **A reused change token** reported success for a different change with the same 32-bit hash.
+6. **A foreign directory of 0.1.0** joined an unfinished upgrade ([lineage](lineage.md)).
+7. **A log on its own volume** took its direct I/O and its free space from the data directory's volume.
+8. Imported catalogs used up the schemas' limit, and `local start` waited three minutes for a lost shard.
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| `shardThatIsDamagedOnEveryNode…` let the metadata shard survive | Weaker. It now forces that shard's checkpoint, and requires it and both document shards to stop. |
+| `dropsMessagesForALoopThatIsStuck` tests the inbox alone | Weaker: nothing covered the count of drops. A second test does. |
+| `verify` waits for each shard's database separately | Stricter for a shard without a leader, which used to pass. Weaker for availability: the shards need never be stable together. |
+| `leadershipsReturnSlowly…` has shorter times | Follows the faster return of leaderships, with the same counts |
+| `longCycle…`, `droppedCollection…`, `floorIsReplaced…`, and the new messages and incompressible data of `SelfHealingTest` | As strict |

@@ -108,10 +108,13 @@ class StreamBackpressureTest {
 
   @Test
   void clientThatLeavesLargeRepliesUnreadIsDisconnectedOnceAnotherIsRefused() {
-    cluster.script = call -> CompletableFuture.completedFuture(LARGE_REPLY);
+    // Encoding early replies could delay the last requests until the node refuses them.
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    cluster.script = _ -> reply;
     ClientCallStreamObserver<Proto.RequestBatch> stream = openStream();
     stream.onNext(createBatch(new Request.OneShot(null, List.of()), 100));
     waitUntil("the node has every request", () -> cluster.received.size() == 100);
+    reply.complete(LARGE_REPLY);
 
     waitForRoundTrip();
     assertThat(cluster.budgets.replies().tryReserve(2 << 20, ByteBudget.Priority.LOW)).isFalse();

@@ -74,8 +74,8 @@ class WaitForGraphTest {
     for (Conflict conflict : conflicts) {
       for (Contender waiter : conflict.waiters()) {
         for (Contender holder : conflict.holders()) {
-          int from = (int) waiter.startTimeMs();
-          reaches[from][(int) holder.startTimeMs()] = !gone.contains(from);
+          int from = (int) waiter.attempt().sequence();
+          reaches[from][(int) holder.attempt().sequence()] = !gone.contains(from);
         }
       }
     }
@@ -91,7 +91,7 @@ class WaitForGraphTest {
 
   private static List<Integer> findVictims(List<Conflict> conflicts) {
     return WaitForGraph.findDeadlocks(conflicts, _ -> false).stream()
-        .map(deadlock -> (int) deadlock.victim().startTimeMs())
+        .map(deadlock -> (int) deadlock.victim().attempt().sequence())
         .toList();
   }
 
@@ -100,7 +100,8 @@ class WaitForGraphTest {
         "key of " + holder, List.of(createContender(waiter)), List.of(createContender(holder)));
   }
 
+  /** Contender 0 is older than all others by more than the largest age penalty. */
   private static Contender createContender(int number) {
-    return new Contender(new AttemptId(0, 1, number), number);
+    return new Contender(new AttemptId(0, 1, number), number == 0 ? 0 : 1_000 + number);
   }
 }

@@ -33,3 +33,24 @@ converted values, and an entry stands alone. The catalog says whether to do so, 
 The price is that the feed has no record of a schema change.
 
 Disabled, the feed adds one zero byte to each vote, commit message and forwarded request, and nothing to any log.
+
+## Measured
+
+One run each of `bench checkin` and `bench feed` at 40,000/s with 200,000 vehicles, on a machine so loaded that both had a p99 of seconds.
+Only the bytes are dependable. The highest rate, the lag on a quiet machine and the cost of a disabled feed are not measured.
+
+| For each check-in | Feed disabled | Enabled, with one reader |
+|---|--:|--:|
+| Log bytes of the coordinators, all replicas | 223 | 568 |
+| Network bytes | 1,488 | 2,097 |
+| KiB allocated by the coordinators | 10.7 | 21.7 |
+| CPU µs of the coordinators; of all processes | 119; 313 | 142; 333 |
+
+The reader lagged by 2.6 s at p50 and 4.9 s at p99. A node decodes each entry and encodes it again for gRPC, although the stored bytes
+are already in that format. Passing them through is the first thing to try.
+
+## Mutations
+
+`FeedTest` fails under each of these: ignoring the participants' stamps, no stamp on a read, a stamp taken before the lock is granted, a participant
+that does not log its stamp, no wait before a remote commit, none before a remote vote, a read that raises no watermark, a watermark that is not logged,
+a cut that raises none, a group's members in reverse, and a merge up to the highest shard's page in place of the lowest.

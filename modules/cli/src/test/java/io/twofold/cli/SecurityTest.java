@@ -16,6 +16,7 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
@@ -117,6 +118,11 @@ class SecurityTest {
           () -> writer.await(writer.changeCluster(new ClusterChange.VouchForDisk("any"))),
           ErrorCode.PERMISSION_DENIED);
       assertThat(reader.read(GET)).hasSize(1);
+      for (TwofoldClient client : List.of(writer, reader)) {
+        assertThat(client.submit(new Request.DisableFeed(null)).join().error().code())
+            .isEqualTo(ErrorCode.PERMISSION_DENIED);
+        assertRefused(() -> client.getFeed().read("unknown", 0), ErrorCode.MALFORMED);
+      }
       try (Snapshot snapshot = reader.openSnapshot()) {
         assertThat(snapshot.read(GET)).isEqualTo(reader.read(GET));
       }

@@ -116,3 +116,44 @@ that memory was not determined.
 - Deriving the frame budget from the measured round trip.
 - A second connection for bulk data. An audit of long trips on 12 machines caused 127 election attempts on the document nodes. Their garbage
   collection pauses were short; heartbeats queued behind large replies are the likely cause, but that is unconfirmed.
+
+## Release 0.1.0
+
+The [check-in](../docs/benchmarks.md), with TLS, three replicas and fsync. No transaction failed, and every audit passed. Each row is one run.
+
+| Machines (coordinator + row + document) | Cores each | Vehicles | Check-ins a second | p50 | p99 | Measured for |
+|---|--:|--:|--:|--:|--:|--:|
+| 9 (3 + 3 + 3) | 4 | 2,000,000 | 40,000 | 27 ms | 70 ms | 60 s |
+| 12 (4 + 4 + 4) | 8 | 2,500,000 | 260,000 | 42 ms | 97 ms | 60 s |
+| 24 (9 + 6 + 9) | 8 | 5,000,000 | 460,000 | 43 ms | 92 ms | 60 s |
+| 48 (18 + 15 + 15) | 8 | 10,000,000 | 790,000 | 42 ms | 122 ms | 60 s |
+| 96 (36 + 30 + 30), just started | 8 | 20,000,000 | 1,010,000 | 54 ms | 104 ms | 60 s |
+| 96, the next run | 8 | 20,000,000 | 1,010,000 | 54 ms | 99 ms | 120 s |
+| 96 | 8 | 20,000,000 | 1,400,000 | 58 ms | 117 ms | 60 s |
+| 96 | 8 | 20,000,000 | 1,900,000 | 65 ms | 138 ms | 60 s |
+
+The rates are offered loads that the cluster sustained, not the result of a search for the maximum. At 1,900,000 a second the nodes
+use about 55% of their cores. The load came from 1 to 13 further machines. No run lasted long enough for the data to outgrow memory.
+
+The machines were shared virtual machines, whose processor speeds differ by up to a factor of two. Their network is tunnelled: a round
+trip takes 2 to 4 ms when idle, and each packet sent costs about 140 µs of the node's own CPU. Over runs with slightly different code
+and settings, p99 was 77 to 97 ms on 12 machines, 92 ms twice on 24, 109 to 122 ms on 48, and 99 to 127 ms on 96 at 1,010,000 a second.
+
+### What limited it
+
+**Packets on the coordinator nodes set the latency.** A coordinator node talks to every store node and every client. With 60 store
+nodes and 5,000 frames a second, a frame to one of them leaves about every 15 ms. More frames do not help on this network, whose delay
+grows with the packet rate: 10,000 a second raised p99 to 127 ms. The packet rate does not grow with the load, which is why nearly
+twice the load costs only 11 ms at the median.
+
+**Busy documents set the tail.** Between 2% and 3% of check-ins wait for the previous check-in of the same vehicle, so p99 is about
+twice the median.
+
+**Bulk reads are not throttled.** On slow 4-core machines, an audit that read 10,000,000 readings as fast as it could caused repeated
+elections on the document nodes. It gave correct answers, but took 83 s. On faster machines one of 18,000,000 caused none and took 33 s.
+
+## Default settings at `40f1765`
+
+24 machines carried 460,000/s at a p99 of 101 ms and 700,000/s at 146 ms with no hand tuning, where release 0.1.0 needed tuning for 460,000/s at 92 ms. Offered
+1,000,000/s, they committed 673,000/s while the busiest machine used 64% of its cores. The network thread had the most CPU time of any thread on each of six nodes
+examined, so the next step is to spread the peer sockets and TLS over several threads. That it is the limit was not confirmed.

@@ -326,7 +326,8 @@ public final class Node implements AutoCloseable {
   }
 
   private static UnaryOperator<ShardId> getParticipantHosts(ClusterConfig config) {
-    if (config.settings().get(DocumentSettings.PLACEMENT) == DocumentSettings.Placement.STORE) {
+    if (config.settings().get(DocumentSettings.PLACEMENT)
+        == DocumentSettings.ParticipantHost.STORE) {
       return UnaryOperator.identity();
     }
     return shard ->

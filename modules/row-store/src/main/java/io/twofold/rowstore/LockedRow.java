@@ -10,8 +10,8 @@ import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed state of a row while it is locked: the attachment of its {@link Lock}. It keeps the
- * row in memory, so that a commit never waits for a read.
+ * The committed state of a row while it is locked: the store state of its {@link Lock}. It keeps
+ * the row in memory, so that a commit never waits for a read.
  *
  * <p>The row stays encoded, because a commit arrives after its objects have left the CPU cache, and
  * decoding one array then costs less than visiting an object for each column.
@@ -26,12 +26,12 @@ final class LockedRow {
   /** The head of the list of columns that have been added to. */
   private @Nullable EscrowColumn firstEscrowColumn;
 
-  static LockedRow getOrAttach(Hold hold) {
-    if (hold.getLock().getAttachment() instanceof LockedRow row) {
+  static LockedRow getOrCreate(Hold hold) {
+    if (hold.getLock().getStoreState() instanceof LockedRow row) {
       return row;
     }
     LockedRow row = new LockedRow();
-    hold.getLock().setAttachment(row);
+    hold.getLock().setStoreState(row);
     return row;
   }
 

@@ -4,7 +4,7 @@ import io.twofold.rowstore.format.RowCodec;
 import io.twofold.transaction.lock.Hold;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt's uncommitted change to a row: the attachment of its {@link Hold}. */
+/** An attempt's uncommitted change to a row: the store state of its {@link Hold}. */
 sealed interface PendingWrite {
   /** The whole new row under an exclusive lock, or null for a deletion. */
   record AfterImage(byte @Nullable [] row) implements PendingWrite {}
@@ -44,8 +44,8 @@ sealed interface PendingWrite {
 
   /** Returns a loaded row as the holder sees it, with its own writes, or null if it is absent. */
   static byte @Nullable [] readOwnRow(Hold hold) {
-    LockedRow row = LockedRow.getOrAttach(hold);
-    return switch ((PendingWrite) hold.getAttachment()) {
+    LockedRow row = LockedRow.getOrCreate(hold);
+    return switch ((PendingWrite) hold.getStoreState()) {
       case null -> row.getEncodedRow();
       case AfterImage image -> image.row;
       case Adds adds -> row.previewAdds(adds);
@@ -54,19 +54,19 @@ sealed interface PendingWrite {
 
   /** Reads what a commit of the hold uses, and returns a checksum. */
   static int preload(Hold hold) {
-    int checksum = hold.getLock().getAttachment() instanceof LockedRow row ? row.preload() : 0;
+    int checksum = hold.getLock().getStoreState() instanceof LockedRow row ? row.preload() : 0;
     return checksum
-        + (hold.getAttachment() instanceof Adds adds && adds.first != null
+        + (hold.getStoreState() instanceof Adds adds && adds.first != null
             ? adds.first.columnIndex
             : 0);
   }
 
   /** Discards the holder's change, if it has one. */
   static void discardWrite(Hold hold) {
-    if (hold.getAttachment() instanceof Adds adds) {
-      LockedRow.getOrAttach(hold).releaseAdds(adds);
+    if (hold.getStoreState() instanceof Adds adds) {
+      LockedRow.getOrCreate(hold).releaseAdds(adds);
     }
-    hold.setAttachment(null);
+    hold.setStoreState(null);
   }
 
   /**
@@ -74,9 +74,9 @@ sealed interface PendingWrite {
    */
   static int measureOwnRow(Hold hold) {
     byte[] row = null;
-    if (hold.getAttachment() instanceof AfterImage image) {
+    if (hold.getStoreState() instanceof AfterImage image) {
       row = image.row;
-    } else if (hold.getLock().getAttachment() instanceof LockedRow lockedRow) {
+    } else if (hold.getLock().getStoreState() instanceof LockedRow lockedRow) {
       row = lockedRow.getEncodedRow();
     }
     return row == null ? 0 : row.length;

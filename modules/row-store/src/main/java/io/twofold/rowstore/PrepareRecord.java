@@ -47,14 +47,14 @@ final class PrepareRecord {
   private PrepareRecord() {}
 
   /** Encodes an attempt. Large results are left out, and a repeated prepare is then refused. */
-  static void encodeValue(RowAttempt attempt, List<byte[]> results, ByteWriter writer) {
+  static void encodeValue(RowBranch branch, List<byte[]> results, ByteWriter writer) {
     boolean hasResults = CommandResults.countBytes(results) <= Limits.MAX_STORED_RESULT_BYTES;
     writer
         .writeByte(FORMAT_VERSION)
-        .writeVarint(attempt.getRequestNumber())
-        .writeBytes(LockToken.toBytes(attempt.voteToken))
+        .writeVarint(branch.getRequestNumber())
+        .writeBytes(LockToken.toBytes(branch.voteToken))
         .writeBoolean(hasResults);
-    List<Hold> holds = attempt.getHolds();
+    List<Hold> holds = branch.getHolds();
     CommandResults.encode(hasResults ? results : List.of(), writer).writeVarint(holds.size());
     for (Hold hold : holds) {
       encodeHold(hold, writer);
@@ -65,8 +65,8 @@ final class PrepareRecord {
    * Adopts a stored attempt and takes its locks. Its reservations are attached to its holds, but do
    * not count until {@link #restoreReservations}.
    */
-  static RowAttempt restoreAttempt(
-      ReplicatedStore.Entry entry, ShardId shard, ParticipantServer<RowAttempt> server) {
+  static RowBranch restoreBranch(
+      ReplicatedStore.Entry entry, ShardId shard, ParticipantServer<RowBranch> server) {
     Stored stored = decode(entry.key(), entry.value());
     byte[] token = stored.token();
     ParticipantResponse.Executed vote =
@@ -83,15 +83,15 @@ final class PrepareRecord {
                 null,
                 0,
                 0);
-    RowAttempt attempt = server.adoptPrepared(stored.id(), vote);
-    attempt.voteToken = LockToken.decode(new ByteReader(token));
+    RowBranch branch = server.adoptPrepared(stored.id(), vote);
+    branch.voteToken = LockToken.decode(new ByteReader(token));
     for (StoredHold storedHold : stored.holds()) {
       Hold hold =
-          server.getLockTable().acquire(attempt, storedHold.key(), storedHold.mode(), () -> {});
+          server.getLockTable().acquire(branch, storedHold.key(), storedHold.mode(), () -> {});
       requireNonNull(hold, "the locks of prepared attempts conflict")
-          .setAttachment(storedHold.write());
+          .setStoreState(storedHold.write());
     }
-    return attempt;
+    return branch;
   }
 
   static Stored decode(byte[] key, byte[] value) {
@@ -117,7 +117,7 @@ final class PrepareRecord {
 
   /** Makes the reservations of a restored hold count, once its row is loaded. */
   static void restoreReservations(Hold hold, PendingWrite.Adds storedAdds) {
-    LockedRow row = LockedRow.getOrAttach(hold);
+    LockedRow row = LockedRow.getOrCreate(hold);
     PendingWrite.Adds adds = new PendingWrite.Adds();
     for (Reservation stored = storedAdds.getFirst(); stored != null; stored = stored.next) {
       EscrowColumn column = row.getEscrowColumn(stored.columnIndex);
@@ -126,12 +126,12 @@ final class PrepareRecord {
       column.reserve(reservation, stored.highestSum);
       column.reserve(reservation, stored.sum);
     }
-    hold.setAttachment(adds);
+    hold.setStoreState(adds);
   }
 
   private static void encodeHold(Hold hold, ByteWriter writer) {
     writer.writeBytes(hold.getLock().getKey().bytes()).writeEnum(hold.getMode());
-    switch ((PendingWrite) hold.getAttachment()) {
+    switch ((PendingWrite) hold.getStoreState()) {
       case null -> writer.writeByte(NO_WRITE);
       case PendingWrite.Adds adds -> encodeAdds(adds, writer.writeByte(ADDS));
       case PendingWrite.AfterImage image -> {

@@ -41,7 +41,7 @@ final class RequestExecution implements Runnable {
   private final RowParticipant participant;
   private final ReplicatedStore store;
   private final LockTable lockTable;
-  private final RowAttempt attempt;
+  private final RowBranch branch;
   private final List<Command> encodedCommands;
   private final RowCommand[] commands;
   private final Set<ByteKey> upgradedKeys;
@@ -53,13 +53,13 @@ final class RequestExecution implements Runnable {
 
   RequestExecution(
       RowParticipant participant,
-      RowAttempt attempt,
+      RowBranch branch,
       List<Command> encodedCommands,
       Consumer<Participant.Execution> onExecuted) {
     this.participant = participant;
     this.store = participant.getStore();
     this.lockTable = participant.getLockTable();
-    this.attempt = attempt;
+    this.branch = branch;
     this.encodedCommands = encodedCommands;
     this.commands = new RowCommand[encodedCommands.size()];
     for (int index = 0; index < commands.length; index++) {
@@ -73,7 +73,7 @@ final class RequestExecution implements Runnable {
   /** Continues with the first command that has no result. */
   @Override
   public void run() {
-    if (!attempt.isActive()) {
+    if (!branch.isActive()) {
       return;
     }
     try {
@@ -85,13 +85,13 @@ final class RequestExecution implements Runnable {
         if (result == null) {
           return;
         }
-        boolean isKept = attempt.addResult(result.length);
-        requireWithinLimit(attempt.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
-        requireWithinLimit(attempt.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-        long lockedBytes = attempt.lockedBytes + (long) BYTES_PER_LOCK * attempt.getHolds().size();
+        boolean isKept = branch.addResult(result.length);
+        requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
+        requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
+        long lockedBytes = branch.lockedBytes + (long) BYTES_PER_LOCK * branch.getHolds().size();
         requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
-        if (lockedBytes > attempt.getDataBytes()
-            && !attempt.reserveData(lockedBytes - attempt.getDataBytes())) {
+        if (lockedBytes > branch.getDataBytes()
+            && !branch.reserveData(lockedBytes - branch.getDataBytes())) {
           return;
         }
         results.add(isKept ? result : NO_RESULT);
@@ -127,8 +127,8 @@ final class RequestExecution implements Runnable {
   private byte @Nullable [] executeCommand(RowCommand command) throws Rejection {
     TableLayout layout = participant.findLayout(command.key());
     // Rows may have lost the values of a column that an old binding would show.
-    if (layout == null || attempt.getCatalogVersion() < layout.getAlteredVersion()) {
-      attempt.refuse(
+    if (layout == null || branch.getCatalogVersion() < layout.getAlteredVersion()) {
+      branch.refuse(
           new TransactionError(
               ErrorCode.LOCK_LOST, "a table of the transaction was dropped or altered"));
       return null;
@@ -170,8 +170,8 @@ final class RequestExecution implements Runnable {
     boolean isUsedNext =
         nextIndex < commands.length
             && Arrays.equals(commands[nextIndex].key(), hold.getLock().getKey().bytes());
-    if (hold.getAttachment() == null && !isUsedNext) {
-      attempt.lockedBytes -= LockedRow.getOrAttach(hold).unloadIfLarge();
+    if (hold.getStoreState() == null && !isUsedNext) {
+      branch.lockedBytes -= LockedRow.getOrCreate(hold).unloadIfLarge();
     }
   }
 
@@ -179,21 +179,21 @@ final class RequestExecution implements Runnable {
   private @Nullable Hold acquireLocks(TableLayout layout, RowCommand command) {
     byte[] keyBytes = command.key();
     if (command.isWrite()) {
-      if (!participant.getTableLocks().lockForWrite(attempt, layout.getPrefix(), this)
-          || !participant.getScannedRanges().lockForWrite(attempt, keyBytes, this)) {
+      if (!participant.getTableLocks().lockForWrite(branch, layout.getPrefix(), this)
+          || !participant.getScannedRanges().lockForWrite(branch, keyBytes, this)) {
         return null;
       }
       if (layout.isClustered()) {
         ByteKey partition =
             new ByteKey(Arrays.copyOf(keyBytes, layout.getPartitionPrefixLength(keyBytes)));
-        if (lockTable.acquire(attempt, partition, LockMode.INTENTION, this) == null) {
+        if (lockTable.acquire(branch, partition, LockMode.INTENTION, this) == null) {
           return null;
         }
       }
     }
     ByteKey key = new ByteKey(keyBytes);
     LockMode mode = upgradedKeys.contains(key) ? LockMode.EXCLUSIVE : command.getLockMode();
-    return lockTable.acquire(attempt, key, mode, this);
+    return lockTable.acquire(branch, key, mode, this);
   }
 
   private static boolean needsStoredRow(RowCommand command) {
@@ -206,13 +206,13 @@ final class RequestExecution implements Runnable {
 
   /** Returns whether the row is in memory. If not, this execution continues once it is. */
   private boolean loadRow(Hold hold) {
-    LockedRow row = LockedRow.getOrAttach(hold);
+    LockedRow row = LockedRow.getOrCreate(hold);
     if (!row.isLoaded()) {
       store.get(
           hold.getLock().getKey().bytes(),
           storedRow -> {
             row.load(storedRow);
-            attempt.lockedBytes += storedRow == null ? 0 : storedRow.length;
+            branch.lockedBytes += storedRow == null ? 0 : storedRow.length;
             if (isWaitingForRead) {
               isWaitingForRead = false;
               run();
@@ -232,12 +232,12 @@ final class RequestExecution implements Runnable {
         throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
       }
     }
-    if (hold.getAttachment() instanceof PendingWrite.AfterImage previous) {
-      attempt.writtenBytes -= measureWrite(hold, previous.row());
+    if (hold.getStoreState() instanceof PendingWrite.AfterImage previous) {
+      branch.writtenBytes -= measureWrite(hold, previous.row());
     }
-    attempt.writtenBytes += measureWrite(hold, newRow);
+    branch.writtenBytes += measureWrite(hold, newRow);
     PendingWrite.discardWrite(hold);
-    hold.setAttachment(new PendingWrite.AfterImage(newRow));
+    hold.setStoreState(new PendingWrite.AfterImage(newRow));
     participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
     return NO_RESULT;
   }
@@ -248,8 +248,8 @@ final class RequestExecution implements Runnable {
 
   private byte @Nullable [] addUnderEscrow(TableLayout layout, RowCommand.Add add, Hold hold)
       throws Rejection {
-    LockedRow row = LockedRow.getOrAttach(hold);
-    PendingWrite.Adds earlierAdds = (PendingWrite.Adds) hold.getAttachment();
+    LockedRow row = LockedRow.getOrCreate(hold);
+    PendingWrite.Adds earlierAdds = (PendingWrite.Adds) hold.getStoreState();
     PendingWrite.Adds adds = earlierAdds != null ? earlierAdds : new PendingWrite.Adds();
     EscrowAdd escrowAdd = new EscrowAdd(layout, add, row, adds);
     if (!escrowAdd.hasOperands()) {
@@ -258,11 +258,11 @@ final class RequestExecution implements Runnable {
       // A column is newer than the row. No reader can tell that its default is now stored, and a
       // commit then needs no schema to apply its adds.
       byte[] extendedRow = row.addMissingColumns(layout);
-      attempt.lockedBytes += extendedRow.length - storedRow.length;
+      branch.lockedBytes += extendedRow.length - storedRow.length;
       store.put(add.key(), extendedRow);
     }
     if (earlierAdds != null && escrowAdd.isRunningSumOverflowing()) {
-      Hold upgraded = lockTable.acquire(attempt, hold.getLock().getKey(), LockMode.EXCLUSIVE, this);
+      Hold upgraded = lockTable.acquire(branch, hold.getLock().getKey(), LockMode.EXCLUSIVE, this);
       return upgraded == null ? null : executeCommand(add);
     }
     if (!escrowAdd.isDecidable()) {
@@ -274,14 +274,14 @@ final class RequestExecution implements Runnable {
       }
       return null;
     }
-    hold.setAttachment(adds);
+    hold.setStoreState(adds);
     escrowAdd.reserve();
     return NO_RESULT;
   }
 
   private byte @Nullable [] scanRows(TableLayout layout, RowCommand.Scan scan) {
     if (runningScan == null) {
-      runningScan = new ScanExecution(participant, attempt, layout, scan, this);
+      runningScan = new ScanExecution(participant, branch, layout, scan, this);
     }
     ScanPage page = runningScan.advance();
     if (page == null) {

@@ -37,17 +37,17 @@ import org.jspecify.annotations.Nullable;
  * decision is durable already: a leader that lacks the writes still has the prepare with its locks,
  * and is sent the same decision. Whoever writes next is prepared after them in the log.
  */
-final class RowParticipant implements Participant<RowAttempt> {
+final class RowParticipant implements Participant<RowBranch> {
 
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
   private final Supplier<Catalog> catalog;
   private final TableLayouts layouts = new TableLayouts();
-  private final ParticipantServer<RowAttempt> server;
+  private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
   private final TableLocks tableLocks;
   private final TransientLog prepareLog;
-  private final DurabilityQueue<RowAttempt> preparing;
+  private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
   private long commitCount;
 
@@ -67,8 +67,8 @@ final class RowParticipant implements Participant<RowAttempt> {
             context,
             new ParticipantStamp(store, store.shard(), false),
             this);
-    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
-    this.tableLocks = new TableLocks(server.getLockTable(), server.getAttempts());
+    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getBranches());
+    this.tableLocks = new TableLocks(server.getLockTable(), server.getBranches());
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -120,7 +120,7 @@ final class RowParticipant implements Participant<RowAttempt> {
         () -> {
           if (--pendingRecoveryReadCount == 0) {
             new DroppedTableCleaner(store, catalog, tableLocks).start();
-            restrictions.setReadFailureHandler(this::refuseUnpreparedAttempts);
+            restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
             onRecovered.run();
           }
         };
@@ -128,10 +128,10 @@ final class RowParticipant implements Participant<RowAttempt> {
     writtenCatalogVersion.recover(onReadDone);
     prepareLog.recover(
         (entry, handle) -> {
-          RowAttempt attempt = PrepareRecord.restoreAttempt(entry, store.shard(), server);
-          attempt.prepareHandle = handle;
-          restoreScannedRanges(attempt);
-          loadEscrowRows(attempt, onReadDone);
+          RowBranch branch = PrepareRecord.restoreBranch(entry, store.shard(), server);
+          branch.prepareHandle = handle;
+          restoreScannedRanges(branch);
+          loadEscrowRows(branch, onReadDone);
         },
         () -> {
           tableLocks.restore();
@@ -139,18 +139,18 @@ final class RowParticipant implements Participant<RowAttempt> {
         });
   }
 
-  private void loadEscrowRows(RowAttempt attempt, Runnable onReadDone) {
-    for (Hold hold : attempt.getHolds()) {
-      if (hold.getAttachment() instanceof PendingWrite.Adds adds) {
+  private void loadEscrowRows(RowBranch branch, Runnable onReadDone) {
+    for (Hold hold : branch.getHolds()) {
+      if (hold.getStoreState() instanceof PendingWrite.Adds adds) {
         pendingRecoveryReadCount++;
         store.get(
             hold.getLock().getKey().bytes(),
             storedRow -> {
               if (storedRow == null && findLayout(hold.getLock().getKey().bytes()) == null) {
                 // An external database drops a table without waiting for its prepared attempts.
-                hold.setAttachment(null);
+                hold.setStoreState(null);
               } else {
-                LockedRow.getOrAttach(hold).load(storedRow);
+                LockedRow.getOrCreate(hold).load(storedRow);
                 PrepareRecord.restoreReservations(hold, adds);
               }
               onReadDone.run();
@@ -160,55 +160,54 @@ final class RowParticipant implements Participant<RowAttempt> {
   }
 
   @Override
-  public RowAttempt createAttempt() {
-    return new RowAttempt();
+  public RowBranch createBranch() {
+    return new RowBranch();
   }
 
   @Override
-  public void execute(RowAttempt attempt, List<Command> commands, Consumer<Execution> onExecuted) {
+  public void execute(RowBranch branch, List<Command> commands, Consumer<Execution> onExecuted) {
     TransactionError outage = restrictions.findOutage();
     if (outage != null) {
-      attempt.refuse(outage);
+      branch.refuse(outage);
       return;
     }
-    new RequestExecution(this, attempt, commands, onExecuted).run();
+    new RequestExecution(this, branch, commands, onExecuted).run();
   }
 
-  private void refuseUnpreparedAttempts(TransactionError error) {
-    for (RowAttempt attempt : List.copyOf(server.getAttempts())) {
-      if (!attempt.isPrepared()) {
-        attempt.refuse(error);
+  private void refuseUnpreparedBranches(TransactionError error) {
+    for (RowBranch branch : List.copyOf(server.getBranches())) {
+      if (!branch.isPrepared()) {
+        branch.refuse(error);
       }
     }
   }
 
   @Override
-  public void confirm(RowAttempt attempt, Runnable onConfirmed) {
+  public void confirm(RowBranch branch, Runnable onConfirmed) {
     store.confirmTerm(onConfirmed);
   }
 
   @Override
-  public void prepare(RowAttempt attempt, List<byte[]> results, Consumer<Vote> onPrepared) {
-    attempt.voteToken = attempt.getLockToken();
-    attempt.prepareHandle =
+  public void prepare(RowBranch branch, List<byte[]> results, Consumer<Vote> onPrepared) {
+    branch.voteToken = branch.getLockToken();
+    branch.prepareHandle =
         prepareLog.add(
-            attempt.getId(), writer -> PrepareRecord.encodeValue(attempt, results, writer));
-    attempt.onPrepared = onPrepared;
-    preparing.add(attempt);
+            branch.getId(), writer -> PrepareRecord.encodeValue(branch, results, writer));
+    branch.onPrepared = onPrepared;
+    preparing.add(branch);
   }
 
-  private static int preloadVotes(List<RowAttempt> attempts) {
+  private static int preloadVotes(List<RowBranch> branches) {
     int checksum = 0;
-    for (RowAttempt attempt : attempts) {
-      checksum += attempt.getId().coordinatorShard() + Preloading.readHeader(attempt.onPrepared);
+    for (RowBranch branch : branches) {
+      checksum += branch.getId().coordinatorShard() + Preloading.readHeader(branch.onPrepared);
     }
     return checksum;
   }
 
-  private static void castVote(RowAttempt attempt) {
-    requireNonNull(attempt.onPrepared)
-        .accept(new Vote(LockToken.toBytes(attempt.voteToken), false));
-    attempt.onPrepared = null;
+  private static void castVote(RowBranch branch) {
+    requireNonNull(branch.onPrepared).accept(new Vote(LockToken.toBytes(branch.voteToken), false));
+    branch.onPrepared = null;
   }
 
   @Override
@@ -227,28 +226,28 @@ final class RowParticipant implements Participant<RowAttempt> {
   }
 
   @Override
-  public int preload(RowAttempt attempt) {
-    return attempt.getHolds().isEmpty()
+  public int preload(RowBranch branch) {
+    return branch.getHolds().isEmpty()
         ? 0
-        : PendingWrite.preload(attempt.getHolds().getLast()) + (int) attempt.prepareHandle;
+        : PendingWrite.preload(branch.getHolds().getLast()) + (int) branch.prepareHandle;
   }
 
   @Override
-  public void commit(RowAttempt attempt, byte[] voteToken, Runnable onDurable) {
-    if (LockToken.decode(new ByteReader(voteToken)) != attempt.voteToken) {
+  public void commit(RowBranch branch, byte[] voteToken, Runnable onDurable) {
+    if (LockToken.decode(new ByteReader(voteToken)) != branch.voteToken) {
       // The named prepare was committed earlier, unless this leader is stale and never saw it (R4).
-      abort(attempt);
+      abort(branch);
       store.confirmLeadership(onDurable);
       return;
     }
     commitCount++;
-    for (Hold hold : attempt.getHolds()) {
-      if (hold.getAttachment() instanceof PendingWrite write) {
+    for (Hold hold : branch.getHolds()) {
+      if (hold.getStoreState() instanceof PendingWrite write) {
         applyWrite(hold, write);
       }
     }
-    prepareLog.remove(attempt.prepareHandle);
-    attempt.end();
+    prepareLog.remove(branch.prepareHandle);
+    branch.end();
     store.whenDurable(onDurable);
   }
 
@@ -258,7 +257,7 @@ final class RowParticipant implements Participant<RowAttempt> {
             .covers(write instanceof PendingWrite.Adds ? LockMode.ESCROW : LockMode.EXCLUSIVE),
         "a write is applied under its lock");
     byte[] key = hold.getLock().getKey().bytes();
-    LockedRow row = LockedRow.getOrAttach(hold);
+    LockedRow row = LockedRow.getOrCreate(hold);
     switch (write) {
       case PendingWrite.Adds adds -> store.put(key, row.commitAdds(adds));
       case PendingWrite.AfterImage image -> {
@@ -273,12 +272,12 @@ final class RowParticipant implements Participant<RowAttempt> {
   }
 
   @Override
-  public void abort(RowAttempt attempt) {
-    attempt.getHolds().forEach(PendingWrite::discardWrite);
-    if (attempt.isPrepared()) {
-      prepareLog.remove(attempt.prepareHandle);
+  public void abort(RowBranch branch) {
+    branch.getHolds().forEach(PendingWrite::discardWrite);
+    if (branch.isPrepared()) {
+      prepareLog.remove(branch.prepareHandle);
     }
-    attempt.end();
+    branch.end();
   }
 
   @Override
@@ -305,11 +304,11 @@ final class RowParticipant implements Participant<RowAttempt> {
         : layout.describeKey(key.bytes());
   }
 
-  private void restoreScannedRanges(RowAttempt attempt) {
-    for (Hold hold : attempt.getHolds()) {
+  private void restoreScannedRanges(RowBranch branch) {
+    for (Hold hold : branch.getHolds()) {
       ByteKey lockKey = hold.getLock().getKey();
       if (RowKeys.isRangeLockKey(lockKey.bytes()) && hold.getMode() == LockMode.SHARED) {
-        scannedRanges.restore(attempt, lockKey, RowKeys.openRangeLockKey(lockKey.bytes()));
+        scannedRanges.restore(branch, lockKey, RowKeys.openRangeLockKey(lockKey.bytes()));
       }
     }
   }

@@ -16,11 +16,11 @@ final class RowScanner {
 
   /** Reads the first rows of a range. {@code onRead} is always asynchronous. */
   static void readPage(
-      ReplicatedStore store, RowAttempt attempt, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
+      ReplicatedStore store, RowBranch branch, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
     NavigableMap<byte[], Hold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
-    for (Hold hold : attempt.getHolds()) {
+    for (Hold hold : branch.getHolds()) {
       byte[] key = hold.getLock().getKey().bytes();
-      if (hold.getAttachment() != null
+      if (hold.getStoreState() != null
           && Arrays.compareUnsigned(key, scan.fromKey()) >= 0
           && Arrays.compareUnsigned(key, scan.toKey()) < 0) {
         ownWrites.put(key, hold);
@@ -30,7 +30,7 @@ final class RowScanner {
     int maxCount = scan.maxRowCount() + 1 + ownWrites.size();
     Consumer<List<Entry>> onEntries =
         entries -> {
-          if (attempt.isActive()) {
+          if (branch.isActive()) {
             boolean isCut = entries.size() == maxCount || countBytes(entries) >= scan.maxBytes();
             byte[] resumeKey =
                 isCut ? ScanPage.getResumeKey(entries.getLast().key(), scan.reverse()) : null;

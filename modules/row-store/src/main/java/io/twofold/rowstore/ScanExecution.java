@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanExecution {
   private final RowParticipant participant;
-  private final RowAttempt attempt;
+  private final RowBranch branch;
   private final RowCommand.Scan scan;
   private final Runnable continuation;
   private final ByteKey tablePrefix;
@@ -34,12 +34,12 @@ final class ScanExecution {
   /** {@code continuation} runs when a call of {@link #advance} can get further than the last. */
   ScanExecution(
       RowParticipant participant,
-      RowAttempt attempt,
+      RowBranch branch,
       TableLayout layout,
       RowCommand.Scan scan,
       Runnable continuation) {
     this.participant = participant;
-    this.attempt = attempt;
+    this.branch = branch;
     this.scan = scan;
     this.continuation = continuation;
     this.endKey = scan.toKey();
@@ -59,14 +59,14 @@ final class ScanExecution {
       ByteKey rangeKey =
           participant
               .getScannedRanges()
-              .add(attempt, RowKeys.startRangeLockKey(scan.key()), scan.fromKey(), endKey);
+              .add(branch, RowKeys.startRangeLockKey(scan.key()), scan.fromKey(), endKey);
       lockKey = rangeKey != null ? rangeKey : new ByteKey(scan.key());
     }
     if (!isLocked) {
       if (lockKey.equals(tablePrefix)) {
         participant.getTableLocks().prepareScan(tablePrefix);
       }
-      if (participant.getLockTable().acquire(attempt, lockKey, LockMode.SHARED, continuation)
+      if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, continuation)
           == null) {
         return null;
       }
@@ -83,7 +83,7 @@ final class ScanExecution {
     commitCountAtRead = participant.getCommitCount();
     RowScanner.readPage(
         participant.getStore(),
-        attempt,
+        branch,
         scan.withToKey(endKey),
         read -> {
           boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());

@@ -22,15 +22,15 @@ import java.util.TreeSet;
  */
 final class TableLocks {
   private final LockTable lockTable;
-  private final Collection<RowAttempt> attempts;
+  private final Collection<RowBranch> branches;
 
   /** The prefixes of all locked tables, and of some that no longer are. */
   private final Set<ByteKey> lockedPrefixes = new HashSet<>();
 
-  /** {@code attempts} is a view of all attempts on the shard. */
-  TableLocks(LockTable lockTable, Collection<RowAttempt> attempts) {
+  /** {@code branches} is a view of all attempts on the shard. */
+  TableLocks(LockTable lockTable, Collection<RowBranch> branches) {
     this.lockTable = lockTable;
-    this.attempts = attempts;
+    this.branches = branches;
   }
 
   /** Must directly precede each request for the shared lock of the table with {@code prefix}. */
@@ -41,7 +41,7 @@ final class TableLocks {
   }
 
   /** Returns whether a write to the table may proceed; otherwise as {@link LockTable#acquire}. */
-  boolean lockForWrite(RowAttempt writer, ByteKey prefix, Runnable onGranted) {
+  boolean lockForWrite(RowBranch writer, ByteKey prefix, Runnable onGranted) {
     if (lockedPrefixes.isEmpty()) {
       return true;
     }
@@ -65,8 +65,8 @@ final class TableLocks {
   /** Returns the ids of the tables in which any attempt holds a lock. */
   Set<Integer> listTableIdsInUse() {
     Set<Integer> tableIds = new TreeSet<>();
-    for (RowAttempt attempt : attempts) {
-      for (Hold hold : attempt.getHolds()) {
+    for (RowBranch branch : branches) {
+      for (Hold hold : branch.getHolds()) {
         tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey().bytes()));
       }
     }
@@ -76,9 +76,9 @@ final class TableLocks {
   private void grantToWriters(ByteKey prefix) {
     lockedPrefixes.add(prefix);
     byte[] end = KeyCodec.getPrefixEnd(prefix.bytes());
-    for (RowAttempt attempt : attempts) {
-      if (attempt.isWritingIn(prefix.bytes(), end)) {
-        requireNonNull(lockTable.acquire(attempt, prefix, LockMode.INTENTION, () -> {}));
+    for (RowBranch branch : branches) {
+      if (branch.isWritingIn(prefix.bytes(), end)) {
+        requireNonNull(lockTable.acquire(branch, prefix, LockMode.INTENTION, () -> {}));
       }
     }
   }

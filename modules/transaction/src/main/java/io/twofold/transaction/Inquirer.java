@@ -26,7 +26,7 @@ final class Inquirer {
   private final Counter inquiryCounter;
 
   /** Prepared attempts of replaced coordinators, the one asked about longest ago first. */
-  private final SequencedSet<Attempt> inDoubtAttempts = new LinkedHashSet<>();
+  private final SequencedSet<Branch> inDoubtAttempts = new LinkedHashSet<>();
 
   Inquirer(EventLoop loop, ShardId shard, ClusterContext context) {
     this.loop = loop;
@@ -36,16 +36,16 @@ final class Inquirer {
   }
 
   /** Asks at once about an attempt whose coordinator was replaced, and then until it ends. */
-  void addInDoubt(Attempt attempt) {
-    if (attempt.isActive() && inDoubtAttempts.add(attempt)) {
-      inquire(attempt);
+  void addInDoubt(Branch branch) {
+    if (branch.isActive() && inDoubtAttempts.add(branch)) {
+      inquire(branch);
     }
   }
 
   /** Repeats inquiries about in-doubt attempts, and asks about a sample of the lingering ones. */
-  void onSweep(List<? extends Attempt> lingeringAttempts) {
+  void onSweep(List<? extends Branch> lingeringAttempts) {
     int previousCount = inDoubtAttempts.size();
-    inDoubtAttempts.removeIf(attempt -> !attempt.isActive());
+    inDoubtAttempts.removeIf(branch -> !branch.isActive());
     int budget =
         INQUIRIES_PER_SWEEP + INQUIRIES_PER_ANSWER * (previousCount - inDoubtAttempts.size());
     for (int count = Math.min(budget, inDoubtAttempts.size()); count > 0; count--) {
@@ -59,9 +59,9 @@ final class Inquirer {
     }
   }
 
-  void inquire(Attempt attempt) {
+  void inquire(Branch branch) {
     inquiryCounter.increment();
-    AttemptId id = attempt.getId();
+    AttemptId id = branch.getId();
     router.send(
         loop,
         Endpoint.COORDINATOR,

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  * with lost, repeated and stale messages.
  *
  * <p>An attempt has one {@code execute}, {@code confirm} or {@code prepare} in progress at a time.
- * Each ends with its callback or with {@link Attempt#refuse}, either of which may be synchronous.
+ * Each ends with its callback or with {@link Branch#refuse}, either of which may be synchronous.
  * {@code commit} and {@code abort} can interrupt them: their callbacks are then ignored, and the
- * store must check {@link Attempt#isActive} before it continues after any I/O.
+ * store must check {@link Branch#isActive} before it continues after any I/O.
  *
  * @param <A> the store's state for one attempt
  */
-public interface Participant<A extends Attempt> {
+public interface Participant<A extends Branch> {
   /**
    * The outcome of a request's commands.
    *
@@ -46,15 +46,15 @@ public interface Participant<A extends Attempt> {
   void recover(Runnable onRecovered);
 
   /** Returns empty state for an attempt. */
-  A createAttempt();
+  A createBranch();
 
   /** Locks keys and runs commands in order. Writes stay private to the attempt. */
-  void execute(A attempt, List<Command> commands, Consumer<Execution> onExecuted);
+  void execute(A branch, List<Command> commands, Consumer<Execution> onExecuted);
 
   /**
    * Proves that everything the attempt has read is still current, with no trust in clocks (R12).
    */
-  void confirm(A attempt, Runnable onConfirmed);
+  void confirm(A branch, Runnable onConfirmed);
 
   /**
    * Makes the attempt's writes durable. From this call on, only the coordinator ends the attempt,
@@ -63,18 +63,18 @@ public interface Participant<A extends Attempt> {
    * @param results the results of the request's commands, for a store that repeats its vote after a
    *     restart
    */
-  void prepare(A attempt, List<byte[]> results, Consumer<Vote> onPrepared);
+  void prepare(A branch, List<byte[]> results, Consumer<Vote> onPrepared);
 
   /**
    * Applies the prepare that {@code voteToken} names, discards any other, and calls {@link
-   * Attempt#end}. The attempt is new and empty if this instance did not know it.
+   * Branch#end}. The attempt is new and empty if this instance did not know it.
    *
    * @param onDurable to be run once that prepare is certainly gone and its writes are durable (R4)
    */
-  void commit(A attempt, byte[] voteToken, Runnable onDurable);
+  void commit(A branch, byte[] voteToken, Runnable onDurable);
 
-  /** Discards the attempt's writes and its prepare, if any, and calls {@link Attempt#end}. */
-  void abort(A attempt);
+  /** Discards the attempt's writes and its prepare, if any, and calls {@link Branch#end}. */
+  void abort(A branch);
 
   /**
    * Returns the lock token of the attempt that probably cast a vote, which speeds up its lookup.
@@ -86,8 +86,8 @@ public interface Participant<A extends Attempt> {
   /** Loads into the CPU cache the locks and values that {@code commands} are about to use. */
   default void preloadValues(List<Command> commands) {}
 
-  /** Reads what the commit of {@code attempt} is about to use, for {@link Preloading}. */
-  default int preload(A attempt) {
+  /** Reads what the commit of {@code branch} is about to use, for {@link Preloading}. */
+  default int preload(A branch) {
     return 0;
   }
 

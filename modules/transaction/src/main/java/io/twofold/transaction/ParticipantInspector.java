@@ -40,37 +40,35 @@ final class ParticipantInspector {
   }
 
   /** Runs before an attempt releases its locks. */
-  void onAttemptEnded(Attempt attempt) {
+  void onBranchEnded(Branch branch) {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
-      for (Lock lock : listLeafLocks(attempt)) {
+      for (Lock lock : listLeafLocks(branch)) {
         sampledKeys.add(lock.getKey(), loop.nowMs());
       }
     }
   }
 
   /** Takes the shard's attempts, oldest first. */
-  Inspection inspect(Collection<? extends Attempt> attempts) {
+  Inspection inspect(Collection<? extends Branch> branches) {
     List<Inspection.InDoubtAttempt> inDoubt =
-        attempts.stream()
-            .filter(Attempt::isPrepared)
+        branches.stream()
+            .filter(Branch::isPrepared)
             .limit(InspectionOrder.MAX_ENTRIES)
             .map(
-                attempt ->
+                branch ->
                     new Inspection.InDoubtAttempt(
-                        attempt.getId().toString(),
-                        shardName,
-                        loop.nowMs() - attempt.arrivalTimeMs))
+                        branch.getId().toString(), shardName, loop.nowMs() - branch.arrivalTimeMs))
             .toList();
     return new Inspection(
-        List.of(), inDoubt, listLocks(attempts), listHotKeys(), List.of(), List.of(), List.of());
+        List.of(), inDoubt, listLocks(branches), listHotKeys(), List.of(), List.of(), List.of());
   }
 
-  private List<Inspection.LockedKey> listLocks(Collection<? extends Attempt> attempts) {
+  private List<Inspection.LockedKey> listLocks(Collection<? extends Branch> branches) {
     Stream<Lock> oldestLocks =
-        attempts.stream()
+        branches.stream()
             .limit(InspectionOrder.MAX_ENTRIES)
-            .flatMap(attempt -> listLeafLocks(attempt).stream());
+            .flatMap(branch -> listLeafLocks(branch).stream());
     return InspectionOrder.selectFirst(
         Stream.concat(lockTable.getContendedLocks().stream(), oldestLocks)
             .distinct()
@@ -102,8 +100,8 @@ final class ParticipantInspector {
   }
 
   /** Every writer locks its table, so such keys are reported only when somebody waits for them. */
-  private List<Lock> listLeafLocks(Attempt attempt) {
-    List<Hold> holds = attempt.getHolds();
+  private List<Lock> listLeafLocks(Branch branch) {
+    List<Hold> holds = branch.getHolds();
     List<Lock> locks = new ArrayList<>();
     for (int index = 0; index < Math.min(holds.size(), MAX_HOLDS_PER_ATTEMPT); index++) {
       Lock lock = holds.get(index).getLock();

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It runs each numbered request once and repeats its reply (R6), checks lock tokens (R11),
  * limits admission and refuses the work of replaced coordinators (R5).
  */
-public final class ParticipantServer<A extends Attempt> {
+public final class ParticipantServer<A extends Branch> {
   /**
    * The largest results that are sent unasked by one of several participants, and by the only one.
    */
@@ -42,7 +42,7 @@ public final class ParticipantServer<A extends Attempt> {
 
   private static final int MAX_UNASKED_SOLE_RESULT_BYTES = 2 << 20;
 
-  final AttemptMemory memory;
+  final BranchMemory memory;
 
   private final EventLoop loop;
   private final ShardId shard;
@@ -53,7 +53,7 @@ public final class ParticipantServer<A extends Attempt> {
   private final LockTable lockTable;
   private final ParticipantInspector inspector;
   private final int maxAttemptCount;
-  private final AttemptTable<A> attempts;
+  private final BranchTable<A> branches;
   private final CommitAcknowledger acknowledger;
   private final PreparedAttemptGauge preparedGauge;
   private final Counter refusalCounter;
@@ -90,8 +90,8 @@ public final class ParticipantServer<A extends Attempt> {
             participant::describeKey);
     this.inspector = new ParticipantInspector(loop, shard, participant, lockTable);
     this.maxAttemptCount = context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT);
-    this.attempts = new AttemptTable<>(loop, shard, hostTerm, context);
-    this.memory = new AttemptMemory(loop, shard, context.budgets().participants());
+    this.branches = new BranchTable<>(loop, shard, hostTerm, context);
+    this.memory = new BranchMemory(loop, shard, context.budgets().participants());
     this.acknowledger = new CommitAcknowledger(loop, shard, context.shardCounts().coordinator());
     this.preparedGauge = new PreparedAttemptGauge(meters, shard);
     this.refusalCounter = meters.counter("twofold.participant.refusals");
@@ -103,14 +103,14 @@ public final class ParticipantServer<A extends Attempt> {
         loop,
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
-            responder.accept(InspectionCodec.encode(inspector.inspect(attempts.getAll()))));
+            responder.accept(InspectionCodec.encode(inspector.inspect(branches.getAll()))));
     EarlyRequests earlyRequests =
         new EarlyRequests(loop, () -> context.catalog().get().version(), this::onRequest);
     MessageHandler handler =
         new GroupingHandler<>(
             loop,
             ParticipantRequest::decode,
-            new RequestPreloader<>(attempts, participant)::preload,
+            new RequestPreloader<>(branches, participant)::preload,
             earlyRequests);
     loop.register(Endpoint.PARTICIPANT.getAddress(shard), handler);
     stamp.load(() -> participant.recover(earlyRequests::onRecovered));
@@ -127,13 +127,13 @@ public final class ParticipantServer<A extends Attempt> {
   }
 
   /** Returns a view of the attempts that have not ended. */
-  public Collection<A> getAttempts() {
-    return attempts.getAll();
+  public Collection<A> getBranches() {
+    return branches.getAll();
   }
 
   /** Returns an attempt that has not ended, or null. */
-  public @Nullable A findAttempt(AttemptId id) {
-    return attempts.find(id);
+  public @Nullable A findBranch(AttemptId id) {
+    return branches.find(id);
   }
 
   /**
@@ -143,20 +143,20 @@ public final class ParticipantServer<A extends Attempt> {
    * @param vote the reply that a repeated prepare gets (R6), or null if it is to be refused
    */
   public A adoptPrepared(AttemptId id, @Nullable Executed vote) {
-    A attempt = attempts.find(id);
-    if (attempt == null) {
-      attempt = addAttempt(id);
+    A branch = branches.find(id);
+    if (branch == null) {
+      branch = addBranch(id);
       if (vote != null) {
-        attempt.requestNumber = vote.requestNumber();
-        attempt.lockToken = vote.lockToken();
-        attempt.reply = vote.withStamp(stamp.getValue());
+        branch.requestNumber = vote.requestNumber();
+        branch.lockToken = vote.lockToken();
+        branch.reply = vote.withStamp(stamp.getValue());
       }
     }
-    if (attempt.isActive()) {
-      markPrepared(attempt);
-      attempts.inquireAboutAdopted(attempt);
+    if (branch.isActive()) {
+      markPrepared(branch);
+      branches.inquireAboutAdopted(branch);
     }
-    return attempt;
+    return branch;
   }
 
   /**
@@ -176,20 +176,20 @@ public final class ParticipantServer<A extends Attempt> {
   }
 
   private void onRequest(int senderNodeId, ParticipantRequest request) {
-    attempts.observeRequest(request.attempt());
+    branches.observeRequest(request.attempt());
     switch (request) {
       case Execute execute -> onExecute(senderNodeId, execute);
       case Confirm confirm -> onConfirm(senderNodeId, confirm);
       case Commit commit -> onCommit(senderNodeId, commit);
       case ParticipantRequest.Release release ->
-          abortAttempt(attempts.find(release.attempt(), release.lockToken()));
-      case Abort abort -> abortAttempt(attempts.find(abort.attempt()));
+          abortBranch(branches.find(release.attempt(), release.lockToken()));
+      case Abort abort -> abortBranch(branches.find(abort.attempt()));
     }
   }
 
   private void onExecute(int senderNodeId, Execute request) {
     AttemptId id = request.attempt();
-    A known = attempts.find(id, request.lockToken());
+    A known = branches.find(id, request.lockToken());
     if (known != null && handleRepeatedRequest(known, senderNodeId, request.requestNumber())) {
       return;
     }
@@ -201,117 +201,116 @@ public final class ParticipantServer<A extends Attempt> {
       sendRefusal(senderNodeId, id, request.requestNumber(), error);
       return;
     }
-    A attempt = known != null ? known : addAttempt(id);
-    attempt.isDistributed = request.mode() != ParticipantRequest.Mode.CONFIRM;
-    attempt.isPreemptible = request.isPreemptible();
-    attempt.catalogVersion = request.catalogVersion();
-    attempt.startTimeMs = request.startTimeMs();
-    attempt.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
-    beginRequest(attempt, senderNodeId, request.requestNumber());
-    memory.releaseResults(attempt);
-    if (memory.reserveData(attempt, Command.countBytes(request.commands()))) {
+    A branch = known != null ? known : addBranch(id);
+    branch.isDistributed = request.mode() != ParticipantRequest.Mode.CONFIRM;
+    branch.isPreemptible = request.isPreemptible();
+    branch.catalogVersion = request.catalogVersion();
+    branch.startTimeMs = request.startTimeMs();
+    branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
+    beginRequest(branch, senderNodeId, request.requestNumber());
+    memory.releaseResults(branch);
+    if (memory.reserveData(branch, Command.countBytes(request.commands()))) {
       participant.execute(
-          attempt, request.commands(), execution -> onExecuted(attempt, request.mode(), execution));
+          branch, request.commands(), execution -> onExecuted(branch, request.mode(), execution));
     }
   }
 
-  private void onExecuted(
-      A attempt, ParticipantRequest.Mode mode, Participant.Execution execution) {
-    if (!attempt.isActive()) {
+  private void onExecuted(A branch, ParticipantRequest.Mode mode, Participant.Execution execution) {
+    if (!branch.isActive()) {
       return;
     }
-    Invariants.check(!attempt.isWaiting(), "an execution ends with all of its locks granted");
+    Invariants.check(!branch.isWaiting(), "an execution ends with all of its locks granted");
     if (mode == ParticipantRequest.Mode.CONFIRM) {
       participant.confirm(
-          attempt, () -> replyExecuted(attempt, execution, ParticipantResponse.NO_VOTE, false));
+          branch, () -> replyExecuted(branch, execution, ParticipantResponse.NO_VOTE, false));
     } else if (mode == ParticipantRequest.Mode.PREPARE
         && execution.rejection() == null
-        && !attempt.hasDiscardedResults()) {
-      markPrepared(attempt);
+        && !branch.hasDiscardedResults()) {
+      markPrepared(branch);
       participant.prepare(
-          attempt,
+          branch,
           execution.results(),
-          vote -> replyExecuted(attempt, execution, vote.token(), vote.needsConfirmation()));
+          vote -> replyExecuted(branch, execution, vote.token(), vote.needsConfirmation()));
     } else {
-      replyExecuted(attempt, execution, ParticipantResponse.NO_VOTE, true);
+      replyExecuted(branch, execution, ParticipantResponse.NO_VOTE, true);
     }
   }
 
   private void onConfirm(int senderNodeId, Confirm request) {
     AttemptId id = request.attempt();
-    A attempt = attempts.find(id, request.lockToken());
-    if (attempt != null && handleRepeatedRequest(attempt, senderNodeId, request.requestNumber())) {
+    A branch = branches.find(id, request.lockToken());
+    if (branch != null && handleRepeatedRequest(branch, senderNodeId, request.requestNumber())) {
       return;
     }
-    TransactionError error = checkLocks(id, attempt, request.lockToken());
-    if (attempt == null || error != null) {
+    TransactionError error = checkLocks(id, branch, request.lockToken());
+    if (branch == null || error != null) {
       sendRefusal(
           senderNodeId,
           id,
           request.requestNumber(),
-          error != null ? error : attempts.createLockLostError());
+          error != null ? error : branches.createLockLostError());
       return;
     }
-    beginRequest(attempt, senderNodeId, request.requestNumber());
-    List<byte[]> results = request.fetchesResults() ? attempt.withheldResults : List.of();
+    beginRequest(branch, senderNodeId, request.requestNumber());
+    List<byte[]> results = request.fetchesResults() ? branch.withheldResults : List.of();
     if (results == null) {
-      attempt.refuse(memory.createError());
+      branch.refuse(memory.createError());
       return;
     }
     participant.confirm(
-        attempt,
-        () -> finishRequest(attempt, new Confirmed(id, shard, request.requestNumber(), results)));
+        branch,
+        () -> finishRequest(branch, new Confirmed(id, shard, request.requestNumber(), results)));
   }
 
   private void onCommit(int senderNodeId, Commit request) {
     AttemptId id = request.attempt();
-    A known = attempts.find(id, participant.guessLockToken(request.voteToken()));
-    A attempt = known != null ? known : addAttempt(id);
-    if (!beginEnding(attempt)) {
+    A known = branches.find(id, participant.guessLockToken(request.voteToken()));
+    A branch = known != null ? known : addBranch(id);
+    if (!beginEnding(branch)) {
       return;
     }
     Runnable onDurable = acknowledger.createTask(senderNodeId, request);
     if (request.stamp() == 0) {
-      participant.commit(attempt, request.voteToken(), onDurable);
+      participant.commit(branch, request.voteToken(), onDurable);
     } else {
       stamp.raise(
-          request.stamp(), () -> participant.commit(attempt, request.voteToken(), onDurable));
+          request.stamp(), () -> participant.commit(branch, request.voteToken(), onDurable));
     }
   }
 
-  private void abortAttempt(@Nullable A attempt) {
-    if (attempt != null && beginEnding(attempt)) {
-      participant.abort(attempt);
+  private void abortBranch(@Nullable A branch) {
+    if (branch != null && beginEnding(branch)) {
+      participant.abort(branch);
     }
   }
 
   /** Returns whether a request is not the attempt's next one, after repeating its reply if any. */
-  private boolean handleRepeatedRequest(A attempt, int senderNodeId, int requestNumber) {
-    if (!attempt.isActive() || attempt.isBusy) {
+  private boolean handleRepeatedRequest(A branch, int senderNodeId, int requestNumber) {
+    if (!branch.isActive() || branch.isBusy) {
       return true;
     }
-    if (requestNumber == attempt.requestNumber && attempt.reply != null) {
-      sendResponse(senderNodeId, attempt.reply);
+    if (requestNumber == branch.requestNumber && branch.reply != null) {
+      sendResponse(senderNodeId, branch.reply);
     }
-    return requestNumber <= attempt.requestNumber;
+    return requestNumber <= branch.requestNumber;
   }
 
   /** Returns an error unless the attempt has the locks that its coordinator relies on (R5, R11). */
-  private @Nullable TransactionError checkLocks(AttemptId id, @Nullable A attempt, long token) {
-    boolean isTokenValid = token == (attempt == null ? LockToken.NONE : attempt.lockToken);
-    return isTokenValid && !attempts.isFenced(id) ? null : attempts.createLockLostError();
+  private @Nullable TransactionError checkLocks(AttemptId id, @Nullable A branch, long token) {
+    boolean isTokenValid = token == (branch == null ? LockToken.NONE : branch.lockToken);
+    return isTokenValid && !branches.isFenced(id) ? null : branches.createLockLostError();
   }
 
-  private @Nullable TransactionError checkAdmission(@Nullable A attempt, Execute request) {
-    if (attempt != null && attempt.isPrepared) {
+  private @Nullable TransactionError checkAdmission(@Nullable A branch, Execute request) {
+    if (branch != null && branch.isPrepared) {
       return new TransactionError(
           ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
     }
     int attemptLimit = request.isPreemptible() ? maxAttemptCount / 2 : maxAttemptCount;
-    if (attempt == null && attempts.size() >= attemptLimit) {
+    if (branch == null && branches.size() >= attemptLimit) {
       return new TransactionError(
           ErrorCode.OVERLOADED,
-          "shard " + shard + " has " + attempts.size() + " open transactions");
+          "shard " + shard + " has " + branches.size() + " open transactions");
     }
     if (request.mode() == ParticipantRequest.Mode.PREPARE && participant.isCongested()) {
       return new TransactionError(
@@ -320,114 +319,114 @@ public final class ParticipantServer<A extends Attempt> {
     return null;
   }
 
-  private A addAttempt(AttemptId id) {
-    A attempt = participant.createAttempt();
-    attempt.attach(this, id);
-    attempt.arrivalTimeMs = loop.nowMs();
+  private A addBranch(AttemptId id) {
+    A branch = participant.createBranch();
+    branch.attach(this, id);
+    branch.arrivalTimeMs = loop.nowMs();
 
-    attempts.add(attempt);
-    return attempt;
+    branches.add(branch);
+    return branch;
   }
 
-  private void markPrepared(A attempt) {
-    if (!attempt.isPrepared) {
-      attempt.isPrepared = true;
+  private void markPrepared(A branch) {
+    if (!branch.isPrepared) {
+      branch.isPrepared = true;
       preparedGauge.add(1);
     }
   }
 
-  private void beginRequest(A attempt, int senderNodeId, int requestNumber) {
+  private void beginRequest(A branch, int senderNodeId, int requestNumber) {
     Invariants.check(
-        attempt.isActive() && !attempt.isBusy && requestNumber > attempt.requestNumber,
+        branch.isActive() && !branch.isBusy && requestNumber > branch.requestNumber,
         "an active attempt runs each request once, in order");
-    if (attempt.requestNumber >= 0) {
-      attempts.postponeInquiry(attempt);
+    if (branch.requestNumber >= 0) {
+      branches.postponeInquiry(branch);
     }
-    attempt.requestNumber = requestNumber;
-    attempt.coordinatorNodeId = senderNodeId;
-    attempt.isBusy = true;
-    attempt.reply = null;
+    branch.requestNumber = requestNumber;
+    branch.coordinatorNodeId = senderNodeId;
+    branch.isBusy = true;
+    branch.reply = null;
   }
 
   private void replyExecuted(
-      A attempt, Participant.Execution execution, byte[] voteToken, boolean needsConfirmation) {
+      A branch, Participant.Execution execution, byte[] voteToken, boolean needsConfirmation) {
     int maxUnaskedBytes =
-        attempt.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES;
-    boolean isWithheld = attempt.hasDiscardedResults() || attempt.resultBytes > maxUnaskedBytes;
-    long withheldBytes = isWithheld ? attempt.resultBytes : 0;
-    if (attempt.hasDiscardedResults() || execution.rejection() != null) {
-      memory.releaseResults(attempt);
+        branch.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES;
+    boolean isWithheld = branch.hasDiscardedResults() || branch.resultBytes > maxUnaskedBytes;
+    long withheldBytes = isWithheld ? branch.resultBytes : 0;
+    if (branch.hasDiscardedResults() || execution.rejection() != null) {
+      memory.releaseResults(branch);
     } else if (isWithheld) {
-      attempt.withheldResults = execution.results();
+      branch.withheldResults = execution.results();
     }
-    memory.scheduleExpiry(attempt);
+    memory.scheduleExpiry(branch);
     Invariants.check(
-        voteToken.length == 0 || (attempt.isPrepared && execution.rejection() == null),
+        voteToken.length == 0 || (branch.isPrepared && execution.rejection() == null),
         "only a prepared attempt without a rejection votes");
     Executed reply =
         new Executed(
-            attempt.getId(),
+            branch.getId(),
             shard,
-            attempt.requestNumber,
-            attempt.lockToken,
+            branch.requestNumber,
+            branch.lockToken,
             voteToken,
             needsConfirmation,
             isWithheld ? List.of() : execution.results(),
             execution.rejection(),
             withheldBytes,
             stamp.getValue());
-    if (stamp.canBeStale() && mayEnterFeed(attempt)) {
+    if (stamp.canBeStale() && mayEnterFeed(branch)) {
       stamp.confirmValue(
           () -> {
-            if (attempt.requestNumber == reply.requestNumber()) {
-              finishRequest(attempt, reply);
+            if (branch.requestNumber == reply.requestNumber()) {
+              finishRequest(branch, reply);
             }
           });
     } else {
-      finishRequest(attempt, reply);
+      finishRequest(branch, reply);
     }
   }
 
-  private boolean mayEnterFeed(A attempt) {
+  private boolean mayEnterFeed(A branch) {
     Catalog catalog = context.catalog().get();
-    return catalog.hasFeed() || catalog.version() > attempt.catalogVersion;
+    return catalog.hasFeed() || catalog.version() > branch.catalogVersion;
   }
 
-  private void finishRequest(Attempt attempt, ParticipantResponse reply) {
-    if (attempt.isActive() && attempt.isBusy) {
-      attempt.isBusy = false;
-      attempt.reply = reply;
-      sendResponse(attempt.coordinatorNodeId, reply);
+  private void finishRequest(Branch branch, ParticipantResponse reply) {
+    if (branch.isActive() && branch.isBusy) {
+      branch.isBusy = false;
+      branch.reply = reply;
+      sendResponse(branch.coordinatorNodeId, reply);
     }
   }
 
-  void refuseRequest(Attempt attempt, TransactionError error) {
-    if (attempt.isActive()) {
+  void refuseRequest(Branch branch, TransactionError error) {
+    if (branch.isActive()) {
       refusalCounter.increment();
-      finishRequest(attempt, new Refused(attempt.getId(), shard, attempt.requestNumber, error));
-      if (!attempt.isPrepared) {
-        abortAttempt(attempts.find(attempt.getId()));
+      finishRequest(branch, new Refused(branch.getId(), shard, branch.requestNumber, error));
+      if (!branch.isPrepared) {
+        abortBranch(branches.find(branch.getId()));
       }
     }
   }
 
-  private boolean beginEnding(A attempt) {
-    if (!attempt.isActive()) {
+  private boolean beginEnding(A branch) {
+    if (!branch.isActive()) {
       return false;
     }
-    attempt.state = Attempt.State.ENDING;
-    lockTable.cancelWait(attempt);
+    branch.state = Branch.State.ENDING;
+    lockTable.cancelWait(branch);
     return true;
   }
 
-  void removeAttempt(Attempt attempt) {
-    Invariants.check(attempt.state == Attempt.State.ENDING, "only a commit or abort ends attempts");
-    attempt.state = Attempt.State.ENDED;
-    attempts.remove(attempt);
-    memory.releaseAll(attempt);
-    inspector.onAttemptEnded(attempt);
-    lockTable.releaseAll(attempt);
-    if (attempt.isPrepared) {
+  void removeBranch(Branch branch) {
+    Invariants.check(branch.state == Branch.State.ENDING, "only a commit or abort ends attempts");
+    branch.state = Branch.State.ENDED;
+    branches.remove(branch);
+    memory.releaseAll(branch);
+    inspector.onBranchEnded(branch);
+    lockTable.releaseAll(branch);
+    if (branch.isPrepared) {
       preparedGauge.add(-1);
     }
   }

@@ -5,12 +5,12 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The {@link Preloading} of a participant's requests: attempts to commit, and values to read. */
-final class RequestPreloader<A extends Attempt> {
-  private final AttemptTable<A> attempts;
+final class RequestPreloader<A extends Branch> {
+  private final BranchTable<A> branches;
   private final Participant<A> participant;
 
-  RequestPreloader(AttemptTable<A> attempts, Participant<A> participant) {
-    this.attempts = attempts;
+  RequestPreloader(BranchTable<A> branches, Participant<A> participant) {
+    this.branches = branches;
     this.participant = participant;
   }
 
@@ -20,12 +20,12 @@ final class RequestPreloader<A extends Attempt> {
     for (ParticipantRequest request : requests) {
       if (request instanceof ParticipantRequest.Commit commit) {
         long lockToken = participant.guessLockToken(commit.voteToken());
-        A attempt =
+        A branch =
             lockToken == LockToken.NONE
-                ? attempts.find(commit.attempt())
-                : attempts.guess(lockToken);
-        if (attempt != null) {
-          committing.add(attempt);
+                ? branches.find(commit.attempt())
+                : branches.guess(lockToken);
+        if (branch != null) {
+          committing.add(branch);
         }
       } else if (request instanceof ParticipantRequest.Execute execute
           && !execute.commands().isEmpty()) {
@@ -33,11 +33,11 @@ final class RequestPreloader<A extends Attempt> {
       }
     }
     int checksum = 0;
-    for (A attempt : committing) {
-      checksum += attempt.getId().coordinatorShard() + attempt.preloadLastHold();
+    for (A branch : committing) {
+      checksum += branch.getId().coordinatorShard() + branch.preloadLastHold();
     }
-    for (A attempt : committing) {
-      checksum += participant.preload(attempt);
+    for (A branch : committing) {
+      checksum += participant.preload(branch);
     }
     participant.preloadValues(commands);
     return checksum;

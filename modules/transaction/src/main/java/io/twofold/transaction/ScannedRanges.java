@@ -25,20 +25,20 @@ public final class ScannedRanges {
   public static final int MAX_RANGE_COUNT = 256;
 
   /** The keys from {@code fromKey} up to but excluding {@code toKey}. */
-  private record Range(Attempt scanner, byte[] fromKey, byte[] toKey, ByteKey lockKey) {
+  private record Range(Branch scanner, byte[] fromKey, byte[] toKey, ByteKey lockKey) {
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
     }
   }
 
   private final LockTable lockTable;
-  private final Collection<? extends Attempt> attempts;
+  private final Collection<? extends Branch> branches;
   private final List<Range> ranges = new ArrayList<>();
 
-  /** {@code attempts} is a view of all attempts on the shard. */
-  public ScannedRanges(LockTable lockTable, Collection<? extends Attempt> attempts) {
+  /** {@code branches} is a view of all attempts on the shard. */
+  public ScannedRanges(LockTable lockTable, Collection<? extends Branch> branches) {
     this.lockTable = lockTable;
-    this.attempts = attempts;
+    this.branches = branches;
   }
 
   /**
@@ -47,7 +47,7 @@ public final class ScannedRanges {
    * @param lockKey holds a prefix that no other kind of lock key has
    * @return the key that {@code scanner} must lock, or null if there are too many ranges
    */
-  public @Nullable ByteKey add(Attempt scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey) {
+  public @Nullable ByteKey add(Branch scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey) {
     removeEnded();
     if (ranges.size() >= MAX_RANGE_COUNT) {
       return null;
@@ -59,10 +59,10 @@ public final class ScannedRanges {
       // The scanner has read this range before.
       return range.lockKey;
     }
-    for (Attempt attempt : attempts) {
-      if (!attempt.equals(scanner)
-          && (attempt.isWritingIn(fromKey, toKey) || isQueuedFor(attempt, range))) {
-        requireNonNull(lockTable.acquire(attempt, range.lockKey, LockMode.INTENTION, () -> {}));
+    for (Branch branch : branches) {
+      if (!branch.equals(scanner)
+          && (branch.isWritingIn(fromKey, toKey) || isQueuedFor(branch, range))) {
+        requireNonNull(lockTable.acquire(branch, range.lockKey, LockMode.INTENTION, () -> {}));
       }
     }
     ranges.add(range);
@@ -72,7 +72,7 @@ public final class ScannedRanges {
   /**
    * Restores a range of an inherited attempt. {@code bounds} reads what follows the key's prefix.
    */
-  public void restore(Attempt scanner, ByteKey lockKey, ByteReader bounds) {
+  public void restore(Branch scanner, ByteKey lockKey, ByteReader bounds) {
     ranges.add(new Range(scanner, bounds.readBytes(), bounds.readBytes(), lockKey));
   }
 
@@ -81,7 +81,7 @@ public final class ScannedRanges {
    *
    * @return whether all were granted; otherwise as {@link LockTable#acquire}
    */
-  public boolean lockForWrite(Attempt writer, byte[] key, Runnable onGranted) {
+  public boolean lockForWrite(Branch writer, byte[] key, Runnable onGranted) {
     if (ranges.isEmpty()) {
       return true;
     }
@@ -106,7 +106,7 @@ public final class ScannedRanges {
    * Returns whether a writer that waits for an earlier range goes before {@code added}, so that
    * later scans cannot starve it. One that must wait for the same scanner would deadlock with it.
    */
-  private boolean isQueuedFor(Attempt writer, Range added) {
+  private boolean isQueuedFor(Branch writer, Range added) {
     byte[] key = writer.awaitedKey;
     return key != null
         && added.contains(key)

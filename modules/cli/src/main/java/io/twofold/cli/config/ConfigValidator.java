@@ -49,7 +49,7 @@ final class ConfigValidator {
     require(
         mongodbCount == 0
             || config.settings().get(DocumentSettings.PLACEMENT)
-                == DocumentSettings.Placement.STORE,
+                == DocumentSettings.ParticipantHost.STORE,
         "document_participant_placement must be store while the documents are in MongoDB");
   }
 

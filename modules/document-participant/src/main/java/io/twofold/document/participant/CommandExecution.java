@@ -4,7 +4,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
-import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentKeys;
@@ -47,7 +47,7 @@ final class CommandExecution {
   private static final long MAX_INTENT_WAIT_MS = 500;
 
   private final DocumentParticipant participant;
-  private final DocumentAttempt attempt;
+  private final DocumentBranch branch;
   private final List<Command> commands;
   private final DocumentCommand[] decodedCommands;
   private final Set<ByteKey> exclusiveKeys;
@@ -63,11 +63,11 @@ final class CommandExecution {
 
   CommandExecution(
       DocumentParticipant participant,
-      DocumentAttempt attempt,
+      DocumentBranch branch,
       List<Command> commands,
       Consumer<Participant.Execution> onExecuted) {
     this.participant = participant;
-    this.attempt = attempt;
+    this.branch = branch;
     this.commands = commands;
     this.onExecuted = onExecuted;
     this.results = new ArrayList<>(commands.size());
@@ -103,7 +103,7 @@ final class CommandExecution {
       return;
     }
     isRunning = true;
-    while (isResumed && attempt.isActive()) {
+    while (isResumed && branch.isActive()) {
       isResumed = false;
       if (results.size() == commands.size()) {
         validateAndFinish();
@@ -126,21 +126,20 @@ final class CommandExecution {
       return;
     }
     if (command instanceof DocumentCommand.Scan scan) {
-      new ScanExecution(participant, attempt, scan, page -> completeGet(key, page, page.length))
+      new ScanExecution(participant, branch, scan, page -> completeGet(key, page, page.length))
           .start();
       return;
     }
     boolean isExclusive = command.isExclusive() || exclusiveKeys.contains(key);
-    if (isExclusive
-        && !participant.scannedRanges().lockForWrite(attempt, key.bytes(), resumeTask)) {
+    if (isExclusive && !participant.scannedRanges().lockForWrite(branch, key.bytes(), resumeTask)) {
       return;
     }
     LockMode mode = isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED;
-    Hold hold = participant.lockTable().acquire(attempt, key, mode, resumeTask);
+    Hold hold = participant.lockTable().acquire(branch, key, mode, resumeTask);
     if (hold == null) {
       return;
     }
-    if (hold.getAttachment() instanceof Access access) {
+    if (hold.getStoreState() instanceof Access access) {
       runOnDraft(command, access);
       return;
     }
@@ -151,7 +150,7 @@ final class CommandExecution {
 
   /** Returns whether the outline shows all that is still needed of a read: its result's size. */
   private boolean isOnlyMeasured(DocumentCommand command) {
-    return attempt.hasDiscardedResults()
+    return branch.hasDiscardedResults()
         && command instanceof DocumentCommand.Get get
         && get.path().isEmpty()
         && get.slice() == null;
@@ -159,8 +158,8 @@ final class CommandExecution {
 
   private void onFirstRead(DocumentCommand command, Hold hold, Document document) {
     if (document.hasAttachment()) {
-      DocumentAttempt owner = participant.adoptIntent(command.key(), document);
-      if (owner != attempt) {
+      DocumentBranch owner = participant.adoptIntent(command.key(), document);
+      if (owner != branch) {
         // The owner may need this lock to repeat its prepare.
         participant.lockTable().release(hold);
         awaitEnd(owner, command.key());
@@ -168,8 +167,8 @@ final class CommandExecution {
       }
     }
     Access access = new Access(command.key(), document);
-    hold.setAttachment(access);
-    attempt.accesses.add(access);
+    hold.setStoreState(access);
+    branch.accesses.add(access);
     if (isOnlyMeasured(command)) {
       completeGet(command.key(), NO_RESULT, document.outline().size());
     } else if (command instanceof DocumentCommand.Read read) {
@@ -180,9 +179,9 @@ final class CommandExecution {
   }
 
   /** Reads the document again after its intent's owner has ended, whatever the outcome. */
-  private void awaitEnd(DocumentAttempt owner, ByteKey key) {
+  private void awaitEnd(DocumentBranch owner, ByteKey key) {
     EventLoop loop = participant.loop();
-    long timeoutMs = Math.min(MAX_INTENT_WAIT_MS, attempt.getWaitDeadlineMs() - loop.nowMs());
+    long timeoutMs = Math.min(MAX_INTENT_WAIT_MS, branch.getWaitDeadlineMs() - loop.nowMs());
     owner.awaitEnd(
         loop,
         timeoutMs,
@@ -214,7 +213,7 @@ final class CommandExecution {
       reject(ErrorCode.NOT_FOUND, access.key, "does not exist");
     } else if (write.precondition() == Precondition.ABSENT && exists) {
       reject(ErrorCode.ALREADY_EXISTS, access.key, "already exists");
-    } else if (attempt.writtenBytes + commandBytes > Limits.MAX_REQUEST_BYTES) {
+    } else if (branch.writtenBytes + commandBytes > Limits.MAX_REQUEST_BYTES) {
       reject(
           ErrorCode.TOO_LARGE,
           access.key,
@@ -233,7 +232,7 @@ final class CommandExecution {
       return;
     }
     if (isApplied) {
-      attempt.writtenBytes += commandBytes;
+      branch.writtenBytes += commandBytes;
       completeCommand(NO_RESULT);
     } else {
       loadBody(access);
@@ -241,16 +240,16 @@ final class CommandExecution {
   }
 
   private void loadBody(Access access) {
-    if (attempt.loadedBytes > MAX_LOADED_BYTES) {
-      attempt.unloadBodies();
+    if (branch.loadedBytes > MAX_LOADED_BYTES) {
+      branch.unloadBodies();
     }
     rereadDocument(
         access,
         document -> {
-          if (!attempt.reserveData(document.outline().size())) {
+          if (!branch.reserveData(document.outline().size())) {
             return;
           }
-          attempt.loadedBytes += document.outline().size();
+          branch.loadedBytes += document.outline().size();
           List<String> paths =
               participant.worker().isInline(document.outline().size())
                   ? List.of()
@@ -277,7 +276,7 @@ final class CommandExecution {
           if (document.version() == access.version) {
             callback.accept(document);
           } else {
-            attempt.refuse(participant.createConflictError(access.key));
+            branch.refuse(participant.createConflictError(access.key));
           }
         });
   }
@@ -302,7 +301,7 @@ final class CommandExecution {
             byteCount,
             task,
             result -> {
-              if (attempt.isActive()) {
+              if (branch.isActive()) {
                 callback.accept(result);
               }
             });
@@ -342,8 +341,8 @@ final class CommandExecution {
   }
 
   private void completeGet(ByteKey key, byte[] result, long byteCount) {
-    boolean isKept = !countsResults || attempt.addResult(byteCount);
-    if (attempt.getResultBytes() > Limits.MAX_RESULT_BYTES) {
+    boolean isKept = !countsResults || branch.addResult(byteCount);
+    if (branch.getResultBytes() > Limits.MAX_RESULT_BYTES) {
       reject(
           ErrorCode.TOO_LARGE, key, "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes");
     } else {
@@ -364,7 +363,7 @@ final class CommandExecution {
             projection,
             DocumentStore.Consistency.POSSIBLY_STALE,
             document -> {
-              if (attempt.isActive()) {
+              if (branch.isActive()) {
                 budget.addExaminedBytes(projection == null ? 0 : document.outline().size());
                 callback.accept(document);
               }
@@ -379,14 +378,14 @@ final class CommandExecution {
   }
 
   private void refuse(ErrorCode code, ByteKey key, String predicate) {
-    attempt.refuse(new TransactionError(code, participant.describeKey(key) + " " + predicate));
+    branch.refuse(new TransactionError(code, participant.describeKey(key) + " " + predicate));
   }
 
   private void validateAndFinish() {
     if (participant.store() instanceof PatchValidator validator) {
       new PatchValidation(participant, validator, commands, decodedCommands)
           .run(
-              attempt,
+              branch,
               rejection ->
                   finish(
                       new Participant.Execution(
@@ -397,8 +396,8 @@ final class CommandExecution {
   }
 
   private void finish(Participant.Execution execution) {
-    if (attempt.loadedBytes > MAX_RETAINED_BYTES) {
-      attempt.unloadBodies();
+    if (branch.loadedBytes > MAX_RETAINED_BYTES) {
+      branch.unloadBodies();
     }
     onExecuted.accept(execution);
   }

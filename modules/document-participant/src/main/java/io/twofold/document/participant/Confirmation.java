@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 /** Proves against the store that an attempt's reads and scans are still current (R8, R12, R13). */
 final class Confirmation {
   private final DocumentParticipant participant;
-  private final DocumentAttempt attempt;
+  private final DocumentBranch branch;
   private @Nullable ByteKey changedKey;
 
-  Confirmation(DocumentParticipant participant, DocumentAttempt attempt) {
+  Confirmation(DocumentParticipant participant, DocumentBranch branch) {
     this.participant = participant;
-    this.attempt = attempt;
+    this.branch = branch;
   }
 
   /** Runs {@code onConfirmed}, or refuses the attempt. */
@@ -30,23 +30,23 @@ final class Confirmation {
               if (changedKey == null) {
                 onConfirmed.run();
               } else {
-                attempt.refuse(participant.createConflictError(changedKey));
+                branch.refuse(participant.createConflictError(changedKey));
               }
             });
-    Countdown.runAll(attempt.accesses, this::checkVersion, onChecked);
+    Countdown.runAll(branch.accesses, this::checkVersion, onChecked);
     NavigableSet<ByteKey> accessedKeys = new TreeSet<>();
-    if (!attempt.scannedRanges.isEmpty()) {
-      attempt.accesses.forEach(access -> accessedKeys.add(access.key));
+    if (!branch.scannedRanges.isEmpty()) {
+      branch.accesses.forEach(access -> accessedKeys.add(access.key));
     }
     Countdown.runAll(
-        attempt.scannedRanges,
+        branch.scannedRanges,
         (range, onListed) ->
             checkRange(range, accessedKeys.subSet(range.fromKey(), range.toKey()), onListed),
         onChecked);
   }
 
   /** Checks a document, unless an intent of the attempt protects it. */
-  private void checkVersion(DocumentAttempt.Access access, Runnable onChecked) {
+  private void checkVersion(DocumentBranch.Access access, Runnable onChecked) {
     if (access.isPrepared) {
       onChecked.run();
       return;
@@ -69,7 +69,7 @@ final class Confirmation {
    * Checks that no key but {@code accessedKeys} has an intent, or has had a body since the scan.
    */
   private void checkRange(
-      DocumentAttempt.ScannedRange range, Set<ByteKey> accessedKeys, Runnable onChecked) {
+      DocumentBranch.ScannedRange range, Set<ByteKey> accessedKeys, Runnable onChecked) {
     ((RangeLister) participant.store())
         .listRange(
             range.fromKey(),

@@ -3,7 +3,7 @@ package io.twofold.document.participant;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.PathCache;
-import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Document;
@@ -34,14 +34,14 @@ import org.jspecify.annotations.Nullable;
  * <p>It recovers nothing at its start, because an intent is a lock that every reader sees. Whoever
  * finds an inherited intent adopts its attempt, and the coordinator's answer resolves it.
  */
-public final class DocumentParticipant implements Participant<DocumentAttempt> {
+public final class DocumentParticipant implements Participant<DocumentBranch> {
   private final EventLoop loop;
   private final DocumentStore store;
   private final BodyWorker worker;
   private final IntentProtocol intentProtocol;
   private final CollectionDirectory collections;
   private final PathCache paths = new PathCache();
-  private final ParticipantServer<DocumentAttempt> server;
+  private final ParticipantServer<DocumentBranch> server;
   private final ScannedRanges scannedRanges;
   private final Counter inheritedIntentCounter;
   private final Counter conflictCounter;
@@ -62,7 +62,7 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
     this.server = new ParticipantServer<>(loop, shard, hostTerm, context, stamp, this);
-    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getAttempts());
+    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getBranches());
   }
 
   /**
@@ -96,49 +96,49 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   }
 
   @Override
-  public DocumentAttempt createAttempt() {
-    return new DocumentAttempt();
+  public DocumentBranch createBranch() {
+    return new DocumentBranch();
   }
 
   @Override
   public void execute(
-      DocumentAttempt attempt, List<Command> commands, Consumer<Execution> onExecuted) {
-    new CommandExecution(this, attempt, commands, onExecuted).resume();
+      DocumentBranch branch, List<Command> commands, Consumer<Execution> onExecuted) {
+    new CommandExecution(this, branch, commands, onExecuted).resume();
   }
 
   @Override
-  public void confirm(DocumentAttempt attempt, Runnable onConfirmed) {
-    new Confirmation(this, attempt).run(onConfirmed);
+  public void confirm(DocumentBranch branch, Runnable onConfirmed) {
+    new Confirmation(this, branch).run(onConfirmed);
   }
 
   @Override
-  public void prepare(DocumentAttempt attempt, List<byte[]> results, Consumer<Vote> onPrepared) {
-    attempt.beginPreparing();
+  public void prepare(DocumentBranch branch, List<byte[]> results, Consumer<Vote> onPrepared) {
+    branch.beginPreparing();
     Countdown.runAll(
-        attempt.accesses,
+        branch.accesses,
         (access, onSettled) -> {
           if (access.draft.getEdits().isEmpty()) {
             onSettled.run();
           } else {
-            intentProtocol.writeIntent(attempt, access, onSettled);
+            intentProtocol.writeIntent(branch, access, onSettled);
           }
         },
         () -> {
-          castVote(attempt, onPrepared);
-          attempt.finishPreparing();
+          castVote(branch, onPrepared);
+          branch.finishPreparing();
         });
   }
 
-  private void castVote(DocumentAttempt attempt, Consumer<Vote> onPrepared) {
+  private void castVote(DocumentBranch branch, Consumer<Vote> onPrepared) {
     ByteWriter voteToken = new ByteWriter(48);
-    boolean needsConfirmation = !attempt.scannedRanges.isEmpty();
-    for (Access access : attempt.accesses) {
+    boolean needsConfirmation = !branch.scannedRanges.isEmpty();
+    for (Access access : branch.accesses) {
       if (access.isPrepared) {
         new IntentToken(access.key, access.intentVersion).encode(voteToken);
       } else if (access.draft.getEdits().isEmpty()) {
         needsConfirmation = true;
       } else {
-        attempt.refuse(createConflictError(access.key));
+        branch.refuse(createConflictError(access.key));
         return;
       }
     }
@@ -146,9 +146,9 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   }
 
   @Override
-  public void commit(DocumentAttempt attempt, byte[] voteToken, Runnable onDurable) {
+  public void commit(DocumentBranch branch, byte[] voteToken, Runnable onDurable) {
     List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken);
-    attempt.runAfterPreparing(() -> applyIntents(attempt, tokens, onDurable));
+    branch.runAfterPreparing(() -> applyIntents(branch, tokens, onDurable));
   }
 
   @Override
@@ -161,26 +161,26 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
   }
 
   @Override
-  public int preload(DocumentAttempt attempt) {
-    ObservedIntent intent = attempt.intents.getFirst();
+  public int preload(DocumentBranch branch) {
+    ObservedIntent intent = branch.intents.getFirst();
     return intent == null
         ? 0
         : store.preloadForUpdate(intent.key()) + (int) Edit.estimateSize(intent.patch());
   }
 
   /** Applies the intents that {@code tokens} name, then removes the attempt's others (R6). */
-  private void applyIntents(DocumentAttempt attempt, List<IntentToken> tokens, Runnable onDurable) {
-    Commit commit = new Commit(attempt, tokens.size() + 1, onDurable);
+  private void applyIntents(DocumentBranch branch, List<IntentToken> tokens, Runnable onDurable) {
+    Commit commit = new Commit(branch, tokens.size() + 1, onDurable);
     boolean areAllKnown = true;
     for (IntentToken token : tokens) {
-      ObservedIntent known = attempt.intents.remove(token.key());
+      ObservedIntent known = branch.intents.remove(token.key());
       areAllKnown &= known != null && known.version() == token.version();
       intentProtocol.commitIntent(token, known, commit);
     }
     if (areAllKnown && store.areUpdatesVisible()) {
       commit.endAttempt();
-    } else if (attempt.hasWaiters()) {
-      releaseLocksIfVisible(attempt, tokens);
+    } else if (branch.hasWaiters()) {
+      releaseLocksIfVisible(branch, tokens);
     }
     commit.run();
   }
@@ -192,11 +192,11 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
    */
   private final class Commit implements Runnable {
     private final Runnable onDurable;
-    private @Nullable DocumentAttempt attempt;
+    private @Nullable DocumentBranch branch;
     private int remainingCount;
 
-    Commit(DocumentAttempt attempt, int remainingCount, Runnable onDurable) {
-      this.attempt = attempt;
+    Commit(DocumentBranch branch, int remainingCount, Runnable onDurable) {
+      this.branch = branch;
       this.remainingCount = remainingCount;
       this.onDurable = onDurable;
     }
@@ -210,15 +210,15 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
     }
 
     void endAttempt() {
-      DocumentAttempt ending = attempt;
-      attempt = null;
+      DocumentBranch ending = branch;
+      branch = null;
       if (ending != null) {
         removeIntentsAndEnd(ending);
       }
     }
   }
 
-  private void releaseLocksIfVisible(DocumentAttempt attempt, List<IntentToken> tokens) {
+  private void releaseLocksIfVisible(DocumentBranch branch, List<IntentToken> tokens) {
     Countdown.runAll(
         tokens,
         (token, onVisible) ->
@@ -231,29 +231,29 @@ public final class DocumentParticipant implements Participant<DocumentAttempt> {
                     onVisible.run();
                   }
                 }),
-        () -> lockTable().releaseAll(attempt));
+        () -> lockTable().releaseAll(branch));
   }
 
   @Override
-  public void abort(DocumentAttempt attempt) {
-    attempt.runAfterPreparing(() -> removeIntentsAndEnd(attempt));
+  public void abort(DocumentBranch branch) {
+    branch.runAfterPreparing(() -> removeIntentsAndEnd(branch));
   }
 
-  private void removeIntentsAndEnd(DocumentAttempt attempt) {
+  private void removeIntentsAndEnd(DocumentBranch branch) {
     Countdown.runAll(
-        attempt.intents.toList(),
+        branch.intents.toList(),
         (intent, onSettled) ->
             intentProtocol.abortIntent(intent.key(), intent.version(), onSettled),
-        attempt::endAndNotify);
+        branch::endAndNotify);
   }
 
   /**
    * Returns the attempt that owns a document's intent, which from now on only its coordinator can
    * end (R2). An attempt that is already ending is left alone, and its intent is found again later.
    */
-  DocumentAttempt adoptIntent(ByteKey key, Document document) {
+  DocumentBranch adoptIntent(ByteKey key, Document document) {
     Intent intent = Intent.decode(document.attachment());
-    DocumentAttempt owner = server.findAttempt(intent.attempt());
+    DocumentBranch owner = server.findBranch(intent.attempt());
     if (owner == null || !owner.isPrepared()) {
       owner = server.adoptPrepared(intent.attempt(), null);
     }

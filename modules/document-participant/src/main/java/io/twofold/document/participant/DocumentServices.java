@@ -3,7 +3,7 @@ package io.twofold.document.participant;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.external.ExternalDocumentStore.WriteMode;
-import io.twofold.document.participant.DocumentSettings.Placement;
+import io.twofold.document.participant.DocumentSettings.ParticipantHost;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreServer;
@@ -27,7 +27,7 @@ import java.util.concurrent.Executor;
 public final class DocumentServices {
   private final ClusterContext context;
   private final Executor executor;
-  private final Placement placement;
+  private final ParticipantHost placement;
   private final WritePacer pacer;
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
@@ -38,7 +38,10 @@ public final class DocumentServices {
     this.placement = context.settings().get(DocumentSettings.PLACEMENT);
   }
 
-  /** Returns the coordinator shard that hosts a participant under {@link Placement#COORDINATOR}. */
+  /**
+   * Returns the coordinator shard that hosts a participant under {@link
+   * ParticipantHost#COORDINATOR}.
+   */
   public static ShardId getHostShard(ShardId documentShard, ShardCounts shardCounts) {
     return new ShardId(Role.COORDINATOR, documentShard.index() % shardCounts.coordinator());
   }
@@ -93,7 +96,7 @@ public final class DocumentServices {
   /** Returns the service that runs beside a coordinator: the participants that it hosts, if any. */
   public LeaderService forCoordinatorShard() {
     return host -> {
-      if (placement != Placement.COORDINATOR) {
+      if (placement != ParticipantHost.COORDINATOR) {
         return;
       }
       ShardCounts shardCounts = context.shardCounts();

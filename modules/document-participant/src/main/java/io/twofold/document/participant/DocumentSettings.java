@@ -7,7 +7,7 @@ import java.util.List;
 /** The settings of the document participant. */
 public final class DocumentSettings {
   /** Where the participant of a document shard runs. */
-  public enum Placement {
+  public enum ParticipantHost {
     /** On the document shard's leader. */
     STORE,
     /** On the leader of {@link DocumentServices#getHostShard}, away from the store. */
@@ -19,10 +19,10 @@ public final class DocumentSettings {
    * because each access costs a round trip. Choose it if document nodes are short of CPU. See
    * journal/documents.md.
    */
-  public static final Setting<Placement> PLACEMENT =
+  public static final Setting<ParticipantHost> PLACEMENT =
       Setting.ofEnum(
           "document_participant_placement",
-          Placement.STORE,
+          ParticipantHost.STORE,
           "Where document locks and intents are managed: store or coordinator.");
 
   public static final Setting<Long> INLINE_SIZE =

@@ -3,7 +3,7 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 
 import io.twofold.document.json.Edit;
-import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.MessageEncoder;
@@ -32,19 +32,19 @@ final class IntentProtocol {
   }
 
   /** Stores a draft's edits as an intent, and sets {@link Access#isPrepared} if that succeeds. */
-  void writeIntent(DocumentAttempt attempt, Access access, Runnable onSettled) {
-    ObservedIntent earlier = attempt.intents.get(access.key);
+  void writeIntent(DocumentBranch branch, Access access, Runnable onSettled) {
+    ObservedIntent earlier = branch.intents.get(access.key);
     if (earlier != null && earlier.version() == access.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
       long baseVersion = earlier.baseVersion();
-      Intent intent = new Intent(attempt.getId(), baseVersion, access.draft.getEdits());
-      verifyIntent(attempt, access, intent, onSettled);
+      Intent intent = new Intent(branch.getId(), baseVersion, access.draft.getEdits());
+      verifyIntent(branch, access, intent, onSettled);
       return;
     }
     Intent intent =
-        new Intent(attempt.getId(), access.version, List.copyOf(access.draft.getEdits()));
-    IntentWrite write = new IntentWrite(attempt, access, intent, onSettled);
-    if (worker.isInline(attempt.writtenBytes)) {
+        new Intent(branch.getId(), access.version, List.copyOf(access.draft.getEdits()));
+    IntentWrite write = new IntentWrite(branch, access, intent, onSettled);
+    if (worker.isInline(branch.writtenBytes)) {
       write.start(encoder.encode(intent));
     } else {
       worker.run(Edit.estimateSize(intent.patch()), intent::toBytes, write::start);
@@ -53,13 +53,13 @@ final class IntentProtocol {
 
   /** The CAS that stores an intent. */
   private final class IntentWrite extends PreloadableCallback {
-    private final DocumentAttempt attempt;
+    private final DocumentBranch branch;
     private final Access access;
     private final Intent intent;
     private final Runnable onSettled;
 
-    IntentWrite(DocumentAttempt attempt, Access access, Intent intent, Runnable onSettled) {
-      this.attempt = attempt;
+    IntentWrite(DocumentBranch branch, Access access, Intent intent, Runnable onSettled) {
+      this.branch = branch;
       this.access = access;
       this.intent = intent;
       this.onSettled = onSettled;
@@ -71,8 +71,8 @@ final class IntentProtocol {
 
     @Override
     protected int preload() {
-      return attempt.getId().coordinatorShard()
-          + attempt.accesses.size()
+      return branch.getId().coordinatorShard()
+          + branch.accesses.size()
           + access.key.bytes().length
           + Preloading.readHeader(onSettled);
     }
@@ -80,9 +80,9 @@ final class IntentProtocol {
     @Override
     public void accept(long version) {
       if (version == DocumentStore.CONFLICT) {
-        verifyIntent(attempt, access, intent, onSettled);
+        verifyIntent(branch, access, intent, onSettled);
       } else {
-        recordIntent(attempt, access, new ObservedIntent(access.key, version, intent));
+        recordIntent(branch, access, new ObservedIntent(access.key, version, intent));
         onSettled.run();
       }
     }
@@ -90,7 +90,7 @@ final class IntentProtocol {
 
   /** Finds out whether a retransmission or another participant has stored the same intent. */
   private void verifyIntent(
-      DocumentAttempt attempt, Access access, Intent intent, Runnable onSettled) {
+      DocumentBranch branch, Access access, Intent intent, Runnable onSettled) {
     store.get(
         access.key,
         null,
@@ -98,14 +98,14 @@ final class IntentProtocol {
         document -> {
           if (Arrays.equals(document.attachment(), intent.toBytes())) {
             recordIntent(
-                attempt, access, new ObservedIntent(access.key, document.version(), intent));
+                branch, access, new ObservedIntent(access.key, document.version(), intent));
           }
           onSettled.run();
         });
   }
 
-  private static void recordIntent(DocumentAttempt attempt, Access access, ObservedIntent intent) {
-    attempt.intents.put(intent);
+  private static void recordIntent(DocumentBranch branch, Access access, ObservedIntent intent) {
+    branch.intents.put(intent);
     access.intentVersion = intent.version();
     access.isPrepared = true;
   }

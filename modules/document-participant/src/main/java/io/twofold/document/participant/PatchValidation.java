@@ -1,6 +1,6 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.participant.DocumentAttempt.Access;
+import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
@@ -34,12 +34,12 @@ final class PatchValidation {
   }
 
   /** Passes the first rejection, or null, to {@code callback} unless the attempt ends before. */
-  void run(DocumentAttempt attempt, Consumer<@Nullable TransactionError> callback) {
+  void run(DocumentBranch branch, Consumer<@Nullable TransactionError> callback) {
     Countdown.runAll(
-        attempt.accesses,
+        branch.accesses,
         this::validateDraft,
         () -> {
-          if (attempt.isActive()) {
+          if (branch.isActive()) {
             callback.accept(firstRejection);
           }
         });

@@ -32,7 +32,7 @@ final class ScanExecution {
   private static final int BYTES_PER_LOCK = 256;
 
   private final DocumentParticipant participant;
-  private final DocumentAttempt attempt;
+  private final DocumentBranch branch;
   private final DocumentCommand.Scan scan;
   private final Consumer<byte[]> onPage;
   private final ExecutionBudget budget = new ExecutionBudget();
@@ -46,11 +46,11 @@ final class ScanExecution {
 
   ScanExecution(
       DocumentParticipant participant,
-      DocumentAttempt attempt,
+      DocumentBranch branch,
       DocumentCommand.Scan scan,
       Consumer<byte[]> onPage) {
     this.participant = participant;
-    this.attempt = attempt;
+    this.branch = branch;
     this.scan = scan;
     this.onPage = onPage;
     this.endKey = scan.toKey();
@@ -67,16 +67,16 @@ final class ScanExecution {
           ByteWriter prefix =
               new ByteWriter().writeRaw(DocumentKeys.getCollectionEnd(scan.key()).bytes());
           lockRange(
-              participant.scannedRanges().add(attempt, prefix, scan.key().bytes(), endKey.bytes()));
+              participant.scannedRanges().add(branch, prefix, scan.key().bytes(), endKey.bytes()));
         });
   }
 
   private void lockRange(@Nullable ByteKey lockKey) {
-    if (attempt.isActive()
+    if (branch.isActive()
         && (lockKey == null
             || participant
                     .lockTable()
-                    .acquire(attempt, lockKey, LockMode.SHARED, () -> lockRange(lockKey))
+                    .acquire(branch, lockKey, LockMode.SHARED, () -> lockRange(lockKey))
                 != null)) {
       listKeys(this::readDocuments);
     }
@@ -91,7 +91,7 @@ final class ScanExecution {
             scan.maxCount() + 1,
             RangeLister.NO_VERSION,
             listing -> {
-              if (attempt.isActive()) {
+              if (branch.isActive()) {
                 listedVersion = listing.version();
                 endKey =
                     listing.keys().size() > scan.maxCount() ? listing.keys().getLast() : endKey;
@@ -101,10 +101,10 @@ final class ScanExecution {
   }
 
   private void readDocuments(List<ByteKey> storedKeys) {
-    Stream.concat(storedKeys.stream(), attempt.accesses.stream().map(access -> access.key))
+    Stream.concat(storedKeys.stream(), branch.accesses.stream().map(access -> access.key))
         .filter(key -> key.compareTo(scan.key()) >= 0 && key.compareTo(endKey) < 0)
         .forEach(unreadKeys::add);
-    if (attempt.reserveData(
+    if (branch.reserveData(
         unreadKeys.stream().mapToLong(key -> key.bytes().length + BYTES_PER_LOCK).sum())) {
       resume();
     }
@@ -117,11 +117,10 @@ final class ScanExecution {
       return;
     }
     isRunning = true;
-    while (isResumed && attempt.isActive()) {
+    while (isResumed && branch.isActive()) {
       isResumed = false;
       if (unreadKeys.isEmpty()) {
-        attempt.addScannedRange(
-            new DocumentAttempt.ScannedRange(scan.key(), endKey, listedVersion));
+        branch.addScannedRange(new DocumentBranch.ScannedRange(scan.key(), endKey, listedVersion));
         onPage.accept(
             new ScanPage(entries, endKey.equals(scan.toKey()) ? null : endKey.bytes()).toBytes());
       } else if (!budget.deferIfExhausted(participant.loop(), this::resume)) {
@@ -135,18 +134,15 @@ final class ScanExecution {
     Command get = new Command(0, new DocumentCommand.Get(key, scan.path(), false, null).toBytes());
     CommandExecution execution =
         new CommandExecution(
-            participant,
-            attempt,
-            List.of(get),
-            read -> addDocument(key, read.results().getFirst()));
+            participant, branch, List.of(get), read -> addDocument(key, read.results().getFirst()));
     execution.countsResults = false;
     execution.resume();
   }
 
   private void addDocument(ByteKey key, byte[] value) {
     Hold hold =
-        requireNonNull(participant.lockTable().acquire(attempt, key, LockMode.SHARED, () -> {}));
-    Draft draft = ((DocumentAttempt.Access) requireNonNull(hold.getAttachment())).draft;
+        requireNonNull(participant.lockTable().acquire(branch, key, LockMode.SHARED, () -> {}));
+    Draft draft = ((DocumentBranch.Access) requireNonNull(hold.getStoreState())).draft;
     budget.addExaminedBytes(8L * BYTES_PER_LOCK + draft.getSize());
     if (draft.exists()) {
       pageBytes += key.bytes().length + value.length;

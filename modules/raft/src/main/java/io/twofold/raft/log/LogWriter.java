@@ -193,7 +193,7 @@ final class LogWriter {
     new FrameHeader(logId, runId, nextFrameNumber, bodyLength, bodyCrc).writeTo(frame.array());
   }
 
-  private void encodeWrite(PendingWrite write) {
+  private void encodeWrite(LogWrite write) {
     if (write.group == null || !write.group.isRemoved()) {
       int start = frame.size();
       write.logRecord.encode(frame);
@@ -237,7 +237,7 @@ final class LogWriter {
       if (source != null) {
         source.reportSynced(batch.writes());
       }
-      for (PendingWrite write : batch.writes()) {
+      for (LogWrite write : batch.writes()) {
         if (write.size > 0) {
           space.onSynced(write);
         }

@@ -10,7 +10,7 @@ import java.util.List;
 final class LoopBatcher {
   private final EventLoop loop;
   private final LogWriter writer;
-  private List<PendingWrite> writes = new ArrayList<>();
+  private List<LogWrite> writes = new ArrayList<>();
   private long estimatedSize;
 
   LoopBatcher(EventLoop loop, LogWriter writer) {
@@ -22,7 +22,7 @@ final class LoopBatcher {
     return loop;
   }
 
-  void add(PendingWrite write) {
+  void add(LogWrite write) {
     if (writes.isEmpty()) {
       loop.runAtIterationEnd(this::submitBatch);
     }
@@ -37,10 +37,10 @@ final class LoopBatcher {
   }
 
   /** Tells each group of its durable writes. Called on the writer's thread. */
-  void reportSynced(List<PendingWrite> synced) {
+  void reportSynced(List<LogWrite> synced) {
     loop.execute(
         () -> {
-          for (PendingWrite write : synced) {
+          for (LogWrite write : synced) {
             requireNonNull(write.group).onSynced(write);
           }
         });

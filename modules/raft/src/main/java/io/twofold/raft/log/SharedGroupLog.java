@@ -231,7 +231,7 @@ final class SharedGroupLog implements GroupLog {
         retainedPosition);
   }
 
-  void onSynced(PendingWrite write) {
+  void onSynced(LogWrite write) {
     if (removed) {
       return;
     }
@@ -258,7 +258,7 @@ final class SharedGroupLog implements GroupLog {
   }
 
   private void write(LogRecord logRecord) {
-    batcher.add(new PendingWrite(logRecord, this, ++writeCount));
+    batcher.add(new LogWrite(logRecord, this, ++writeCount));
   }
 
   /** Evicts synced entries that are not needed or that exceed this group's share of the cache. */

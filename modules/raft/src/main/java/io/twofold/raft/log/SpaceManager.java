@@ -88,7 +88,7 @@ final class SpaceManager {
     pollsSinceExtension.set(0);
   }
 
-  void onSynced(PendingWrite write) {
+  void onSynced(LogWrite write) {
     if (write.logRecord instanceof LogRecord.State state) {
       retainedPositions.merge(state.groupId(), state.retainedPosition(), Math::max);
     } else if (write.logRecord instanceof LogRecord.Remove remove) {

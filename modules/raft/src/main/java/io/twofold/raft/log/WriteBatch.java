@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the batcher to notify after the sync, if any
  */
-record WriteBatch(List<PendingWrite> writes, long estimatedSize, @Nullable LoopBatcher source) {
+record WriteBatch(List<LogWrite> writes, long estimatedSize, @Nullable LoopBatcher source) {
   /** Returns a batch for which nobody waits. */
   static WriteBatch of(LogRecord logRecord) {
     return new WriteBatch(
-        List.of(new PendingWrite(logRecord, null, 0)), logRecord.estimateSize(), null);
+        List.of(new LogWrite(logRecord, null, 0)), logRecord.estimateSize(), null);
   }
 }

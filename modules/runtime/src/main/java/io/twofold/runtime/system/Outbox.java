@@ -10,7 +10,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The messages of one loop's current iteration, as a {@link Dispatcher} batch for each node. */
+/** The messages of one loop's current iteration, as a {@link AddressTable} batch for each node. */
 final class Outbox {
   /** The largest message: a log entry of 64 MiB with room for what surrounds it. */
   static final int MAX_MESSAGE_BYTES = 72 << 20;
@@ -30,15 +30,15 @@ final class Outbox {
   }
 
   private final int localNodeId;
-  private final Dispatcher dispatcher;
+  private final AddressTable addresses;
   private final PeerTransport transport;
   private final Counter dropCounter;
   private final Int2ObjectOpenHashMap<Batch> batchesByNodeId = new Int2ObjectOpenHashMap<>();
   private final List<Batch> filledBatches = new ArrayList<>();
 
-  Outbox(int localNodeId, Dispatcher dispatcher, PeerTransport transport, Counter dropCounter) {
+  Outbox(int localNodeId, AddressTable addresses, PeerTransport transport, Counter dropCounter) {
     this.localNodeId = localNodeId;
-    this.dispatcher = dispatcher;
+    this.addresses = addresses;
     this.transport = transport;
     this.dropCounter = dropCounter;
   }
@@ -76,7 +76,7 @@ final class Outbox {
 
   private void sendLarge(int nodeId, Fragments message) {
     if (nodeId == localNodeId) {
-      dispatcher.dispatchLarge(localNodeId, message);
+      addresses.dispatchLarge(localNodeId, message);
     } else if (!transport.enqueue(nodeId, message)) {
       dropCounter.increment();
     }
@@ -86,7 +86,7 @@ final class Outbox {
     for (Batch batch : filledBatches) {
       ByteWriter buffer = batch.buffer;
       if (batch.nodeId == localNodeId) {
-        dispatcher.dispatch(localNodeId, new ByteReader(buffer.array(), 0, buffer.size()));
+        addresses.dispatch(localNodeId, new ByteReader(buffer.array(), 0, buffer.size()));
       } else if (!transport.enqueue(batch.nodeId, buffer)) {
         dropCounter.increment();
       }

@@ -45,7 +45,7 @@ final class PeerTransport {
       new AdaptiveRecvByteBufAllocator(4 << 10, 64 << 10, 1 << 20);
 
   private final SystemRuntime.Options options;
-  private final Dispatcher dispatcher;
+  private final AddressTable addresses;
   private final Executor resolver;
 
   private final ManualIoEventLoop ioLoop;
@@ -63,9 +63,9 @@ final class PeerTransport {
   private volatile Set<Integer> blockedNodeIds = Set.of();
   private @Nullable LoopThread owner;
 
-  PeerTransport(SystemRuntime.Options options, Dispatcher dispatcher, Executor resolver) {
+  PeerTransport(SystemRuntime.Options options, AddressTable addresses, Executor resolver) {
     this.options = options;
-    this.dispatcher = dispatcher;
+    this.addresses = addresses;
     this.resolver = resolver;
     this.admission = new PeerAdmission(options.clusterId(), options.nodeId());
     this.scheduler = new FlushScheduler(options.getFramesPerSecond(), LoopThread.readClockNs());
@@ -216,7 +216,7 @@ final class PeerTransport {
   }
 
   void onFrameReceived(int senderNodeId, ByteBuf frame) {
-    messageCounter.increment(dispatcher.dispatch(senderNodeId, Frames.readBody(frame, scratch)));
+    messageCounter.increment(addresses.dispatch(senderNodeId, Frames.readBody(frame, scratch)));
   }
 
   void countSentFrame(int size) {

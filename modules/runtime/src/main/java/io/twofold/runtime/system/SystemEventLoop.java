@@ -39,7 +39,7 @@ final class SystemEventLoop implements EventLoop {
   private static final SecureRandom SECURE_RANDOM = new SecureRandom();
 
   private final int nodeId;
-  private final Dispatcher dispatcher;
+  private final AddressTable addresses;
   private final Outbox outbox;
   private final Timer longIterationTimer;
   private final Inbox urgentInbox = new Inbox();
@@ -66,9 +66,9 @@ final class SystemEventLoop implements EventLoop {
    */
   private @Nullable Thread runningThread;
 
-  SystemEventLoop(int nodeId, Dispatcher dispatcher, Outbox outbox, Timer longIterationTimer) {
+  SystemEventLoop(int nodeId, AddressTable addresses, Outbox outbox, Timer longIterationTimer) {
     this.nodeId = nodeId;
-    this.dispatcher = dispatcher;
+    this.addresses = addresses;
     this.outbox = outbox;
     this.longIterationTimer = longIterationTimer;
   }
@@ -120,7 +120,7 @@ final class SystemEventLoop implements EventLoop {
 
   @Override
   public Cancellable register(int address, MessageHandler handler) {
-    return dispatcher.register(address, this, handler);
+    return addresses.register(address, this, handler);
   }
 
   Inbox getInbox(MessageHandler handler) {
@@ -211,7 +211,7 @@ final class SystemEventLoop implements EventLoop {
   }
 
   private void deliver(int senderNodeId, int address, ByteReader payload) {
-    Dispatcher.Route route = dispatcher.findRoute(address);
+    AddressTable.Route route = addresses.findRoute(address);
     if (route != null && route.loop.equals(this)) {
       route.handler.onMessage(senderNodeId, payload);
     }

@@ -110,13 +110,13 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     this.disk = new SystemDisk(options.dataDirectory);
     disk.lock();
     Counter dropCounter = options.meters.counter("twofold.network.drops");
-    Dispatcher dispatcher = new Dispatcher(dropCounter);
-    this.transport = new PeerTransport(options, dispatcher, createWorker("resolver", 2));
+    AddressTable addresses = new AddressTable(dropCounter);
+    this.transport = new PeerTransport(options, addresses, createWorker("resolver", 2));
     Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
     for (int i = 0; i < options.loopCount; i++) {
-      Outbox outbox = new Outbox(options.nodeId, dispatcher, transport, dropCounter);
+      Outbox outbox = new Outbox(options.nodeId, addresses, transport, dropCounter);
       SystemEventLoop loop =
-          new SystemEventLoop(options.nodeId, dispatcher, outbox, longIterationTimer);
+          new SystemEventLoop(options.nodeId, addresses, outbox, longIterationTimer);
       FunctionCounter.builder(
               "twofold.loop.busy.seconds", loop, measured -> measured.getBusyNs() / 1e9)
           .tag("loop", Integer.toString(i))

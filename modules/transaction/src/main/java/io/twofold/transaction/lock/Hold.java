@@ -13,7 +13,7 @@ public final class Hold {
 
   @Nullable Hold previous;
   @Nullable Hold next;
-  private @Nullable Object attachment;
+  private @Nullable Object storeState;
 
   Hold(Lock lock, LockOwner owner, long grantTimeMs) {
     this.lock = lock;
@@ -30,11 +30,11 @@ public final class Hold {
   }
 
   /** Returns the participant's state for this owner and key, such as a pending write. */
-  public @Nullable Object getAttachment() {
-    return attachment;
+  public @Nullable Object getStoreState() {
+    return storeState;
   }
 
-  public void setAttachment(@Nullable Object attachment) {
-    this.attachment = attachment;
+  public void setStoreState(@Nullable Object storeState) {
+    this.storeState = storeState;
   }
 }

@@ -24,7 +24,7 @@ public final class Lock {
   @Nullable WaitQueue queue;
 
   private @Nullable Hold newestHold;
-  private @Nullable Object attachment;
+  private @Nullable Object storeState;
 
   Lock(ByteKey key) {
     this.key = key;
@@ -36,12 +36,12 @@ public final class Lock {
   }
 
   /** Returns the participant's state for this key, which all holders and waiters share. */
-  public @Nullable Object getAttachment() {
-    return attachment;
+  public @Nullable Object getStoreState() {
+    return storeState;
   }
 
-  public void setAttachment(@Nullable Object attachment) {
-    this.attachment = attachment;
+  public void setStoreState(@Nullable Object storeState) {
+    this.storeState = storeState;
   }
 
   public boolean hasWaiters() {

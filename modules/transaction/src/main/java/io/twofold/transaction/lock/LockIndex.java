@@ -74,7 +74,7 @@ final class LockIndex {
     for (int hash : hashes) {
       Lock lock = buckets[getIndex(hash)];
       checksum +=
-          lock == null ? 0 : lock.key.bytes().length + Preloading.readHeader(lock.getAttachment());
+          lock == null ? 0 : lock.key.bytes().length + Preloading.readHeader(lock.getStoreState());
     }
     preloadChecksum = checksum;
   }

@@ -105,7 +105,7 @@ public final class LockTable {
   /**
    * Waits until {@code condition}, which depends on the other holders of a key, is true. It is
    * evaluated after releases of that key and must be true when no other holder remains. The lock's
-   * attachment survives the wait, even if the caller releases {@code hold} meanwhile.
+   * store state survives the wait, even if the caller releases {@code hold} meanwhile.
    *
    * @return whether the request was queued rather than refused
    */

@@ -191,7 +191,7 @@ class LockTableTest {
     Owner holder = locks.request("depot", ESCROW);
     Owner waiter = locks.request("depot", ESCROW);
     Hold hold = waiter.getHolds().getFirst();
-    hold.getLock().setAttachment("stock");
+    hold.getLock().setStoreState("stock");
     AtomicBoolean condition = new AtomicBoolean();
     locks.table.awaitCondition(hold, condition::get, () -> waiter.request("depot", ESCROW));
     locks.table.release(hold);
@@ -201,7 +201,7 @@ class LockTableTest {
     condition.set(true);
     holder.release();
 
-    assertThat(waiter.getHolds().getFirst().getLock().getAttachment()).isEqualTo("stock");
+    assertThat(waiter.getHolds().getFirst().getLock().getStoreState()).isEqualTo("stock");
   }
 
   @Test

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The attempts of one participant, and what becomes of them when a coordinator is replaced or
  * silent (R5): unprepared ones are dropped, and the coordinator is asked about the others.
  */
-final class AttemptTable<A extends Attempt> {
+final class BranchTable<A extends Branch> {
   private static final long SWEEP_INTERVAL_MS = 25;
   private static final long INQUIRY_INTERVAL_MS = 250;
 
@@ -31,13 +31,13 @@ final class AttemptTable<A extends Attempt> {
   private final Inquirer inquirer;
 
   /** In the order of their next inquiries. An attempt's first number is its lock token. */
-  private final SequenceRing<A> attempts;
+  private final SequenceRing<A> branches;
 
   /**
    * The attempts with numbers below {@link #firstUnindexedNumber}. Most requests name a new attempt
    * or carry its lock token, so most attempts end before anything looks for an id.
    */
-  private final Map<AttemptId, A> attemptsById = new HashMap<>();
+  private final Map<AttemptId, A> branchesById = new HashMap<>();
 
   private long firstUnindexedNumber;
 
@@ -53,7 +53,7 @@ final class AttemptTable<A extends Attempt> {
   private boolean hasNewCoordinatorTerm;
   private boolean isSweepScheduled;
 
-  AttemptTable(EventLoop loop, ShardId shard, long hostTerm, ClusterContext context) {
+  BranchTable(EventLoop loop, ShardId shard, long hostTerm, ClusterContext context) {
     this.loop = loop;
     this.shard = shard;
     this.router = context.router();
@@ -61,7 +61,7 @@ final class AttemptTable<A extends Attempt> {
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
     this.highestSequences = new long[coordinatorTerms.length];
     this.firstUnindexedNumber = LockToken.getFirst(hostTerm);
-    this.attempts = new SequenceRing<>(firstUnindexedNumber);
+    this.branches = new SequenceRing<>(firstUnindexedNumber);
   }
 
   @Nullable A find(AttemptId id) {
@@ -70,68 +70,68 @@ final class AttemptTable<A extends Attempt> {
         && id.sequence() > highestSequences[coordinator]) {
       return null;
     }
-    indexAttempts();
-    return attemptsById.get(id);
+    indexBranches();
+    return branchesById.get(id);
   }
 
   /** Like {@link #find(AttemptId)}, but faster if the attempt has {@code lockToken}. */
   @Nullable A find(AttemptId id, long lockToken) {
-    A attempt = guess(lockToken);
-    return attempt != null && attempt.getId().equals(id) ? attempt : find(id);
+    A branch = guess(lockToken);
+    return branch != null && branch.getId().equals(id) ? branch : find(id);
   }
 
   /** Returns the attempt that probably has {@code lockToken}, or null. */
   @Nullable A guess(long lockToken) {
-    return attempts.find(lockToken);
+    return branches.find(lockToken);
   }
 
-  private void indexAttempts() {
-    firstUnindexedNumber += Math.max(0, attempts.getFirstNumber() - firstUnindexedNumber);
-    for (; firstUnindexedNumber != attempts.getNextNumber(); firstUnindexedNumber++) {
-      A attempt = attempts.find(firstUnindexedNumber);
-      if (attempt != null) {
-        A previous = attemptsById.put(attempt.getId(), attempt);
-        Invariants.check(previous == null || previous.equals(attempt), "an attempt is added once");
+  private void indexBranches() {
+    firstUnindexedNumber += Math.max(0, branches.getFirstNumber() - firstUnindexedNumber);
+    for (; firstUnindexedNumber != branches.getNextNumber(); firstUnindexedNumber++) {
+      A branch = branches.find(firstUnindexedNumber);
+      if (branch != null) {
+        A previous = branchesById.put(branch.getId(), branch);
+        Invariants.check(previous == null || previous.equals(branch), "an attempt is added once");
       }
     }
   }
 
   int size() {
-    return attempts.size();
+    return branches.size();
   }
 
   Collection<A> getAll() {
-    return attempts.asCollection();
+    return branches.asCollection();
   }
 
   /** Adds an attempt and gives it its lock token. */
-  void add(A attempt) {
-    attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    observeSequence(attempt.getId());
-    attempt.number = attempts.add(attempt);
-    attempt.lockToken = attempt.number;
+  void add(A branch) {
+    branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
+    observeSequence(branch.getId());
+    branch.number = branches.add(branch);
+    branch.lockToken = branch.number;
     scheduleSweep();
   }
 
-  void remove(Attempt attempt) {
-    Invariants.check(attempt.equals(attempts.remove(attempt.number)), "an attempt is removed once");
-    if (attempt.number - firstUnindexedNumber < 0) {
-      attemptsById.remove(attempt.getId());
+  void remove(Branch branch) {
+    Invariants.check(branch.equals(branches.remove(branch.number)), "an attempt is removed once");
+    if (branch.number - firstUnindexedNumber < 0) {
+      branchesById.remove(branch.getId());
     }
   }
 
-  void postponeInquiry(A attempt) {
-    attempt.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    remove(attempt);
-    attempt.number = attempts.add(attempt);
+  void postponeInquiry(A branch) {
+    branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
+    remove(branch);
+    branch.number = branches.add(branch);
   }
 
   /** Asks at once about an attempt that another instance prepared. */
-  void inquireAboutAdopted(A attempt) {
-    if (isFenced(attempt.getId())) {
-      inquirer.addInDoubt(attempt);
+  void inquireAboutAdopted(A branch) {
+    if (isFenced(branch.getId())) {
+      inquirer.addInDoubt(branch);
     } else {
-      inquirer.inquire(attempt);
+      inquirer.inquire(branch);
     }
   }
 
@@ -161,7 +161,7 @@ final class AttemptTable<A extends Attempt> {
     if (term > coordinatorTerms[coordinatorShard]) {
       coordinatorTerms[coordinatorShard] = term;
       highestSequences[coordinatorShard] = 0;
-      getAll().forEach(attempt -> observeSequence(attempt.getId()));
+      getAll().forEach(branch -> observeSequence(branch.getId()));
       hasNewCoordinatorTerm = true;
     }
   }
@@ -180,53 +180,53 @@ final class AttemptTable<A extends Attempt> {
     if (!isSweepScheduled) {
       isSweepScheduled = true;
       loop.schedule(
-          SWEEP_INTERVAL_MS - Math.floorMod(loop.nowMs(), SWEEP_INTERVAL_MS), this::sweepAttempts);
+          SWEEP_INTERVAL_MS - Math.floorMod(loop.nowMs(), SWEEP_INTERVAL_MS), this::sweepBranches);
     }
   }
 
   /** Visits the attempts that are fenced or due for an inquiry, and no others. */
-  private void sweepAttempts() {
+  private void sweepBranches() {
     isSweepScheduled = false;
     observeAnnouncedTerms();
     if (hasNewCoordinatorTerm) {
       hasNewCoordinatorTerm = false;
-      fenceAttempts();
+      fenceBranches();
     }
     List<A> lingeringAttempts = new ArrayList<>();
-    while (!attempts.isEmpty() && attempts.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
-      onLingering(attempts.getFirst(), lingeringAttempts);
+    while (!branches.isEmpty() && branches.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
+      onLingering(branches.getFirst(), lingeringAttempts);
     }
     inquirer.onSweep(lingeringAttempts);
-    if (!attempts.isEmpty()) {
+    if (!branches.isEmpty()) {
       scheduleSweep();
     }
   }
 
-  private void fenceAttempts() {
-    for (A attempt : List.copyOf(getAll())) {
-      if (isFenced(attempt.getId())) {
-        if (attempt.isPrepared) {
-          inquirer.addInDoubt(attempt);
+  private void fenceBranches() {
+    for (A branch : List.copyOf(getAll())) {
+      if (isFenced(branch.getId())) {
+        if (branch.isPrepared) {
+          inquirer.addInDoubt(branch);
         } else {
-          attempt.refuse(createLockLostError());
+          branch.refuse(createLockLostError());
         }
       }
     }
   }
 
-  private void onLingering(A attempt, List<A> attemptsToAskAbout) {
-    postponeInquiry(attempt);
-    if (!attempt.isPrepared
-        && router.getAvailability(attempt.getId().getCoordinator())
+  private void onLingering(A branch, List<A> attemptsToAskAbout) {
+    postponeInquiry(branch);
+    if (!branch.isPrepared
+        && router.getAvailability(branch.getId().getCoordinator())
             == ShardRouter.Availability.UNAVAILABLE) {
-      attempt.refuse(createLockLostError());
-    } else if (attempt.isActive() && !isWaitingForFirstLock(attempt)) {
-      attemptsToAskAbout.add(attempt);
+      branch.refuse(createLockLostError());
+    } else if (branch.isActive() && !isWaitingForFirstLock(branch)) {
+      attemptsToAskAbout.add(branch);
     }
   }
 
   /** Such an attempt blocks nobody, and a long queue of them would flood its coordinators. */
-  private static boolean isWaitingForFirstLock(Attempt attempt) {
-    return attempt.isBusy && !attempt.isPrepared && attempt.getHolds().isEmpty();
+  private static boolean isWaitingForFirstLock(Branch branch) {
+    return branch.isBusy && !branch.isPrepared && branch.getHolds().isEmpty();
   }
 }

@@ -3,7 +3,7 @@ package io.twofold.raft.log;
 import org.jspecify.annotations.Nullable;
 
 /** A record on its way to the disk. The writer fills in where it went. */
-final class PendingWrite {
+final class LogWrite {
   final LogRecord logRecord;
 
   /** The group that waits for this write, if any. */
@@ -15,7 +15,7 @@ final class PendingWrite {
   long position;
   int size;
 
-  PendingWrite(LogRecord logRecord, @Nullable SharedGroupLog group, long writeNumber) {
+  LogWrite(LogRecord logRecord, @Nullable SharedGroupLog group, long writeNumber) {
     this.logRecord = logRecord;
     this.group = group;
     this.writeNumber = writeNumber;

@@ -12,7 +12,7 @@ import io.twofold.runtime.EventLoop;
  * <p>A request whose results do not fit runs on and only measures them. Its coordinator can then
  * tell results that are too large for any reply, which is final, from a node that is merely busy.
  */
-final class AttemptMemory {
+final class BranchMemory {
   /** Large results wait this long for a fetch or a resend, however long the attempt's lease is. */
   private static final long RESULT_RETENTION_MS = 10_000;
 
@@ -20,63 +20,63 @@ final class AttemptMemory {
   private final ShardId shard;
   private final ByteBudget.Account account;
 
-  AttemptMemory(EventLoop loop, ShardId shard, ByteBudget budget) {
+  BranchMemory(EventLoop loop, ShardId shard, ByteBudget budget) {
     this.loop = loop;
     this.shard = shard;
     this.account = budget.openAccount();
   }
 
-  boolean reserveData(Attempt attempt, long byteCount) {
-    if (!account.tryReserve(byteCount, ByteBudget.Priority.ofSize(attempt.dataBytes + byteCount))) {
-      attempt.refuse(createError());
+  boolean reserveData(Branch branch, long byteCount) {
+    if (!account.tryReserve(byteCount, ByteBudget.Priority.ofSize(branch.dataBytes + byteCount))) {
+      branch.refuse(createError());
       return false;
     }
-    attempt.dataBytes += byteCount;
+    branch.dataBytes += byteCount;
     return true;
   }
 
-  void releaseData(Attempt attempt, long byteCount) {
-    attempt.dataBytes -= byteCount;
+  void releaseData(Branch branch, long byteCount) {
+    branch.dataBytes -= byteCount;
     account.release(byteCount);
   }
 
-  boolean addResult(Attempt attempt, long byteCount) {
+  boolean addResult(Branch branch, long byteCount) {
     boolean isKept =
-        !attempt.hasDiscardedResults()
+        !branch.hasDiscardedResults()
             && account.tryReserve(
-                byteCount, ByteBudget.Priority.ofSize(attempt.resultBytes + byteCount));
-    attempt.resultBytes += byteCount;
-    attempt.reservedResultBytes += isKept ? byteCount : 0;
+                byteCount, ByteBudget.Priority.ofSize(branch.resultBytes + byteCount));
+    branch.resultBytes += byteCount;
+    branch.reservedResultBytes += isKept ? byteCount : 0;
     return isKept;
   }
 
   /** Limits for how long the results of the request that has just run stay in memory. */
-  void scheduleExpiry(Attempt attempt) {
-    if (attempt.reservedResultBytes > ByteBudget.SMALL_BUFFER_BYTES) {
-      attempt.resultExpiry =
+  void scheduleExpiry(Branch branch) {
+    if (branch.reservedResultBytes > ByteBudget.SMALL_BUFFER_BYTES) {
+      branch.resultExpiry =
           loop.schedule(
               RESULT_RETENTION_MS,
               () -> {
-                releaseResults(attempt);
-                attempt.reply = null;
+                releaseResults(branch);
+                branch.reply = null;
               });
     }
   }
 
-  void releaseResults(Attempt attempt) {
-    account.release(attempt.reservedResultBytes);
-    attempt.reservedResultBytes = 0;
-    attempt.resultBytes = 0;
-    attempt.withheldResults = null;
-    if (attempt.resultExpiry != null) {
-      attempt.resultExpiry.cancel();
-      attempt.resultExpiry = null;
+  void releaseResults(Branch branch) {
+    account.release(branch.reservedResultBytes);
+    branch.reservedResultBytes = 0;
+    branch.resultBytes = 0;
+    branch.withheldResults = null;
+    if (branch.resultExpiry != null) {
+      branch.resultExpiry.cancel();
+      branch.resultExpiry = null;
     }
   }
 
-  void releaseAll(Attempt attempt) {
-    releaseResults(attempt);
-    releaseData(attempt, attempt.dataBytes);
+  void releaseAll(Branch branch) {
+    releaseResults(branch);
+    releaseData(branch, branch.dataBytes);
   }
 
   void close() {

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A batch is a sequence of address (4 bytes), length (4 bytes) and payload.
  */
-final class Dispatcher {
+final class AddressTable {
   private static final int ADDRESS_COUNT = 1 << 20;
 
   /** A registration. It is a class because equal ones must stay distinct. */
@@ -39,7 +39,7 @@ final class Dispatcher {
   /** Used by the network thread alone. */
   private final Map<Integer, Fragments> incompleteMessagesBySender = new HashMap<>();
 
-  Dispatcher(Counter dropCounter) {
+  AddressTable(Counter dropCounter) {
     this.dropCounter = dropCounter;
   }
 

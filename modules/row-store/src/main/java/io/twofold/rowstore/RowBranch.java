@@ -1,7 +1,7 @@
 package io.twofold.rowstore;
 
 import io.twofold.replication.TransientLog;
-import io.twofold.transaction.Attempt;
+import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt on a row shard. Its writes are the {@link PendingWrite}s of its holds. */
-final class RowAttempt extends Attempt {
+final class RowBranch extends Branch {
   /** The handle of its prepare record. */
   long prepareHandle = TransientLog.NO_RECORD;
 
@@ -27,6 +27,6 @@ final class RowAttempt extends Attempt {
 
   @Override
   protected boolean isWriting(Hold hold) {
-    return hold.getAttachment() != null;
+    return hold.getStoreState() != null;
   }
 }

@@ -11,8 +11,8 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What every participant keeps for an attempt. A store extends it with its pending writes. */
-public abstract class Attempt extends LockOwner {
+/** An attempt's part on one participant, as in XA. A store extends it with its pending writes. */
+public abstract class Branch extends LockOwner {
   /** The lifecycle of an attempt, in order. */
   enum State {
     ACTIVE,
@@ -31,7 +31,7 @@ public abstract class Attempt extends LockOwner {
   long nextInquiryTimeMs;
   long lockToken;
 
-  /** Its number in the {@link AttemptTable}. */
+  /** Its number in the {@link BranchTable}. */
   long number;
 
   /** The number of the latest request, or -1 before the first. */
@@ -178,6 +178,6 @@ public abstract class Attempt extends LockOwner {
 
   /** Releases the attempt's locks and forgets it. It completes a commit or an abort. */
   public final void end() {
-    requireNonNull(server).removeAttempt(this);
+    requireNonNull(server).removeBranch(this);
   }
 }

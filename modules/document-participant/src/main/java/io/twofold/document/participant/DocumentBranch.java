@@ -6,7 +6,7 @@ import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
-import io.twofold.transaction.Attempt;
+import io.twofold.transaction.Branch;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
@@ -16,7 +16,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What a participant knows about one attempt. Any of it may be outdated (R8). */
-final class DocumentAttempt extends Attempt {
+final class DocumentBranch extends Branch {
   /** A locked document. It is the attachment of the lock's {@link Hold}. */
   static final class Access {
     final ByteKey key;

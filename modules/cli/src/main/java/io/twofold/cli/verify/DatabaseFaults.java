@@ -95,7 +95,7 @@ final class DatabaseFaults {
     return swapData;
   }
 
-  /** Waits until each shard of {@code roles} has met {@code condition} for the stable period. */
+  /** Waits until all shards of {@code roles} have met {@code condition} for one stable period. */
   private void awaitShards(
       Set<Role> roles, String expectation, Predicate<ClusterStatus.DatabaseState> condition) {
     try (TwofoldClient client = cluster.connect()) {
@@ -106,6 +106,7 @@ final class DatabaseFaults {
             ClusterStatus.DatabaseState state = status.database();
             if (state == null || !condition.test(state)) {
               firstMatchNanos.remove(status.shard());
+              stableShards.remove(status.shard());
             } else if (System.nanoTime()
                     - firstMatchNanos.computeIfAbsent(status.shard(), _ -> System.nanoTime())
                 > STABLE_PERIOD.toNanos()) {

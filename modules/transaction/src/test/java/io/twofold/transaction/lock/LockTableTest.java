@@ -157,7 +157,7 @@ class LockTableTest {
     locks.world.runFor(10);
 
     assertThat(waiter.error.code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
-    assertThat(waiter.error.message()).contains("depot");
+    assertThat(waiter.error.message()).contains("timeout passed while it waited for", "depot");
   }
 
   @Test

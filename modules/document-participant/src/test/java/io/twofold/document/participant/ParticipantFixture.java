@@ -129,15 +129,6 @@ abstract class ParticipantFixture {
 
   final <T extends ParticipantResponse> T call(ParticipantRequest request, Class<T> expectedType) {
     send(request);
-    // A random read delay and the rounds of a large document can exceed the time that send allows.
-    world.tryRunUntil(
-        5,
-        () ->
-            responses.stream()
-                .anyMatch(
-                    response ->
-                        response.attempt().equals(request.attempt())
-                            && expectedType.isInstance(response)));
     return takeResponse(request.attempt(), expectedType);
   }
 

@@ -109,6 +109,8 @@ final class DocumentOperationsTest extends ParticipantFixture {
 
   @Test
   void sizeLimitHoldsForTheResultingDocument() {
+    // A recovering participant drops a request this large, and the fixture does not resend it.
+    runTransaction(put("a", "[]"));
     runTransaction(put("a", "[\"" + "x".repeat(Limits.MAX_DOCUMENT_BYTES - 6) + "\"]"));
     assertThat(prepare(append("a", "1"), append("a", "1")).rejection())
         .extracting(TransactionError::code, TransactionError::operationIndex)

@@ -56,7 +56,7 @@ class CrashCompatibilityTest {
 
       assertThat(all.stream().filter(n -> replies.get(n - 1).duplicate())).containsAll(recovered);
       assertThat(readAppliedNumbers(cluster)).isEqualTo(all);
-      while (cluster.getService().getStatus().join().clusterVersion() < 2) {
+      while (cluster.getService().getStatus().join().clusterVersion() < 3) {
         assertThat(Thread.interrupted()).as("timeout before the upgrade completed").isFalse();
         LockSupport.parkNanos(50_000_000);
       }

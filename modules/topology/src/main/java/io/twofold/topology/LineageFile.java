@@ -15,7 +15,11 @@ import org.jspecify.annotations.Nullable;
  * blocks.
  */
 public final class LineageFile {
-  private static final int FORMAT_VERSION = 1;
+  /**
+   * Every version starts with the cluster version that a reader must support. Version 1 has no
+   * other; in version 2 the cluster's own follows, which is lower during an upgrade.
+   */
+  private static final int FORMAT_VERSION = 2;
 
   private final Disk disk;
   private final ChecksummedFile file;
@@ -77,10 +81,10 @@ public final class LineageFile {
     if (lineage.hasFoundingId()) {
       checkStamps(lineage);
     }
-    if (lineage.isFounded()) {
-      new FoundingRequest(disk).delete();
-    } else if (!file.exists()) {
+    if (file.exists() ? isWrittenByEarlierRelease() : !lineage.isFounded()) {
       write(lineage);
+    } else if (lineage.isFounded()) {
+      new FoundingRequest(disk).delete();
     }
     return lineage;
   }
@@ -95,6 +99,7 @@ public final class LineageFile {
         writer ->
             writer
                 .writeByte(FORMAT_VERSION)
+                .writeVarint(Math.max(lineage.clusterVersion(), ProductVersions.MAX_CLUSTER))
                 .writeVarint(lineage.clusterVersion())
                 .writeVarint(nodeId)
                 .writeStringMap(lineage.parameters())
@@ -109,17 +114,15 @@ public final class LineageFile {
     if (!file.exists()) {
       return inferLineage();
     }
-    ByteReader reader = file.read();
-    if (reader == null) {
-      throw new LineageException("the data directory's file 'lineage' fails its checksum");
-    }
+    ByteReader reader = readContents();
     int formatVersion = reader.readByte();
-    int clusterVersion = reader.readVarintAsInt();
-    if (formatVersion != FORMAT_VERSION || clusterVersion > ProductVersions.MAX_CLUSTER) {
+    int requiredVersion = reader.readVarintAsInt();
+    if (formatVersion > FORMAT_VERSION || requiredVersion > ProductVersions.MAX_CLUSTER) {
       throw new LineageException(
           "a later release wrote the data directory: it has cluster version %d, and release %s supports %d"
-              .formatted(clusterVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
+              .formatted(requiredVersion, ProductVersions.RELEASE, ProductVersions.MAX_CLUSTER));
     }
+    int clusterVersion = formatVersion == 1 ? requiredVersion : reader.readVarintAsInt();
     requireEqual("the node's id", reader.readVarintAsInt(), nodeId);
     Lineage stored =
         new Lineage(
@@ -133,6 +136,20 @@ public final class LineageFile {
     return emptyLineage
         .withBackup(stored.backupId())
         .withFounding(stored.foundingId(), clusterVersion);
+  }
+
+  private boolean isWrittenByEarlierRelease() throws IOException {
+    ByteReader reader = readContents();
+    return reader.readByte() < FORMAT_VERSION
+        || reader.readVarintAsInt() < ProductVersions.MAX_CLUSTER;
+  }
+
+  private ByteReader readContents() throws IOException {
+    ByteReader reader = file.read();
+    if (reader == null) {
+      throw new LineageException("the data directory's file 'lineage' fails its checksum");
+    }
+    return reader;
   }
 
   /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */

@@ -2,10 +2,10 @@ package io.twofold.topology;
 
 /** What this build is and can work with. */
 public final class ProductVersions {
-  public static final String RELEASE = "0.2.0";
+  public static final String RELEASE = "0.3.0";
 
   /** Nodes with different values refuse each other. */
-  static final int PEER_PROTOCOL = 2;
+  static final int PEER_PROTOCOL = 3;
 
   /** The cluster version until the metadata shard has recorded the founding. */
   static final int NO_CLUSTER = 0;
@@ -15,9 +15,9 @@ public final class ProductVersions {
 
   /**
    * The highest cluster version of this build. A cluster moves to a version once all its members
-   * support it, so a later release can keep a new format or message unused until then.
+   * support it. A data directory requires it from the moment that this build opens it.
    */
-  static final int MAX_CLUSTER = 2;
+  public static final int MAX_CLUSTER = 3;
 
   private ProductVersions() {}
 }

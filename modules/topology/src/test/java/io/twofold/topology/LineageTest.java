@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.SystemDisk;
 import java.io.IOException;
@@ -72,6 +73,30 @@ class LineageTest {
       file.write(EMPTY.withFounding("id", ProductVersions.MAX_CLUSTER + 1));
 
       assertThatThrownBy(() -> file.open(null)).hasMessageContaining("a later release wrote");
+    }
+  }
+
+  @Test
+  void openedDirectoryRequiresThisReleaseBeforeTheClusterVersionRises() throws IOException {
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      ChecksummedFile stored = new ChecksummedFile(disk, "", "lineage");
+      stored.write(
+          writer ->
+              writer
+                  .writeByte(1)
+                  .writeVarint(2)
+                  .writeVarint(0)
+                  .writeStringMap(EMPTY.parameters())
+                  .writeString("id")
+                  .writeString(Lineage.NONE));
+      LineageFile file = new LineageFile(disk, CONFIG, NO_SETTINGS, 0);
+
+      assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
+
+      ByteReader contents = stored.read();
+      assertThat(contents.readByte()).as("format version").isEqualTo(2);
+      assertThat(contents.readVarintAsInt()).isEqualTo(ProductVersions.MAX_CLUSTER);
+      assertThat(file.open(null)).isEqualTo(EMPTY.withFounding("id", 2));
     }
   }
 

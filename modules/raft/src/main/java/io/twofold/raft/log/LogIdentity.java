@@ -14,8 +14,8 @@ final class LogIdentity {
   private static final String FILE_NAME = "identity";
   private static final String PATH = Segment.DIRECTORY + "/" + FILE_NAME;
 
-  /** Version 2 has the same frames as version 1, but entries that release 0.1.0 cannot apply. */
-  private static final int FORMAT_VERSION = 2;
+  /** All versions have the same frames, but each has entries that earlier releases cannot apply. */
+  private static final int FORMAT_VERSION = 3;
 
   private static final int CHECKED_SIZE = 16;
 

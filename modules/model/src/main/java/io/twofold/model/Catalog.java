@@ -65,7 +65,26 @@ public record Catalog(
       return checkedColumns.stream()
           .filter(column -> column.name().equals(name))
           .findAny()
-          .orElse(schema.getColumn(name));
+          .orElseGet(() -> schema.getColumn(name));
+    }
+
+    /** Returns the schema with the bounds that every row is known to satisfy. */
+    public TableSchema getCheckedSchema() {
+      return new TableSchema(
+          schema.name(),
+          schema.partitionKey(),
+          schema.clusteringKey(),
+          schema.columns().stream().map(column -> getCheckedColumn(column.name())).toList());
+    }
+
+    /**
+     * Returns the columns with the bounds that a write must satisfy. While new bounds are checked
+     * these include the old ones, so that a failed check can restore them.
+     */
+    public List<Column> listEnforcedColumns() {
+      return schema.columns().stream()
+          .map(column -> column.intersectBounds(getCheckedColumn(column.name())).orElse(column))
+          .toList();
     }
 
     Table withCheckedColumns(List<Column> columns) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
+import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -165,6 +166,16 @@ public record Column(
   public boolean isAsWideAs(Column other) {
     return (min == null || (other.min != null && isOrdered(min, other.min)))
         && (max == null || (other.max != null && isOrdered(other.max, max)));
+  }
+
+  /** Returns this column with the bounds of {@code other} too, unless no value is within both. */
+  public Optional<Column> intersectBounds(Column other) {
+    Value lower = min == null || (other.min != null && isOrdered(min, other.min)) ? other.min : min;
+    Value upper = max == null || (other.max != null && isOrdered(other.max, max)) ? other.max : max;
+    return isOrdered(lower, upper)
+        ? Optional.of(
+            new Column(name, type, nullable, defaultValue, lower, upper, precision, scale))
+        : Optional.empty();
   }
 
   /** Returns the length of a string or bytes default, and 0 for any other. */

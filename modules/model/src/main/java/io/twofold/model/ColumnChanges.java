@@ -105,6 +105,12 @@ final class ColumnChanges {
             old.scale());
     List<Column> checkedColumns = new ArrayList<>(table.listCheckedColumnsExcept(old.name()));
     Column checked = table.getCheckedColumn(old.name());
+    TableSchema.require(
+        changed.intersectBounds(checked).isPresent(),
+        schema.name(),
+        "the new bounds of column "
+            + old.name()
+            + " do not overlap the old ones; widen those first");
     if (!changed.isAsWideAs(checked)) {
       checkedColumns.add(checked);
     }

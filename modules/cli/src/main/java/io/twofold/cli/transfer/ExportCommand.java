@@ -57,7 +57,7 @@ public final class ExportCommand implements Callable<Integer> {
     for (Catalog.Table table : catalog.tables().values()) {
       Files.write(
           schemas.resolve(table.schema().name() + SCHEMA_SUFFIX),
-          SchemaJson.encodeTable(table.schema()).toBytes(),
+          SchemaJson.encodeTable(table.getCheckedSchema()).toBytes(),
           StandardOpenOption.CREATE_NEW);
     }
     try (LineFiles files = new LineFiles(staging.resolve(TABLES), catalog.tables().keySet())) {

@@ -50,7 +50,7 @@ public final class TableLayout {
     this.schema = table.schema();
     this.prefix = new ByteKey(RowKeys.encodeTablePrefix(table.id()));
     Map<String, Column> columns = new LinkedHashMap<>();
-    schema.columns().forEach(column -> columns.put(column.name(), column));
+    table.listEnforcedColumns().forEach(column -> columns.put(column.name(), column));
     for (List<String> names : List.of(schema.partitionKey(), schema.clusteringKey())) {
       for (String name : names) {
         keyIndexes.put(name, keyColumns.size());

@@ -16,11 +16,13 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +115,48 @@ final class SchemaChangeTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {5, 50})
+  void widerBoundAppliesOnlyOnceTheNarrowerOneIsChecked(int count) {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createBounds(0, 100));
+    commit(first.add(50));
+    commit(second.add(50));
+    Interceptor replication =
+        network.hold(
+            matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
+                .and(envelope -> envelope.payload().length > 200));
+    CompletableFuture<Catalog> change =
+        getGateway().node().cluster().changeSchema(createBounds(10, 200));
+    waitUntilCaptured(replication);
+    commit(first.add(count - 50));
+    Interceptor secondScan =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    replication.release();
+    waitUntilCaptured(secondScan);
+
+    CompletableFuture<Reply> duringCheck = submit(ID, second.add(100));
+    world.runFor(20);
+    secondScan.release();
+
+    assertThat(waitFor(duringCheck).status()).isEqualTo(Status.ABORTED);
+    world.runUntil("the change ends", 5_000, change::isDone);
+    assertThat(change.isCompletedExceptionally()).isEqualTo(count < 10);
+    assertThat(waitFor(submit("after", second.add(100))).isCommitted()).isEqualTo(count >= 10);
+  }
+
+  @Test
+  void boundsThatExcludeEveryOldValueAreRefused() {
+    Column column = Column.of("count", ColumnType.INT64).withMax(Value.of(5));
+    Column key = Column.of("key", ColumnType.INT64);
+    Catalog catalog =
+        Catalog.EMPTY.apply(
+            new SchemaChange.CreateTable(
+                new TableSchema(StoreKind.TABLE, List.of("key"), List.of(), List.of(key, column))));
+
+    assertThatThrownBy(() -> catalog.apply(createBounds(10, 20))).hasMessageContaining("overlap");
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {1, 5})
   void checkOfNewBoundsOutlivesTheNodeThatBeganIt(int count) {
     startCluster(StoreKind.ROWS);
@@ -150,6 +194,10 @@ final class SchemaChangeTest extends ScriptedCluster {
     reads.release();
 
     assertThat(waitFor(add).error().code()).isEqualTo(ErrorCode.UNKNOWN_COLUMN);
+  }
+
+  private static SchemaChange createBounds(long min, long max) {
+    return new SchemaChange.SetBounds(StoreKind.TABLE, "count", Value.of(min), Value.of(max));
   }
 
   private void recreateStore() {

@@ -24,7 +24,7 @@ final class LeadershipPolicy {
   /** A node's leaderships return evenly over this time, since each move costs its shard a pause. */
   private static final int RETURN_PERIOD_MS = 1_500;
 
-  /** How much longer that period lasts while the node's JIT compiler is busy. */
+  /** How much longer that delay and period last while the node's JIT compiler is busy. */
   private static final int WARM_UP_SLOWDOWN = 3;
 
   /** For this long after its start a leader is no warmer than the preferred one. */
@@ -157,8 +157,7 @@ final class LeadershipPolicy {
       returnNodeId = nodeId;
       returnProgressMs = 0;
     }
-    boolean isSlowed = returnProgressMs >= RETURN_DELAY_MS && topology.isWarmingUp(nodeId);
-    returnProgressMs += POLL_INTERVAL_MS / (isSlowed ? WARM_UP_SLOWDOWN : 1);
+    returnProgressMs += POLL_INTERVAL_MS / (topology.isWarmingUp(nodeId) ? WARM_UP_SLOWDOWN : 1);
     if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
         && !wouldOverload(nodeId)) {
       returnProgressMs = 0;

@@ -186,7 +186,7 @@ class PartialFailureTest {
   void nodeThatIsWarmingUpLetsAWarmOneWinTheElections() {
     cluster.hosts().get(7).setCompiling(true);
     world.getNode(7).restart(POWER_LOSS);
-    world.runFor(900);
+    world.runFor(RECOVERY_MS);
     world.getNode(6).crash(POWER_LOSS);
     world.runFor(1_000);
     assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-7");

@@ -172,9 +172,13 @@ class OperatorMistakeTest extends ScriptedCluster {
     network.heal();
     network.drop(envelope -> envelope.senderNodeId() < 9 && envelope.receiverNodeId() >= 9);
     world.runFor(2_000);
+    assertThat(IntStream.range(0, 9))
+        .as("drained founders have adopted the lineage, and removed ones have none")
+        .allMatch(nodeId -> getWarnings(nodeId, nodeId).contains("belongs to none") == areRemoved);
     network.partition(IntStream.range(0, 9).boxed().toList(), List.of(9, 10, 11));
     world.runFor(5_000);
 
+    assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() == null);
     assertThat(cluster.hosts().subList(0, 9))
         .allMatch(
             host ->

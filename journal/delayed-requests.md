@@ -26,6 +26,9 @@ That rule had two faults. A drop, a creation and a write fit into a pause of 45 
 metadata that it adopts has two new changes to one subject. And on a loaded machine a new cluster refused `create table` followed by `add column` for 2 s, because
 class loading looked like a pause. So a node's own untokened changes advance the version for their subject.
 
+Both repairs were beside the point: a drop that a proxy delayed still destroyed the recreated table, because no node can see such a delay. So 0.3.0 deletes the pause
+detection, and refuses every change that removes or replaces something unless it has a token. Creations need none, since a late one destroys nothing.
+
 A vouch bypasses the metadata, so its token carries a digest of the nodes' starts instead.
 
 ## Attempts

@@ -151,7 +151,6 @@ clause that both the code and the mutations omit; the randomized simulator is th
 | R24 | Apply a change that a later one overtook | `Administration` | `DelayedChangeTest.delayedDrainLeavesANodeThatWasReturnedToService` |
 | R24 | Accept a token that is older than the change log | `Administration` | `DelayedChangeTest.changeOlderThanTheLogIsNotApplied` |
 | R24 | Let a delayed vouch cover a later start | `Administration` | `DelayedChangeTest.delayedVouchDoesNotCoverALaterStart` |
-| R24 | Do not notice a pause | `ArrivalState` | `DelayedChangeTest.dropThatWaitedInAPausedNodeSparesTheRecreatedStore` |
 | R24 | Decide a one-shot transaction below the fence | `OneShotTransaction` | `SchemaChangeTest.preparedOneShotRunsAgainOnTheRecreatedStore` |
 | R24 | Continue an attempt whose table was dropped | `CatalogFence` | `SchemaChangeTest.stepAfterItsStoreWasRecreatedEndsTheAttempt` |
 | R24 | Continue an attempt whose table was altered | `Catalog` | `SchemaChangeTest.attemptThatUsedTheOldBoundsCannotCommit` |

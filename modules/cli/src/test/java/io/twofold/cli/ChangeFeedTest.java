@@ -74,7 +74,9 @@ class ChangeFeedTest {
     assertThat(cluster.post("/v1/snapshots", "{}").json().get("feed_cursor"))
         .isEqualTo(page.get("cursor"));
     assertThat(cluster.post("/v1/feed/read", "{'cursor':'x'}").statusCode()).isEqualTo(400);
-    assertThat(cluster.post("/v1/feed/disable", "{}").statusCode()).isEqualTo(200);
+    String token = cluster.client.issueChangeToken().join().format();
+    assertThat(cluster.post("/v1/feed/disable?change_token=" + token, "{}").statusCode())
+        .isEqualTo(200);
     assertThat(cluster.post("/v1/feed/read", read).statusCode()).isEqualTo(410);
   }
 

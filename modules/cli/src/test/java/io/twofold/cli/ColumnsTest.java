@@ -203,7 +203,10 @@ class ColumnsTest {
     assertThat(readRow())
         .containsEntry("total", Value.of(new BigDecimal("11.50")))
         .doesNotContainKey("amount");
-    assertThat(sendToColumn("PATCH", "day", "{'name': 'date'}").at("/clustering_key/0").asText())
+    assertThat(
+            sendToColumn("PATCH", "day" + createTokenQuery(), "{'name': 'date'}")
+                .at("/clustering_key/0")
+                .asText())
         .isEqualTo("date");
   }
 
@@ -215,7 +218,7 @@ class ColumnsTest {
     runTableCommand("drop-column", "day", "--yes")
         .assertFailure("key column day cannot be dropped");
     runTableCommand("drop-column", "note", "--yes").assertSuccess();
-    sendToColumn("DELETE", "count", "");
+    sendToColumn("DELETE", "count" + createTokenQuery(), "");
     assertThat(readRow()).containsOnlyKeys("account", "day", "amount", "at");
 
     runTableCommand("add-column", "note", "decimal(3,1)", "--default", "7").assertSuccess();
@@ -240,7 +243,7 @@ class ColumnsTest {
     assertThat(transact(add("0.01")).error().code()).isEqualTo(ErrorCode.BOUND_VIOLATED);
     assertThat(transact(add("-12")).error().code()).isEqualTo(ErrorCode.BOUND_VIOLATED);
 
-    sendToColumn("PATCH", "amount", "{'min': null}");
+    sendToColumn("PATCH", "amount" + createTokenQuery(), "{'min': null}");
     runTableCommand("set-bounds", "amount", "--max", "none").assertSuccess();
     commit(add("-12"));
     commit(add("100"));
@@ -248,14 +251,28 @@ class ColumnsTest {
 
   @Test
   void httpChangeWithATokenAppliesOnce() throws Exception {
-    String query =
-        "?change_token="
-            + cluster.post("/v1/change-tokens", "").json().get("change_token").asText();
+    String query = createTokenQuery();
     sendToColumn("DELETE", "note" + query, "");
     runTableCommand("add-column", "note", "bool", "--default", "true").assertSuccess();
 
     assertThat(sendToColumn("DELETE", "note" + query, "").has("error")).isFalse();
     assertThat(readRow()).containsEntry("note", Value.of(true));
+  }
+
+  @Test
+  void destructiveHttpChangeWithoutATokenIsRefused() throws Exception {
+    Map<String, Value> row = readRow();
+
+    assertThat(
+            List.of(
+                cluster.send("DELETE", "/v1/tables/" + table, new byte[0]).json(),
+                cluster.send("DELETE", "/v1/collections/" + table, new byte[0]).json(),
+                cluster.post("/v1/feed/disable", "{}").json(),
+                sendToColumn("DELETE", "note", ""),
+                sendToColumn("PATCH", "note", "{'name': 'text'}"),
+                sendToColumn("PATCH", "amount", "{'min': null}")))
+        .allMatch(reply -> reply.at("/error/message").asText().contains("needs a change_token"));
+    assertThat(readRow()).isEqualTo(row);
   }
 
   @Test
@@ -296,6 +313,11 @@ class ColumnsTest {
         "{'id': 'id%d', 'operations': [{'op': '%s', 'table': '%s', 'key': {'account': '%S', 'day': '2027-01-07'}%s}]}"
             .formatted(nameCount++, op, table, ACCOUNT, otherFields);
     return cluster.post("/v1/transactions", body).json();
+  }
+
+  private static String createTokenQuery() throws Exception {
+    return "?change_token="
+        + cluster.post("/v1/change-tokens", "").json().get("change_token").asText();
   }
 
   private JsonNode sendToColumn(String method, String column, String body) throws Exception {

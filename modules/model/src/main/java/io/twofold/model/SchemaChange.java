@@ -4,6 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A change to the {@link Catalog}. Repeating a creation or an addition succeeds. */
 public sealed interface SchemaChange {
+  /** Returns whether the change only adds a definition, so that a late copy destroys nothing. */
+  default boolean isAdditive() {
+    return this instanceof CreateTable
+        || this instanceof CreateCollection
+        || this instanceof AttachTable
+        || this instanceof AttachCollection
+        || this instanceof AddColumn;
+  }
+
   record CreateTable(TableSchema schema) implements SchemaChange {}
 
   record CreateCollection(String name) implements SchemaChange {}

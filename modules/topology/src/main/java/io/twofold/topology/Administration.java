@@ -29,7 +29,6 @@ public final class Administration {
   private final PeerDirectory peers;
   private final VouchChannel vouchChannel;
   private final SharedSettings sharedSettings;
-  private final ArrivalState arrivalState;
 
   Administration(
       EventLoop loop,
@@ -42,20 +41,11 @@ public final class Administration {
     this.peers = peers;
     this.vouchChannel = vouchChannel;
     this.sharedSettings = sharedSettings;
-    this.arrivalState = new ArrivalState(loop, () -> createToken(0), topology::fetchMetadata);
-  }
-
-  void start() {
-    arrivalState.start();
-  }
-
-  void beforeAdopting(ClusterMetadata newer) {
-    arrivalState.beforeAdopting(newer);
   }
 
   /** Needs no other node. A stale version only makes the token stricter. */
   public CompletableFuture<ChangeToken> issueToken() {
-    return CompletableFuture.supplyAsync(() -> createToken(loop.random().nextLong()), loop);
+    return CompletableFuture.supplyAsync(this::createToken, loop);
   }
 
   /** A received request, which may need other work before it is applied. */
@@ -69,6 +59,7 @@ public final class Administration {
   /**
    * Notes the arrival of a request.
    *
+   * @param token null to issue one now, which covers no delay before this call
    * @param request a record whose text tells apart the changes that were sent with one token
    * @param subject what the request changes, such as {@code table billing}
    */
@@ -76,26 +67,13 @@ public final class Administration {
     long requestHash =
         UUID.nameUUIDFromBytes(request.toString().getBytes(UTF_8)).getLeastSignificantBits();
     CompletableFuture<Condition> arrival =
-        resolveToken(token, subject)
+        resolveToken(token)
             .thenApply(
                 known ->
                     new Condition(
                         known.requestId() + requestHash, known.metadataVersion(), subject, token));
-    return update -> arrival.thenCompose(condition -> applyUpdate(condition, update));
-  }
-
-  private CompletableFuture<ClusterMetadata> applyUpdate(
-      Condition condition, UnaryOperator<ClusterMetadata> update) {
-    return topology
-        .updateMetadata(condition.guard(update))
-        .thenApplyAsync(
-            metadata -> {
-              if (condition.token == null) {
-                metadata.changeLog().find(condition.requestId).ifPresent(arrivalState::onApplied);
-              }
-              return metadata;
-            },
-            loop);
+    return update ->
+        arrival.thenCompose(condition -> topology.updateMetadata(condition.guard(update)));
   }
 
   /** Receives a request and applies it at once. */
@@ -166,7 +144,7 @@ public final class Administration {
               current ->
                   current.withState(sharedSettings.changeSetting(current.state(), key, value)));
       case ClusterChange.VouchForDisk(String name) ->
-          resolveToken(token, NODES)
+          resolveToken(token)
               .thenComposeAsync(
                   known -> {
                     NodeConfig node =
@@ -180,15 +158,13 @@ public final class Administration {
     };
   }
 
-  private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token, String subject) {
-    return CompletableFuture.supplyAsync(
-        () -> token != null ? token : arrivalState.createToken(loop.random().nextLong(), subject),
-        loop);
+  private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {
+    return token != null ? CompletableFuture.completedFuture(token) : issueToken();
   }
 
-  private ChangeToken createToken(long requestId) {
+  private ChangeToken createToken() {
     return new ChangeToken(
-        requestId, topology.getMetadata().version(), peers.computeStartsDigest());
+        loop.random().nextLong(), topology.getMetadata().version(), peers.computeStartsDigest());
   }
 
   private static TwofoldException createStaleError(@Nullable ChangeToken token, String subject) {

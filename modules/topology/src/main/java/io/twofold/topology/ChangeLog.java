@@ -23,12 +23,6 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
     return entries.stream().filter(entry -> entry.requestId == requestId).findAny();
   }
 
-  boolean hasAnyChangedTwiceSince(long version) {
-    return entries.stream()
-        .anyMatch(
-            entry -> entry.version > version && hasChangedSince(entry.version, entry.subject));
-  }
-
   boolean hasChangedSince(long version, String subject) {
     return entries.stream()
         .anyMatch(entry -> entry.version > version && entry.subject.equals(subject));

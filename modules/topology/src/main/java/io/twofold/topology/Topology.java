@@ -137,7 +137,6 @@ public final class Topology {
               () -> warningLog.onPoll(createStatusBuilder().describeNodes()));
           publishMetadata();
           confirmMetadata();
-          administration.start();
         });
   }
 
@@ -397,7 +396,6 @@ public final class Topology {
 
   private void adoptIfNewer(ClusterMetadata candidate) {
     if (candidate.version() > getMetadata().version()) {
-      administration.beforeAdopting(candidate);
       hasRequestedMetadata = false;
       identity.advanceLineage(candidate.state());
       copy.adoptMetadata(candidate);

@@ -53,6 +53,9 @@ public final class Session {
         }
       } else if (request instanceof Request.FeedRequest) {
         requireRight(Right.findRequired(request));
+        if (request instanceof Request.DisableFeed disable) {
+          requireChangeToken(disable.token());
+        }
       }
       return transactionService.submit(request);
     } catch (RuntimeException e) {
@@ -95,6 +98,9 @@ public final class Session {
 
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
     requireRight(Right.ADMIN);
+    if (!change.isAdditive()) {
+      requireChangeToken(token);
+    }
     return services.cluster().changeSchema(change, token);
   }
 
@@ -106,6 +112,7 @@ public final class Session {
   public CompletableFuture<ClusterStatus> changeCluster(
       ClusterChange change, @Nullable ChangeToken token) {
     requireRight(Right.ADMIN);
+    requireChangeToken(token);
     return services.cluster().changeCluster(change, token);
   }
 
@@ -159,5 +166,17 @@ public final class Session {
     return new TwofoldException(
         Status.UNKNOWN,
         new TransactionError(ErrorCode.UNAVAILABLE, "internal error; see the node's log"));
+  }
+
+  /**
+   * Only a token shows which state the sender meant to change, after any delay on the way (R24).
+   */
+  private static void requireChangeToken(@Nullable ChangeToken token) {
+    if (token == null) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "this change needs a change_token, so that a delayed copy cannot undo later changes;"
+              + " get one from POST /v1/change-tokens or IssueChangeToken");
+    }
   }
 }

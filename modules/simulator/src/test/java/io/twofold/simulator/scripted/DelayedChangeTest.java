@@ -32,54 +32,17 @@ final class DelayedChangeTest extends ScriptedCluster {
   @EnumSource(names = {"ROWS", "DOCUMENTS"})
   void dropThatWaitedInAPausedNodeSparesTheRecreatedStore(StoreKind kind) {
     startCluster(kind);
+    ChangeToken token = waitFor(getLeader(ShardId.METADATA).node().cluster().issueChangeToken());
     Host paused = pauseLeader(ShardId.METADATA);
     recreateStoreWithData();
     paused.machine().resume();
     // The node learns of both changes before it reads the request from its socket.
     world.runFor(300);
 
-    assertRefused(paused.node().cluster().changeSchema(store.getDrop()), Status.RETRY);
+    assertRefused(paused.node().cluster().changeSchema(store.getDrop(), token), Status.INVALID);
     assertThat(readCounts(first)).containsExactly(0L);
 
-    world.runFor(10_000);
     waitFor(paused.node().cluster().changeSchema(store.getDrop()));
-  }
-
-  @Test
-  void dropThatWaitedThroughAShortPauseSparesTheRecreatedStore() {
-    startCluster(StoreKind.ROWS);
-    Host paused = findGatewayWithoutLeadership();
-    ClusterService service = paused.node().cluster();
-    // The request makes the node take a sample, so that the pause is its whole gap.
-    waitFor(service.changeSchema(store.getCreation()));
-    long startMs = world.nowMs();
-    paused.machine().pause();
-    recreateStoreWithData();
-    paused.machine().resume();
-    assertThat(world.nowMs() - startMs).isLessThan(90);
-
-    world.runFor(20);
-
-    assertRefused(service.changeSchema(store.getDrop()), Status.RETRY);
-    assertThat(readCounts(first)).containsExactly(0L);
-  }
-
-  @Test
-  void pauseDoesNotMakeANodeRefuseTheSuccessorsOfItsOwnChanges() {
-    startCluster(StoreKind.ROWS);
-    Host paused = findGatewayWithoutLeadership();
-    ClusterService service = paused.node().cluster();
-    CompletableFuture<Catalog> drop = service.changeSchema(store.getDrop());
-    world.runFor(1);
-    paused.machine().pause();
-    cluster.changeSchema(new SchemaChange.CreateCollection("unrelated"));
-    world.runFor(150);
-    paused.machine().resume();
-    waitFor(drop);
-
-    waitFor(service.changeSchema(store.getCreation()));
-
-    assertThat(waitFor(service.changeSchema(store.getDrop())).tables()).isEmpty();
   }
 
   @Test

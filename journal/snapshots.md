@@ -47,13 +47,24 @@ The target of 100,000 a second with p99 under 50 ms needs an idle machine. The f
 
 A range lock is not enough, because a stale participant's lock table binds nobody (R8). Listing the range again at the confirmation is not enough either:
 a key can be inserted and deleted in between, and with two shards confirmed at different times that is a cycle. So the store remembers its last 4,096 deleted keys
-under consecutive versions, and a confirmation lists keys with a body, with an intent, or deleted since the scan. All must be keys that the attempt has locked itself.
+under consecutive versions, and a confirmation lists keys with a body, with an intent, or deleted since the scan. All must be keys that the scan read, or that the attempt later found absent.
 Without the deleted keys, one case of `DocumentScanTest.staleParticipantConfirmsNoRangeThatGainedAKey` fails. The range lock, shared with row scans, only keeps inserts from starving a scan.
+
+Release 0.2.0 had two defects here, which together let two transactions each find a prefix empty and put the same key. The guess was that confirmation alone
+is safe, so a scan past the limit of 256 ranges took no lock. But confirmation accepted every key that the attempt had locked, including a phantom that it read or overwrote
+after the scan. That needs no limit if the participant is stale. Refusing a scan at the limit was rejected, since one reader of 256 pages could never finish, and would stop all other scans.
+The row store's table lock became a range of `ScannedRanges` that all scanners share, so both stores now have one fallback.
 
 With MongoDB no one process sees all deletions, so a scan there runs on snapshots only.
 
 A page must fit a reply even if each of 32 shards starts with a document of 16 MiB. A shard therefore stops before a document that exceeds its share, unless the cursor
 points exactly at it. The price is an empty page before the first such document.
+
+## A view can end between two scans
+
+`ViewReader` checked that its view was open before each read. But a document that was replicated in pieces takes a second scan, from the first one's callback, and that hit the
+storage layer's invariant and halted the node. The check is now in `LocalView`, through which every scan passes. It also fails a scan that ends after the close,
+because a checkpoint may drop the files of a deleted range as soon as no view is open.
 
 ## Through the Java client
 

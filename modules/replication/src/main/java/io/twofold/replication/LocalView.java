@@ -9,14 +9,26 @@ import java.util.function.Consumer;
 
 /** The {@link ShardView} of a replica's own storage. */
 record LocalView(StoreView view) implements ShardView {
+  private static final String ENDED = "its view was closed, or its replica has stopped";
+
   @Override
   public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    if (!view.isOpen()) {
+      onFailure.accept(ENDED);
+      return;
+    }
     view.scan(
         new KeyRange(query.fromKey(), query.toKey()),
         query.isReversed() ? ScanOrder.DESCENDING : ScanOrder.ASCENDING,
         query.maxCount(),
         query.maxBytes(),
-        page -> onPage.accept(new ShardView.Page(toEntries(page.getEntries()), page.isFull())));
+        page -> {
+          if (view.isOpen()) {
+            onPage.accept(new ShardView.Page(toEntries(page.getEntries()), page.isFull()));
+          } else {
+            onFailure.accept(ENDED);
+          }
+        });
   }
 
   @Override

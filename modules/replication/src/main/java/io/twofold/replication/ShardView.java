@@ -37,7 +37,8 @@ public interface ShardView {
   /**
    * Reads a page.
    *
-   * @param onFailure gets the reason if the view's external database cannot be read
+   * @param onFailure gets the reason if the view has ended, before or during the read, or if its
+   *     external database cannot be read
    */
   void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure);
 

@@ -14,15 +14,16 @@ final class DroppedTableCleaner {
 
   private final ReplicatedStore store;
   private final Supplier<Catalog> catalog;
-  private final TableLocks tableLocks;
+  private final Supplier<Set<Integer>> tableIdsInUse;
 
   /** The catalog version of the latest pass, or -1 if that pass must be repeated. */
   private long cleanedVersion = -1;
 
-  DroppedTableCleaner(ReplicatedStore store, Supplier<Catalog> catalog, TableLocks tableLocks) {
+  DroppedTableCleaner(
+      ReplicatedStore store, Supplier<Catalog> catalog, Supplier<Set<Integer>> tableIdsInUse) {
     this.store = store;
     this.catalog = catalog;
-    this.tableLocks = tableLocks;
+    this.tableIdsInUse = tableIdsInUse;
   }
 
   void start() {
@@ -38,7 +39,7 @@ final class DroppedTableCleaner {
     Set<Integer> liveIds = new HashSet<>();
     current.tables().values().forEach(table -> liveIds.add(table.id()));
     current.collections().values().forEach(collection -> liveIds.add(collection.id()));
-    Set<Integer> idsInUse = tableLocks.listTableIdsInUse();
+    Set<Integer> idsInUse = tableIdsInUse.get();
     for (int id = 1; id < current.nextId(); id++) {
       if (liveIds.contains(id)) {
         continue;

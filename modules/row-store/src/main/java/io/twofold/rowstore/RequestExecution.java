@@ -179,8 +179,7 @@ final class RequestExecution implements Runnable {
   private @Nullable Hold acquireLocks(TableLayout layout, RowCommand command) {
     byte[] keyBytes = command.key();
     if (command.isWrite()) {
-      if (!participant.getTableLocks().lockForWrite(branch, layout.getPrefix(), this)
-          || !participant.getScannedRanges().lockForWrite(branch, keyBytes, this)) {
+      if (!participant.getScannedRanges().lockForWrite(branch, keyBytes, this)) {
         return null;
       }
       if (layout.isClustered()) {

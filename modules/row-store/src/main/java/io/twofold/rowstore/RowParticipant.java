@@ -26,6 +26,8 @@ import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
-  private final TableLocks tableLocks;
+
   private final TransientLog prepareLog;
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
@@ -68,7 +70,7 @@ final class RowParticipant implements Participant<RowBranch> {
             new ParticipantStamp(store, store.shard(), false),
             this);
     this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getBranches());
-    this.tableLocks = new TableLocks(server.getLockTable(), server.getBranches());
+
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -97,8 +99,15 @@ final class RowParticipant implements Participant<RowBranch> {
     return writtenCatalogVersion;
   }
 
-  TableLocks getTableLocks() {
-    return tableLocks;
+  /** Returns the ids of the tables in which any attempt holds a lock. */
+  private Set<Integer> listTableIdsInUse() {
+    Set<Integer> tableIds = new TreeSet<>();
+    for (RowBranch branch : server.getBranches()) {
+      for (Hold hold : branch.getHolds()) {
+        tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey().bytes()));
+      }
+    }
+    return tableIds;
   }
 
   ScannedRanges getScannedRanges() {
@@ -119,7 +128,7 @@ final class RowParticipant implements Participant<RowBranch> {
     Runnable onReadDone =
         () -> {
           if (--pendingRecoveryReadCount == 0) {
-            new DroppedTableCleaner(store, catalog, tableLocks).start();
+            new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
             restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
             onRecovered.run();
           }
@@ -134,7 +143,10 @@ final class RowParticipant implements Participant<RowBranch> {
           loadEscrowRows(branch, onReadDone);
         },
         () -> {
-          tableLocks.restore();
+          listTableIdsInUse().stream()
+              .map(ScanExecution::getTableRange)
+              .filter(range -> getLockTable().isLocked(range.lockKey()))
+              .forEach(scannedRanges::addCoarse);
           onReadDone.run();
         });
   }

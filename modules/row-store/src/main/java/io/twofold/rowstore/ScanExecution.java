@@ -1,9 +1,11 @@
 package io.twofold.rowstore;
 
+import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockMode;
 import java.util.Arrays;
 import java.util.Objects;
@@ -21,7 +23,6 @@ final class ScanExecution {
   private final RowBranch branch;
   private final RowCommand.Scan scan;
   private final Runnable continuation;
-  private final ByteKey tablePrefix;
 
   /** Null until a table scan has found the end of its page. */
   private @Nullable ByteKey lockKey;
@@ -44,8 +45,14 @@ final class ScanExecution {
     this.continuation = continuation;
     this.endKey = scan.toKey();
     ByteKey prefix = new ByteKey(scan.key());
-    this.tablePrefix = layout.getPrefix();
-    this.lockKey = prefix.equals(tablePrefix) ? null : prefix;
+
+    this.lockKey = prefix.equals(layout.getPrefix()) ? null : prefix;
+  }
+
+  /** Returns the range of a whole table, whose lock key is the table's prefix. */
+  static ScannedRanges.Range getTableRange(int tableId) {
+    byte[] prefix = RowKeys.encodeTablePrefix(tableId);
+    return new ScannedRanges.Range(prefix, KeyCodec.getPrefixEnd(prefix), new ByteKey(prefix));
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */
@@ -56,16 +63,18 @@ final class ScanExecution {
         return null;
       }
       endKey = Objects.requireNonNullElse(page.resumeKey(), endKey);
-      ByteKey rangeKey =
+      lockKey =
           participant
               .getScannedRanges()
-              .add(branch, RowKeys.startRangeLockKey(scan.key()), scan.fromKey(), endKey);
-      lockKey = rangeKey != null ? rangeKey : new ByteKey(scan.key());
+              .add(
+                  branch,
+                  RowKeys.startRangeLockKey(scan.key()),
+                  scan.fromKey(),
+                  endKey,
+                  getTableRange(RowKeys.decodeTableId(scan.key())));
     }
     if (!isLocked) {
-      if (lockKey.equals(tablePrefix)) {
-        participant.getTableLocks().prepareScan(tablePrefix);
-      }
+
       if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, continuation)
           == null) {
         return null;

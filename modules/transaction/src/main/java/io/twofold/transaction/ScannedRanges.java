@@ -19,21 +19,29 @@ import org.jspecify.annotations.Nullable;
  * <p>A range has a lock key of its own, which its scanner holds shared and whoever writes a row in
  * the range holds as an intention. So waits, deadlocks and recovery are those of any other lock,
  * and while nothing scans, a write pays nothing.
+ *
+ * <p>Past {@link #MAX_RANGE_COUNT} a scan locks its whole table or collection instead (R26). Such a
+ * coarse range is common to all scanners, and lasts while its lock has a holder or a waiter.
  */
 public final class ScannedRanges {
   /** Every write searches the ranges. */
   public static final int MAX_RANGE_COUNT = 256;
 
-  /** The keys from {@code fromKey} up to but excluding {@code toKey}. */
-  private record Range(Branch scanner, byte[] fromKey, byte[] toKey, ByteKey lockKey) {
+  /** The keys from {@code fromKey} up to but excluding {@code toKey}, and the key of their lock. */
+  public record Range(byte[] fromKey, byte[] toKey, ByteKey lockKey) {
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
     }
   }
 
+  /**
+   * @param scanner null for a coarse range
+   */
+  private record Entry(@Nullable Branch scanner, Range range) {}
+
   private final LockTable lockTable;
   private final Collection<? extends Branch> branches;
-  private final List<Range> ranges = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
 
   /** {@code branches} is a view of all attempts on the shard. */
   public ScannedRanges(LockTable lockTable, Collection<? extends Branch> branches) {
@@ -45,52 +53,71 @@ public final class ScannedRanges {
    * Adds a range, and gives its lock to the attempts that are already writing in it.
    *
    * @param lockKey holds a prefix that no other kind of lock key has
-   * @return the key that {@code scanner} must lock, or null if there are too many ranges
+   * @param coarseRange the table or collection, which is added instead if there are too many ranges
+   * @return the key whose shared lock {@code scanner} must request at once
    */
-  public @Nullable ByteKey add(Branch scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey) {
+  public ByteKey add(
+      Branch scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey, Range coarseRange) {
     removeEnded();
-    if (ranges.size() >= MAX_RANGE_COUNT) {
-      return null;
-    }
     lockKey.writeBytes(fromKey).writeBytes(toKey);
     LockToken.encode(scanner.getLockToken(), lockKey);
-    Range range = new Range(scanner, fromKey, toKey, new ByteKey(lockKey.toByteArray()));
+    Range range = new Range(fromKey, toKey, new ByteKey(lockKey.toByteArray()));
     if (lockTable.isLocked(range.lockKey)) {
       // The scanner has read this range before.
       return range.lockKey;
     }
+    if (entries.size() >= MAX_RANGE_COUNT) {
+      if (!lockTable.isLocked(coarseRange.lockKey)) {
+        addCoarse(coarseRange);
+      }
+      return coarseRange.lockKey;
+    }
     for (Branch branch : branches) {
       if (!branch.equals(scanner)
-          && (branch.isWritingIn(fromKey, toKey) || isQueuedFor(branch, range))) {
-        requireNonNull(lockTable.acquire(branch, range.lockKey, LockMode.INTENTION, () -> {}));
+          && (branch.isWritingIn(fromKey, toKey) || isQueuedFor(branch, scanner, range))) {
+        grantIntention(branch, range);
       }
     }
-    ranges.add(range);
+    entries.add(new Entry(scanner, range));
     return range.lockKey;
+  }
+
+  /**
+   * Adds a coarse range, and gives its lock to the attempts that are already writing in it. A new
+   * leader calls this for each inherited one, since a prepare record lacks locks granted later.
+   */
+  public void addCoarse(Range range) {
+    for (Branch branch : branches) {
+      if (branch.isWritingIn(range.fromKey, range.toKey)) {
+        grantIntention(branch, range);
+      }
+    }
+    entries.add(new Entry(null, range));
   }
 
   /**
    * Restores a range of an inherited attempt. {@code bounds} reads what follows the key's prefix.
    */
   public void restore(Branch scanner, ByteKey lockKey, ByteReader bounds) {
-    ranges.add(new Range(scanner, bounds.readBytes(), bounds.readBytes(), lockKey));
+    entries.add(new Entry(scanner, new Range(bounds.readBytes(), bounds.readBytes(), lockKey)));
   }
 
   /**
-   * Takes the intention lock of each range in which another attempt has scanned {@code key}.
+   * Takes the intention lock of each range in which another attempt may have scanned {@code key}.
    *
    * @return whether all were granted; otherwise as {@link LockTable#acquire}
    */
   public boolean lockForWrite(Branch writer, byte[] key, Runnable onGranted) {
-    if (ranges.isEmpty()) {
+    if (entries.isEmpty()) {
       return true;
     }
     removeEnded();
     writer.awaitedKey = key;
-    for (Range range : ranges) {
-      if (!range.scanner.equals(writer)
-          && range.contains(key)
-          && lockTable.acquire(writer, range.lockKey, LockMode.INTENTION, onGranted) == null) {
+    for (Entry entry : entries) {
+      if (!writer.equals(entry.scanner)
+          && entry.range.contains(key)
+          && lockTable.acquire(writer, entry.range.lockKey, LockMode.INTENTION, onGranted)
+              == null) {
         return false;
       }
     }
@@ -98,19 +125,28 @@ public final class ScannedRanges {
     return true;
   }
 
+  private void grantIntention(Branch writer, Range range) {
+    requireNonNull(lockTable.acquire(writer, range.lockKey, LockMode.INTENTION, () -> {}));
+  }
+
   private void removeEnded() {
-    ranges.removeIf(range -> !range.scanner.isActive());
+    entries.removeIf(
+        entry ->
+            entry.scanner == null
+                ? !lockTable.isLocked(entry.range.lockKey)
+                : !entry.scanner.isActive());
   }
 
   /**
    * Returns whether a writer that waits for an earlier range goes before {@code added}, so that
-   * later scans cannot starve it. One that must wait for the same scanner would deadlock with it.
+   * later scans cannot starve it. One that may wait for the same scanner would deadlock with it.
    */
-  private boolean isQueuedFor(Branch writer, Range added) {
+  private boolean isQueuedFor(Branch writer, Branch scanner, Range added) {
     byte[] key = writer.awaitedKey;
     return key != null
         && added.contains(key)
-        && ranges.stream()
-            .noneMatch(range -> range.scanner.equals(added.scanner) && range.contains(key));
+        && entries.stream()
+            .filter(entry -> entry.scanner == null || entry.scanner.equals(scanner))
+            .noneMatch(entry -> entry.range.contains(key));
   }
 }

@@ -5,9 +5,10 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
-import java.util.NavigableSet;
+import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Proves against the store that an attempt's reads and scans are still current (R8, R12, R13). */
@@ -34,14 +35,13 @@ final class Confirmation {
               }
             });
     Countdown.runAll(branch.accesses, this::checkVersion, onChecked);
-    NavigableSet<ByteKey> accessedKeys = new TreeSet<>();
+    NavigableMap<ByteKey, Integer> accessIndexes = new TreeMap<>();
     if (!branch.scannedRanges.isEmpty()) {
-      branch.accesses.forEach(access -> accessedKeys.add(access.key));
+      branch.accesses.forEach(access -> accessIndexes.put(access.key, accessIndexes.size()));
     }
     Countdown.runAll(
         branch.scannedRanges,
-        (range, onListed) ->
-            checkRange(range, accessedKeys.subSet(range.fromKey(), range.toKey()), onListed),
+        (range, onListed) -> checkRange(range, listCheckedKeys(range, accessIndexes), onListed),
         onChecked);
   }
 
@@ -66,18 +66,34 @@ final class Confirmation {
   }
 
   /**
-   * Checks that no key but {@code accessedKeys} has an intent, or has had a body since the scan.
+   * Returns the keys of a range whose versions prove what its scan saw. The version of a document
+   * that the attempt first found after the scan does not: that document is a phantom.
    */
+  private Set<ByteKey> listCheckedKeys(
+      DocumentBranch.ScannedRange range, NavigableMap<ByteKey, Integer> accessIndexes) {
+    Set<ByteKey> keys = new HashSet<>();
+    accessIndexes
+        .subMap(range.fromKey(), range.toKey())
+        .forEach(
+            (key, index) -> {
+              if (index < range.accessCount() || !branch.accesses.get(index).wasPresent) {
+                keys.add(key);
+              }
+            });
+    return keys;
+  }
+
+  /** Checks that no key but {@code checkedKeys} has an intent, or has had a body since the scan. */
   private void checkRange(
-      DocumentBranch.ScannedRange range, Set<ByteKey> accessedKeys, Runnable onChecked) {
+      DocumentBranch.ScannedRange range, Set<ByteKey> checkedKeys, Runnable onChecked) {
     ((RangeLister) participant.store())
         .listRange(
             range.fromKey(),
             range.toKey(),
-            accessedKeys.size() + 1,
+            checkedKeys.size() + 1,
             range.version(),
             listing -> {
-              if (!listing.isComplete() || !accessedKeys.containsAll(listing.keys())) {
+              if (!listing.isComplete() || !checkedKeys.containsAll(listing.keys())) {
                 changedKey = DocumentKeys.getCollectionEnd(range.fromKey());
               }
               onChecked.run();

@@ -24,6 +24,9 @@ final class DocumentBranch extends Branch {
     /** The version on which everything that the attempt has read here rests. */
     final long version;
 
+    /** Whether that version has a body. */
+    final boolean wasPresent;
+
     final Draft draft;
 
     /** Whether an intent with the draft's edits is known to be durable. */
@@ -35,12 +38,18 @@ final class DocumentBranch extends Branch {
     Access(ByteKey key, Document document) {
       this.key = key;
       this.version = document.version();
+      this.wasPresent = document.outline().exists();
       this.draft = new Draft(document.outline());
     }
   }
 
-  /** Keys that a scan has covered, and the version of its {@link RangeLister.Listing}. */
-  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version) {}
+  /**
+   * Keys that a scan has covered.
+   *
+   * @param version that of its {@link RangeLister.Listing}
+   * @param accessCount the size of {@link #accesses} at its end; it found all other keys absent
+   */
+  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version, int accessCount) {}
 
   List<ScannedRange> scannedRanges = List.of();
 

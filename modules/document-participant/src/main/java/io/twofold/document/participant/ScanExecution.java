@@ -11,6 +11,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
@@ -19,7 +20,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Locks and reads one shard's page of a scan: it finds the page's end, locks the range, lists the
@@ -64,20 +64,26 @@ final class ScanExecution {
   void start() {
     listKeys(
         _ -> {
-          ByteWriter prefix =
-              new ByteWriter().writeRaw(DocumentKeys.getCollectionEnd(scan.key()).bytes());
+          ByteKey start = DocumentKeys.encode(DocumentKeys.getCollectionId(scan.key()), "");
+          ByteKey end = DocumentKeys.getCollectionEnd(scan.key());
           lockRange(
-              participant.scannedRanges().add(branch, prefix, scan.key().bytes(), endKey.bytes()));
+              participant
+                  .scannedRanges()
+                  .add(
+                      branch,
+                      new ByteWriter().writeRaw(end.bytes()),
+                      scan.key().bytes(),
+                      endKey.bytes(),
+                      new ScannedRanges.Range(start.bytes(), end.bytes(), end)));
         });
   }
 
-  private void lockRange(@Nullable ByteKey lockKey) {
+  private void lockRange(ByteKey lockKey) {
     if (branch.isActive()
-        && (lockKey == null
-            || participant
-                    .lockTable()
-                    .acquire(branch, lockKey, LockMode.SHARED, () -> lockRange(lockKey))
-                != null)) {
+        && participant
+                .lockTable()
+                .acquire(branch, lockKey, LockMode.SHARED, () -> lockRange(lockKey))
+            != null) {
       listKeys(this::readDocuments);
     }
   }
@@ -120,7 +126,9 @@ final class ScanExecution {
     while (isResumed && branch.isActive()) {
       isResumed = false;
       if (unreadKeys.isEmpty()) {
-        branch.addScannedRange(new DocumentBranch.ScannedRange(scan.key(), endKey, listedVersion));
+        branch.addScannedRange(
+            new DocumentBranch.ScannedRange(
+                scan.key(), endKey, listedVersion, branch.accesses.size()));
         onPage.accept(
             new ScanPage(entries, endKey.equals(scan.toKey()) ? null : endKey.bytes()).toBytes());
       } else if (!budget.deferIfExhausted(participant.loop(), this::resume)) {

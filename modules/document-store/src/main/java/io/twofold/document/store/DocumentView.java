@@ -10,7 +10,6 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,7 +91,10 @@ public final class DocumentView implements ShardView {
         new byte[] {ATTACHMENT_KEYSPACE + 1},
         Integer.MAX_VALUE,
         page -> {
-          Invariants.check(!page.hasMore(), "the attachments of a shard fit one page");
+          if (page.hasMore()) {
+            onFailure.accept("its attachments exceed " + Integer.MAX_VALUE + " bytes");
+            return;
+          }
           NavigableMap<ByteKey, byte[]> loaded = new TreeMap<>();
           Attachments.decodeAll(TransientLog.decodeRecords(ATTACHMENT_KEYSPACE, page.entries()))
               .forEach(

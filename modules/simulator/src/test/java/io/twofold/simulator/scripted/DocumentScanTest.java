@@ -11,15 +11,18 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ScannedRanges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -107,6 +110,74 @@ final class DocumentScanTest extends ScriptedCluster {
     if (isConfirmed) {
       assertThat(getPage(waitFor(reply)).documents()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
+  void scanPastTheRangeLimitStillDelaysInserts(StoreKind kind) {
+    startCluster(kind);
+    fillScannedRanges();
+    String scanner = beginWith(ID, scan("v/"));
+
+    CompletableFuture<Reply> phantom = submit(createId(), put("v/1", "1"));
+    world.runFor(500);
+
+    assertThat(phantom).isNotDone();
+    assertThat(getPage(call(createCommit(scanner, scan("v/")))).documents()).isEmpty();
+    assertThat(waitFor(phantom).isCommitted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
+  void onlyOneOfTwoScannersPastTheRangeLimitInsertsIntoTheirRange(StoreKind kind) {
+    startCluster(kind);
+    fillScannedRanges();
+    List<String> scanners = List.of(beginWith(ID, scan("v/")), beginWith(createId(), scan("v/")));
+
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    for (String scanner : scanners) {
+      commits.add(submit(createCommit(scanner, put("v/1", "1"))));
+      world.runFor(500);
+    }
+
+    assertThat(commits)
+        .map(commit -> waitFor(commit).status())
+        .containsExactlyInAnyOrder(Status.COMMITTED, Status.RETRY);
+  }
+
+  /** The phantom's own version is current, because it was read after the insert. */
+  @Test
+  void staleParticipantConfirmsNoPhantomThatTheScannerReadsLater() {
+    startCluster(StoreKind.DOCUMENTS_AT_COORDINATOR);
+    Host staleHost = getLeader(COORDINATOR);
+    String scanner = beginWith(ID, scan("v/"));
+    Interceptor steps =
+        network.hold(
+            matchRequests(ParticipantRequest.Execute.class, first.shard())
+                .or(matchRequests(ParticipantRequest.Execute.class, second.shard()))
+                .and(matchSender(staleHost)));
+    CompletableFuture<Reply> reply =
+        staleHost.node().transactions().submit(createStep(scanner, 2, scan("v/")));
+    waitUntilCaptured(steps);
+    cluster.listGateways().stream()
+        .filter(host -> !host.equals(staleHost))
+        .forEach(host -> network.drop(matchSender(host).and(matchReceiver(staleHost))));
+    pauseLeader(COORDINATOR);
+
+    commit(put("v/1", "1"));
+    staleHost.machine().resume();
+    steps.release();
+
+    assertThat(waitFor(reply).error().message()).contains("a scanned range of collection");
+  }
+
+  /** Leaves a transaction open that holds as many ranges as a shard keeps. */
+  private void fillScannedRanges() {
+    beginWith(
+        createId(),
+        IntStream.range(0, ScannedRanges.MAX_RANGE_COUNT)
+            .mapToObj(index -> scan("other/" + index))
+            .toArray(Operation[]::new));
   }
 
   private static Operation put(String key, String json) {

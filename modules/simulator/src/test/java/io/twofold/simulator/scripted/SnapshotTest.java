@@ -16,6 +16,7 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -139,6 +140,32 @@ final class SnapshotTest extends ScriptedCluster {
       assertThat(read(snapshot.substring(0, length), first.read()).status())
           .isEqualTo(Status.INVALID);
     }
+  }
+
+  /** A document that is replicated in pieces takes two scans of the view. */
+  @Test
+  void readThatOverlapsTheCloseSucceedsOrFindsTheSnapshotLost() {
+    startCluster(StoreKind.DOCUMENTS, "document_inline_size=64B");
+    List<Operation> reads = new ArrayList<>();
+    for (int key = 0; key < 32; key++) {
+      String json = '"' + "x".repeat(1_000) + '"';
+      commit(new Operation.DocumentPut(StoreKind.COLLECTION, "large-" + key, json));
+      reads.add(new Operation.DocumentGet(StoreKind.COLLECTION, "large-" + key, "", false));
+    }
+
+    List<Reply> replies = new ArrayList<>();
+    for (int delayMs = 0; delayMs < 20; delayMs++) {
+      String snapshot = openSnapshot(0);
+      CompletableFuture<Reply> reply = submit(new Request.ReadSnapshot(snapshot, reads, 0));
+      world.runFor(delayMs);
+      call(new Request.CloseSnapshot(snapshot));
+      replies.add(waitFor(reply));
+    }
+
+    assertThat(replies)
+        .filteredOn(reply -> !reply.isCommitted())
+        .isNotEmpty()
+        .allMatch(reply -> reply.error().code() == ErrorCode.SNAPSHOT_LOST);
   }
 
   private String openSnapshot(int leaseMs) {

@@ -113,6 +113,10 @@ final class DiskTasks {
     resources.getWriters().execute(task);
   }
 
+  boolean isClosed() {
+    return closed;
+  }
+
   /** Drops all later results and failures. May be called from any thread. */
   void close() {
     closed = true;

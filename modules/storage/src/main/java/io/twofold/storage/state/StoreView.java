@@ -52,7 +52,15 @@ public final class StoreView {
     return writtenBytes.getAsLong();
   }
 
-  /** Reads up to {@code maxCount} entries of a range, until they exceed {@code maxBytes}. */
+  /** Returns false once the view is closed or its store has stopped. */
+  public boolean isOpen() {
+    return !closed && !diskTasks.isClosed();
+  }
+
+  /**
+   * Reads up to {@code maxCount} entries of a range, until they exceed {@code maxBytes}. The page
+   * is valid only if the view is still open then, because its files may be dropped after that.
+   */
   public void scan(
       KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
     Invariants.check(!closed, "a view is open while it is read");

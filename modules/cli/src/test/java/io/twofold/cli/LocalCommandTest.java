@@ -74,7 +74,7 @@ class LocalCommandTest {
     assertThat(runSuccessfully("status")).contains("outcome_retention: 60s");
     runSuccessfully("cluster set outcome_retention=7d");
     assertThat(runSuccessfully("status"))
-        .contains("outcome_retention: 7d", "cluster version: 2")
+        .contains("outcome_retention: 7d", "cluster version: 3")
         .containsPattern("STATE +VERSION +ROLES");
   }
 

@@ -8,6 +8,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -28,6 +30,38 @@ class SystemDiskTest {
       Files.deleteIfExists(volume.resolve("file"));
       Files.delete(volume);
     }
+  }
+
+  /** Direct I/O bypasses the page cache but not the device's, and only a sync flushes that. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void syncOfADirectFileCallsFdatasync(@TempDir Path directory) throws IOException {
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      assertSyncForcesFile(new DirectFile(disk.open("file"), directory.resolve("file")), directory);
+    }
+  }
+
+  @Test
+  void syncOfABufferedFileCallsFdatasync(@TempDir Path directory) throws IOException {
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      assertSyncForcesFile(disk.open("file"), directory);
+    }
+  }
+
+  private static void assertSyncForcesFile(DiskFile file, Path directory) throws IOException {
+    Path events = directory.resolve("events.jfr");
+    try (file;
+        Recording recording = new Recording()) {
+      file.write(0, ByteBuffer.allocate(100));
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      file.sync();
+      recording.stop();
+      recording.dump(events);
+    }
+    assertThat(RecordingFile.readAllEvents(events))
+        .extracting(event -> event.getString("path"))
+        .contains(directory.resolve("file").toString());
   }
 
   @Test

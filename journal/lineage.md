@@ -29,6 +29,11 @@ The first design missed a case. Drained founders, all wiped, hear from the clust
 empty copies of the metadata, and they found a rival with the *right* id. So the lineage carries the cluster version, and a directory that has
 heard of a recorded founding never takes the metadata shard for new.
 
+A healthy node of a new cluster was sometimes reported as `refused: founding id is none there`. The code allowed that in two ways. A node that
+had yet to take the founding id counted as refused; now only one that cannot take it does. And two nodes dial each other, so a handshake from
+before the founding could arrive after a later one, and stayed on record for as long as the later connection lived. A refused handshake is now
+ignored while an admitted connection to its sender is open.
+
 ## Recording a shard's creation
 
 Letting each founder claim its first replicas once needs no gate, but a crash between the claim and the first sync loses a new shard. Instead

@@ -101,12 +101,7 @@ record Lineage(
    * cluster, a restored one a cluster from the same backup, and a legacy one an unfinished upgrade.
    */
   Optional<Lineage> findAdoptable(PeerIdentity peer) {
-    Lineage other =
-        new Lineage(
-            parameters,
-            peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
-            peer.requirements().getOrDefault(BACKUP_KEY, NONE),
-            Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")));
+    Lineage other = parsePeerLineage(peer);
     boolean isAdoptable =
         switch (foundingId) {
           case NONE ->
@@ -120,6 +115,23 @@ record Lineage(
     return isAdoptable && other.toIdentity(Map.of()).matches(peer)
         ? Optional.of(other)
         : Optional.empty();
+  }
+
+  /** Returns whether one of this directory and {@code peer} will take the other's lineage. */
+  boolean isJoining(PeerIdentity peer) {
+    Lineage other = parsePeerLineage(peer);
+    return findAdoptable(peer).isPresent()
+        || (other.toIdentity(Map.of()).matches(peer)
+            && other.findAdoptable(toIdentity(Map.of())).isPresent());
+  }
+
+  /** Returns the lineage that {@code peer} has if its parameters are this directory's. */
+  private Lineage parsePeerLineage(PeerIdentity peer) {
+    return new Lineage(
+        parameters,
+        peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
+        peer.requirements().getOrDefault(BACKUP_KEY, NONE),
+        Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")));
   }
 
   /** Describes each key that has different values in the two maps, or returns an empty string. */

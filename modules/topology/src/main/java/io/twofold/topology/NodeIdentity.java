@@ -146,7 +146,7 @@ final class NodeIdentity {
     }
     PeerIdentity own = lineage.toIdentity(attributes);
     return findIdentity(nodeId)
-        .filter(peer -> !peer.matches(own))
+        .filter(peer -> !peer.matches(own) && !lineage.isJoining(peer))
         .map(
             peer ->
                 "refused (release %s): %s"

@@ -36,14 +36,21 @@ final class PeerAdmission {
     return new Handshake(clusterId, nodeId, targetNodeId, identity);
   }
 
-  /** Records the sender's identity, or throws unless it means this node of this cluster. */
-  void onHandshake(Handshake handshake) {
+  /**
+   * Records the sender's identity, or throws unless it means this node of this cluster.
+   *
+   * @param isSenderConnected whether an admitted connection to the sender is open. Handshakes on
+   *     different connections arrive in any order, and nothing would replace an outdated one while
+   *     that connection lasts.
+   */
+  void onHandshake(Handshake handshake, boolean isSenderConnected) {
     if (handshake.targetNodeId() != nodeId) {
       throw new DecodingException(
           "the peer expects node %d here, but this is node %d"
               .formatted(handshake.targetNodeId(), nodeId));
     }
-    if (!handshake.identity().equals(PeerIdentity.UNSET)) {
+    if (!handshake.identity().equals(PeerIdentity.UNSET)
+        && (!isSenderConnected || admits(handshake))) {
       peerIdentities.put(handshake.senderNodeId(), handshake.identity());
     }
     if (!handshake.clusterId().equals(clusterId)) {

@@ -88,7 +88,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     peerHandshake = transport.readHandshake(frame);
-    transport.getAdmission().onHandshake(peerHandshake);
+    transport
+        .getAdmission()
+        .onHandshake(peerHandshake, transport.isConnected(peerHandshake.senderNodeId()));
     if (dialingLink == null) {
       // A refused peer gets the answer too, from which it learns what differs.
       sendHandshake(peerHandshake.senderNodeId());

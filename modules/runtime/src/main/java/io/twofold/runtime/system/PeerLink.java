@@ -106,6 +106,10 @@ final class PeerLink implements FlushScheduler.Link {
     return true;
   }
 
+  boolean isConnected() {
+    return !connections.isEmpty();
+  }
+
   void addConnection(PeerConnection connection) {
     if (connection.isDialedLocally() == (localNodeId < peerNodeId)) {
       connections.addFirst(connection);

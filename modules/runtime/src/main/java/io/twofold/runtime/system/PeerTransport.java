@@ -228,6 +228,11 @@ final class PeerTransport {
     rejectionCounter.increment();
   }
 
+  boolean isConnected(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.isConnected();
+  }
+
   PeerLink getOrCreateLink(int nodeId) {
     return links.computeIfAbsent(nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId));
   }

@@ -14,6 +14,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -311,6 +312,26 @@ class SystemRuntimeTest {
         });
 
     assertThat(elapsedMs.get()).isGreaterThanOrEqualTo(30);
+  }
+
+  @Test
+  void delayedHandshakeDoesNotReplaceTheIdentityOfAConnectedPeer() throws Exception {
+    PeerIdentity founded = createIdentity("first", "1");
+    SystemRuntime sender = startNode(1);
+    SystemRuntime receiver = startNode(2);
+    sender.setIdentity(founded);
+    receiver.setIdentity(founded);
+    sender.setPeerAddress(2, "127.0.0.1", receiver.getPeerPort());
+    sendUntilPeerIdentityIs(sender, 2, founded);
+
+    Handshake delayed = new Handshake("test", 1, 2, createIdentity("none", "1"));
+    ByteBuf frame = Frames.finish(Frames.begin(0).writeBytes(delayed.toBytes()));
+    try (Socket socket = new Socket("127.0.0.1", receiver.getPeerPort())) {
+      frame.readBytes(socket.getOutputStream(), frame.readableBytes()).release();
+      assertThat(socket.getInputStream().readAllBytes()).as("the answer").isNotEmpty();
+    }
+
+    assertThat(receiver.getPeerIdentities()).containsEntry(1, founded);
   }
 
   @Test

@@ -78,6 +78,18 @@ class OperatorMistakeTest extends ScriptedCluster {
   }
 
   @Test
+  void nodeThatHasYetToLearnTheFoundingIdIsNotCalledRefused() {
+    network.partition(List.of(3), List.of(1, 2, 4, 5, 6, 7, 8));
+
+    restartAfter(Host::eraseDisk, 3);
+
+    assertThat(getWarnings(3, 3)).contains("waiting to hear from the cluster");
+    assertThat(getStatus(0).nodes().get(3).reachable()).isFalse();
+    assertThat(getWarnings(0, 3)).isEmpty();
+    assertThat(getWarnings(3, 0)).isEmpty();
+  }
+
+  @Test
   void nodeRefusesACopyOfAPeersDirectory() {
     restartAfter(host -> host.restoreImage(getHost(4).takeImage()), 3);
 

@@ -31,6 +31,21 @@ whether its shards have other replicas.
 One case remains: a frame that is synced, not yet sealed on disk, then damaged, across a power failure. It is dropped as torn. The
 witness is gone after a power failure, so the replica treats its disk as possibly old and recovers the entry from its peers.
 
+With one replica there are no peers, and that case changed an answer: a flipped bit in the last header dropped an ABORTED outcome, and the
+resent id committed. The witness check missed it even without a power failure, because it needed a readable header.
+
+| Option | Verdict |
+|---|---|
+| Correct one flipped bit by trying all 288 | Covers neither two bits nor the body. |
+| Trust the witness alone | It is gone after a power failure. |
+| Write each frame twice | Doubles the bytes, and both copies of a small frame share a block. |
+| Sync the seal before reporting the frame | Chosen, for one replica only, where it costs a second sync for each frame. |
+
+A zeroed block takes the seal with the frame, so the only copy also refuses to end before the frame that the witness saw in the same run.
+Without a witness that one case is still indistinguishable from a write that never began.
+
+A missing `fdatasync` is invisible to a process, so `SystemDiskTest` looks for the JDK's `FileForce` event. It fails when the call is removed.
+
 ## The witness (R18)
 
 The first idea, to keep the last synced frame number in shared memory, has two holes:

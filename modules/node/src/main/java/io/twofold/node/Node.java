@@ -196,7 +196,7 @@ public final class Node implements AutoCloseable {
             rowBinder,
             documentBinder);
     documentServices = new DocumentServices(context, runtime.createWorker("document-parser", 2));
-    replicaHost = ReplicaHost.open(runtime, engine, config.settings());
+    replicaHost = ReplicaHost.open(runtime, engine, config.settings(), config.replicationFactor());
     viewResources =
         new ViewResources(snapshotWorker, replicaHost::isShortOfSpace, runtime.meters());
     replicas = new LocalReplicas(runtime, replicaHost, topology, this::createService);

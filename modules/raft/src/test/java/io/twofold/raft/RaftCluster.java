@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.raft.ListStateMachine.Checkpoint;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogSettings;
+import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -106,7 +107,7 @@ final class RaftCluster {
             settings,
             catchUpBandwidth);
     try {
-      GroupLog log = SharedLog.open(runtime, settings).openGroup(1, loop);
+      GroupLog log = SharedLog.open(runtime, settings, Redundancy.REPLICATED).openGroup(1, loop);
       RaftGroup group = RaftReplica.start(options, loop, log, stateMachine, runtime.meters());
       replicas.put(runtime.nodeId(), new Replica(group, log, stateMachine));
     } catch (IOException e) {

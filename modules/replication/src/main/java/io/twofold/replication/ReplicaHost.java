@@ -6,6 +6,7 @@ import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftOptions;
 import io.twofold.raft.RaftReplica;
 import io.twofold.raft.log.GroupLog;
+import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
@@ -42,9 +43,11 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   /** Recovers the node's log, blocking until it is ready. The caller still owns {@code engine}. */
-  public static ReplicaHost open(NodeRuntime runtime, StorageEngine engine, Settings settings)
+  public static ReplicaHost open(
+      NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
       throws IOException {
-    return new ReplicaHost(runtime, engine, settings, SharedLog.open(runtime, settings));
+    SharedLog log = SharedLog.open(runtime, settings, Redundancy.fromReplicaCount(replicaCount));
+    return new ReplicaHost(runtime, engine, settings, log);
   }
 
   /**

@@ -28,6 +28,7 @@ final class LogRecovery {
    */
   record Result(
       long logId,
+      Redundancy redundancy,
       SegmentChain chain,
       List<Segment> spares,
       Map<Integer, StoredGroup> groups,
@@ -49,7 +50,8 @@ final class LogRecovery {
     this.logId = logId;
   }
 
-  static Result recover(NodeRuntime runtime, long newLogId) throws IOException {
+  static Result recover(NodeRuntime runtime, long newLogId, Redundancy redundancy)
+      throws IOException {
     Disk disk = runtime.disk();
     LogRecovery recovery =
         new LogRecovery(LogIdentity.loadOrCreate(disk, runtime.nodeId(), newLogId));
@@ -61,7 +63,7 @@ final class LogRecovery {
       }
       recovery.replaySegments(segments);
       recovery.checkNothingSyncedIsMissing();
-      recovery.checkDroppedFrameIsUnsynced(runtime.witness());
+      recovery.checkDroppedFrameIsUnsynced(runtime.witness(), redundancy);
       // After a process crash, what was just read may be in the page cache alone.
       recovery.chain.getActive().file().sync();
       disk.syncDirectory(Segment.DIRECTORY);
@@ -71,7 +73,7 @@ final class LogRecovery {
       }
       throw e;
     }
-    return recovery.finish(runtime.witness());
+    return recovery.finish(runtime.witness(), redundancy);
   }
 
   /** Implements {@link SharedLog#isSupersededLegacyLog}. */
@@ -179,16 +181,22 @@ final class LogRecovery {
   }
 
   /**
-   * A busy log does not seal its last frame, so only the witness tells damage from a torn write.
+   * Without a seal, only the witness tells damage from a torn write. A log that ends early with no
+   * such frame may be an older copy, which peers bring up to date if there are any.
    */
-  private void checkDroppedFrameIsUnsynced(Witness witness) throws IOException {
+  private void checkDroppedFrameIsUnsynced(Witness witness, Redundancy redundancy)
+      throws IOException {
     Segment segment = chain.getActive();
     FrameHeader header =
         FrameHeader.parse(segment.read(chain.getActiveOffset(), FrameHeader.SIZE), 0, logId);
-    if (header != null && header.bodyLength() > 0 && SyncedState.isLastSynced(header, witness)) {
+    boolean hasDroppedFrame =
+        header != null && header.bodyLength() > 0 && header.number() == nextFrameNumber;
+    if ((hasDroppedFrame || redundancy == Redundancy.ONLY_COPY)
+        && SyncedState.isSynced(
+            hasDroppedFrame ? header.runId() : lastRunId, nextFrameNumber, witness)) {
       throw new LogDamagedException(
           "frame %d of %s is unreadable, but the witness shows that it was synced"
-              .formatted(header.number(), segment.path()));
+              .formatted(nextFrameNumber, segment.path()));
     }
   }
 
@@ -209,12 +217,12 @@ final class LogRecovery {
     }
   }
 
-  private Result finish(Witness witness) {
+  private Result finish(Witness witness, Redundancy redundancy) {
     boolean provenIntact =
         new SyncedState(lastRunId, nextFrameNumber - 1, chain.getOldest().sequence())
             .isProvenBy(witness);
     applyProof(provenIntact);
-    return new Result(logId, chain, spares, groups, nextFrameNumber, provenIntact);
+    return new Result(logId, redundancy, chain, spares, groups, nextFrameNumber, provenIntact);
   }
 
   private void readContent(Segment segment) throws IOException {

@@ -37,6 +37,7 @@ final class LogWriter {
   private final SpaceManager space;
   private final Counter syncCounter;
   private final Counter byteCounter;
+  private final Redundancy redundancy;
   private final long logId;
   private final long runId;
 
@@ -62,6 +63,7 @@ final class LogWriter {
     this.space = space;
     this.syncCounter = runtime.meters().counter("twofold.log.syncs");
     this.byteCounter = runtime.meters().counter("twofold.log.written.bytes");
+    this.redundancy = log.redundancy();
     this.logId = log.logId();
     this.runId = runId;
     this.nextFrameNumber = log.nextFrameNumber();
@@ -148,6 +150,10 @@ final class LogWriter {
     nextFrameNumber++;
     framesSincePoll++;
     sealed = false;
+    if (redundancy == Redundancy.ONLY_COPY) {
+      writeSeal();
+      file.sync();
+    }
     updateWitness();
     reportSynced();
     manageSegments();

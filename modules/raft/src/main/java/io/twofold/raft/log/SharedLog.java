@@ -47,9 +47,11 @@ public final class SharedLog implements AutoCloseable {
    *
    * @throws LogDamagedException if synced data is unreadable
    */
-  public static SharedLog open(NodeRuntime runtime, Settings settings) throws IOException {
+  public static SharedLog open(NodeRuntime runtime, Settings settings, Redundancy redundancy)
+      throws IOException {
     EventLoop loop = runtime.loops().getFirst();
-    LogRecovery.Result recovered = LogRecovery.recover(runtime, loop.random().nextLong());
+    LogRecovery.Result recovered =
+        LogRecovery.recover(runtime, loop.random().nextLong(), redundancy);
     SharedLog log = new SharedLog(runtime, settings, recovered, loop.random().nextLong());
     log.writer.start(recovered.provenIntact());
     loop.execute(() -> loop.scheduleRepeating(SPACE_POLL_INTERVAL_MS, log.writer::schedulePoll));

@@ -38,16 +38,16 @@ record SyncedState(long runId, long frameNumber, long oldestSequence) implements
         && oldestSequence <= reader.readLong();
   }
 
-  /** Returns whether {@code frame} is the last one that {@code witness} saw synced. */
-  static boolean isLastSynced(FrameHeader frame, Witness witness) {
+  /** Returns whether {@code witness} saw the run {@code runId} sync frame {@code frameNumber}. */
+  static boolean isSynced(long runId, long frameNumber, Witness witness) {
     byte[] value = witness.read();
     if (value == null) {
       return false;
     }
     ByteReader reader = new ByteReader(value);
     return reader.readByte() <= FORMAT_VERSION
-        && frame.runId() == reader.readLong()
-        && frame.number() == reader.readLong();
+        && runId == reader.readLong()
+        && frameNumber <= reader.readLong();
   }
 
   @Override

@@ -15,6 +15,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** R19: damage to synced data is reported, never silently truncated. */
 class LogDamageTest {
@@ -53,24 +55,41 @@ class LogDamageTest {
 
   @Test
   void reportsDamageToTheUnsealedLastFrameOfABusyLog() throws IOException {
-    for (long endMs = fixture.world.nowMs() + 600; fixture.world.nowMs() < endMs; ) {
-      fixture.appendAndSync(1, 1, 16);
-    }
-    byte[] lastPayload = LogFixture.createPayload(fixture.getGroup(1).getLastIndex(), 16);
-    node.crash(CrashMode.PROCESS_KILL);
+    Frame frame = crashWhileBusy(fixture, CrashMode.PROCESS_KILL);
 
-    for (long sequence : Segment.listSequences(node.disk())) {
-      Segment segment = Segment.open(node.disk(), sequence);
-      int position =
-          new String(segment.read(0, (int) segment.capacity()), ISO_8859_1)
-              .indexOf(new String(lastPayload, ISO_8859_1));
-      if (position >= 0) {
-        node.disk().flipBit(segment.path(), position);
-      }
-    }
+    node.disk().flipBit(frame.path(), frame.end() - 1);
     node.start();
 
     assertThat(fixture.openFailure).hasMessageContaining("the witness shows that it was synced");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PROCESS_KILL", "POWER_LOSS"})
+  void onlyCopyReportsAFlippedBitAtAnyByteOfTheLastFrameOfABusyLog(CrashMode mode)
+      throws IOException {
+    LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
+    Frame frame = crashWhileBusy(single, mode);
+    SimulatedDisk.Image image = single.node.disk().takeImage();
+
+    for (int position = frame.start(); position < frame.end(); position++) {
+      single.node.disk().flipBit(frame.path(), position);
+      single.node.start();
+
+      assertThat(single.openFailure).as("at %d", position).isInstanceOf(LogDamagedException.class);
+      single.node.crash(mode);
+      single.node.disk().restoreImage(image);
+    }
+  }
+
+  @Test
+  void onlyCopyReportsAnEndThatWasOverwrittenWithZeros() throws IOException {
+    LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
+    Frame frame = crashWhileBusy(single, CrashMode.PROCESS_KILL);
+
+    single.node.disk().open(frame.path()).write(frame.start(), ByteBuffer.allocate(4096));
+    single.node.start();
+
+    assertThat(single.openFailure).hasMessageContaining("the witness shows that it was synced");
   }
 
   @Test
@@ -144,6 +163,30 @@ class LogDamageTest {
   void refusesTheLogOfAnotherNode() {
     assertThatThrownBy(() -> LogIdentity.loadOrCreate(node.disk(), 2, 0))
         .hasMessage("the log belongs to node 1, not to node 2");
+  }
+
+  private record Frame(String path, int start, int end) {}
+
+  /** Returns the frame that holds the last entry which was reported as synced. */
+  private static Frame crashWhileBusy(LogFixture busy, CrashMode mode) throws IOException {
+    for (long endMs = busy.world.nowMs() + 600; busy.world.nowMs() < endMs; ) {
+      busy.appendAndSync(1, 1, 16);
+    }
+    byte[] lastPayload = LogFixture.createPayload(busy.getGroup(1).getLastIndex(), 16);
+    busy.node.crash(mode);
+    long logId = LogIdentity.loadOrCreate(busy.node.disk(), busy.node.id(), 0);
+    for (long sequence : Segment.listSequences(busy.node.disk())) {
+      Segment segment = Segment.open(busy.node.disk(), sequence);
+      byte[] content = segment.read(0, (int) segment.capacity());
+      int start = new String(content, ISO_8859_1).indexOf(new String(lastPayload, ISO_8859_1));
+      for (; start >= 0; start--) {
+        FrameHeader header = FrameHeader.parse(content, start, logId);
+        if (header != null) {
+          return new Frame(segment.path(), start, start + FrameHeader.SIZE + header.bodyLength());
+        }
+      }
+    }
+    throw new AssertionError("no segment holds the last entry");
   }
 
   private void writeIdentity(int formatVersion, long logId) throws IOException {

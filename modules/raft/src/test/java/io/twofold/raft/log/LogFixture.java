@@ -27,7 +27,14 @@ final class LogFixture {
   /** Why the last start failed, or null. */
   IOException openFailure;
 
+  private final Redundancy redundancy;
+
   LogFixture(long seed) {
+    this(seed, Redundancy.REPLICATED);
+  }
+
+  LogFixture(long seed, Redundancy redundancy) {
+    this.redundancy = redundancy;
     world = new SimulatedWorld(seed);
     node = world.addNode(1, 2, this::openLog);
   }
@@ -35,7 +42,7 @@ final class LogFixture {
   private void openLog(NodeRuntime runtime) {
     try {
       openFailure = null;
-      log = SharedLog.open(runtime, SETTINGS);
+      log = SharedLog.open(runtime, SETTINGS, redundancy);
       log.listGroups().forEach(groupId -> log.openGroup(groupId, selectLoop(runtime, groupId)));
     } catch (IOException e) {
       openFailure = e;

@@ -1,0 +1,17 @@
+package io.twofold.raft.log;
+
+/** Whether other nodes hold the entries of a log, which decides how its end is protected (R19). */
+public enum Redundancy {
+  /** A damaged last frame may be dropped as a torn write, because the peers supply it (R18). */
+  REPLICATED,
+
+  /**
+   * A frame is reported as synced only when its seal is synced too, so that recovery tells damage
+   * from a torn write. This costs a second sync for each frame.
+   */
+  ONLY_COPY;
+
+  public static Redundancy fromReplicaCount(int replicaCount) {
+    return replicaCount > 1 ? REPLICATED : ONLY_COPY;
+  }
+}

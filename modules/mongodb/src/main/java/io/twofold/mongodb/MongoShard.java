@@ -47,11 +47,6 @@ record MongoShard(
   }
 
   @Override
-  public int getMaxRecordSize() {
-    return RecordFormat.MAX_RECORD_SIZE;
-  }
-
-  @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
     return call(catalog, _ -> database.getFences().readLinearizably(getFenceFilter()));
   }

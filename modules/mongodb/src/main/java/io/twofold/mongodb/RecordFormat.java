@@ -40,9 +40,6 @@ final class RecordFormat {
   static final String ABSENT_PATH = METADATA + ".absent";
 
   /** Leaves room for the key and the metadata within MongoDB's 16 MiB. */
-  static final int MAX_RECORD_SIZE = (16 << 20) - (16 << 10);
-
-  /** Also leaves room for an intent that shrinks or deletes the document. */
   static final int MAX_BODY_SIZE = (16 << 20) - (64 << 10);
 
   /** Below every version that a leader issues. */

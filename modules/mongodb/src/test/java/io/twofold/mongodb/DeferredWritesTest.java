@@ -2,8 +2,8 @@ package io.twofold.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.document.json.Edit;
+import io.twofold.model.ErrorCode;
 import org.bson.BsonDocument;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
@@ -12,9 +12,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
-  @Override
-  WriteMode getWriteMode() {
-    return WriteMode.DEFERRED;
+  @Test
+  void sizeLimitCountsBson() {
+    assertThat(validate(replace("[" + "1,".repeat(2 << 20) + "1]"))).contains(ErrorCode.TOO_LARGE);
+    Edit largest =
+        replace("{\"a\":[],\"b\":\"" + "x".repeat(RecordFormat.MAX_BODY_SIZE - 28) + "\"}");
+    assertThat(validate(largest)).isEmpty();
+    write(KEY, largest);
+
+    assertThat(write(KEY, append("/a", "1"))).isPositive();
+    assertThat(validate(append("/a", "2"))).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(new Edit.Delete())).isEmpty();
+    startLeader();
+    assertThat(read("/a")).isEqualTo("[1]");
   }
 
   @ParameterizedTest

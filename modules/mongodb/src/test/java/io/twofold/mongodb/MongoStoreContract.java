@@ -10,7 +10,6 @@ import com.mongodb.client.MongoDatabase;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
-import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.store.BodyWorker;
@@ -73,13 +72,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     client = MongoClients.create(server.getUrl());
   }
 
-  abstract WriteMode getWriteMode();
-
   @Override
   protected DocumentStore openStore(BodyWorker worker) {
-    external =
-        ExternalDocumentStore.create(
-            getWriteMode(), addCache(records), awaitEachCall(), () -> catalog, worker);
+    external = new ExternalDocumentStore(addCache(records), awaitEachCall(), () -> catalog, worker);
     return await(callback -> external.start((_, _) -> {}, () -> callback.accept(external)));
   }
 

@@ -82,7 +82,6 @@ public final class Node implements AutoCloseable {
       new SharedSettings(
           List.of(
               DocumentSettings.PLACEMENT,
-              DocumentSettings.WRITE_MODE,
               TopologySettings.ROW_STORE_SERVERS,
               TopologySettings.DOCUMENT_STORE_SERVERS),
           List.of(CoordinatorSettings.OUTCOME_RETENTION, CoordinatorSettings.FEED_RETENTION));

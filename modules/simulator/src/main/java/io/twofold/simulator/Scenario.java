@@ -123,7 +123,6 @@ record Scenario(
     choose.accept(TopologySettings.ROW_STORE_SERVERS, List.of("0", "0", "0", "0", "1", "2"));
     if ("store".equals(overrides.get(DocumentSettings.PLACEMENT.key()))) {
       choose.accept(TopologySettings.DOCUMENT_STORE_SERVERS, List.of("0", "1"));
-      choose.accept(DocumentSettings.WRITE_MODE, List.of("direct", "deferred"));
     }
     return new Settings(overrides);
   }

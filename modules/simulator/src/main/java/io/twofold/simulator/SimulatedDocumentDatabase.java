@@ -147,11 +147,6 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     @Override
-    public int getMaxRecordSize() {
-      return Integer.MAX_VALUE;
-    }
-
-    @Override
     public CompletableFuture<Long> readFence(Catalog catalog) {
       return call(() -> history.getLast().fence());
     }

@@ -128,6 +128,8 @@ public final class ConfigFile {
     if (root.has("settings")) {
       ConfigSection settings = root.getSection("settings");
       settings.listKeys().forEach(key -> overrides.put(key, settings.getText(key)));
+      // Release 0.2.0 wrote this setting, and a cluster with either value opens as it is.
+      overrides.remove("document_writes");
     }
     return new ClusterConfig(
         root.getText("cluster_id"),

@@ -2,7 +2,6 @@ package io.twofold.document.participant;
 
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
-import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.document.participant.DocumentSettings.ParticipantHost;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
@@ -73,16 +72,10 @@ public final class DocumentServices {
   public LeaderService forExternalShard(
       DocumentDatabases databases, DatabaseMonitor monitor, LeaderService views) {
     return host -> {
-      WriteMode mode = context.settings().get(DocumentSettings.WRITE_MODE);
       ExternalDocumentStore store =
-          ExternalDocumentStore.create(
-              mode,
-              host,
-              databases.getDatabase(host.shard()),
-              context.catalog(),
-              createWorker(host));
-      store.start(
-          monitor, () -> startParticipant(host, host.shard(), store, mode == WriteMode.DIRECT));
+          new ExternalDocumentStore(
+              host, databases.getDatabase(host.shard()), context.catalog(), createWorker(host));
+      store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
       views.start(
           new ForwardingStore(host) {
             @Override

@@ -1,6 +1,5 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.external.ExternalDocumentStore.WriteMode;
 import io.twofold.runtime.Setting;
 import java.util.List;
 
@@ -37,20 +36,7 @@ public final class DocumentSettings {
           "64MiB",
           "Bytes of such pieces that a node's leaders log each second. A put logs its document twice.");
 
-  /**
-   * {@code deferred} halves MongoDB's writes, and takes them off a transaction's path. It is not
-   * the default because MongoDB then holds neither the intents nor the latest commits, and keeps a
-   * tombstone for each deleted document. Choose it if MongoDB limits the rate. See
-   * journal/mongodb.md.
-   */
-  public static final Setting<WriteMode> WRITE_MODE =
-      Setting.ofEnum(
-          "document_writes",
-          WriteMode.DIRECT,
-          "With MongoDB: direct stores intents there; deferred logs them on the document nodes, and flushes commits.");
-
-  public static final List<Setting<?>> ALL =
-      List.of(PLACEMENT, WRITE_MODE, INLINE_SIZE, LARGE_WRITE_RATE);
+  public static final List<Setting<?>> ALL = List.of(PLACEMENT, INLINE_SIZE, LARGE_WRITE_RATE);
 
   private DocumentSettings() {}
 }

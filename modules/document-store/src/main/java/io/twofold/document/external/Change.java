@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A successful compare-and-set of a {@link DeferredStore}.
+ * A successful compare-and-set of an {@link ExternalDocumentStore}.
  *
  * @param result the document afterwards, without a value
  */

@@ -16,12 +16,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * One leader's calls to its database: a batch of reads and a batch of writes in turn, never two at
@@ -57,8 +55,7 @@ final class DatabaseSession {
 
   private record QueuedRead(boolean needsBody, Consumer<RecordState> callback) {}
 
-  private record QueuedWrite(
-      Write write, RecordState result, long queuedAtMs, Consumer<Outcome> callback) {
+  private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
       return write.attachment().length + (write.patch() == null ? 0 : write.patch().requestSize());
     }
@@ -133,7 +130,7 @@ final class DatabaseSession {
 
   /** Sends a write, after which the record has the state {@code result}. */
   void write(Write write, RecordState result, Consumer<Outcome> callback) {
-    writes.add(new QueuedWrite(write, result, loop.nowMs(), callback));
+    writes.add(new QueuedWrite(write, result, callback));
     scheduleCalls();
   }
 
@@ -141,18 +138,6 @@ final class DatabaseSession {
   void confirmReads(Consumer<Outcome> callback) {
     confirmations.add(callback);
     scheduleCalls();
-  }
-
-  boolean isCongested() {
-    return reads.size() + writes.size() > MAX_BATCH_COUNT || log.isCongested();
-  }
-
-  /** Returns when each change to a body that the database has not acknowledged was queued. */
-  LongSummaryStatistics summarizeQueueTimes() {
-    return Stream.concat(sentWrites.stream(), writes.stream())
-        .filter(queued -> queued.write.patch() != null)
-        .mapToLong(QueuedWrite::queuedAtMs)
-        .summaryStatistics();
   }
 
   boolean hasReadBacklog() {

@@ -81,9 +81,6 @@ public interface DocumentDatabase {
   @Nullable EncodedPatch encodePatch(
       List<Edit> patch, int storedSize, @Nullable StoredDocument document);
 
-  /** Returns the limit on the sum of a body's stored size and the length of its attachment. */
-  int getMaxRecordSize();
-
   /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 

@@ -4,6 +4,7 @@ import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
 import io.twofold.document.store.AbsentVersions;
 import io.twofold.document.store.BodyWorker;
@@ -23,23 +24,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A shard's documents in a {@link DocumentDatabase}. */
-public abstract sealed class ExternalDocumentStore implements DocumentStore, PatchValidator
-    permits DirectStore, DeferredStore {
-  /** Where a compare-and-set becomes durable. */
-  public enum WriteMode {
-    /** In the database. */
-    DIRECT,
-    /** In the shard's log, from which changes to bodies reach the database shortly after. */
-    DEFERRED
-  }
-
+/**
+ * A shard's documents in a {@link DocumentDatabase}. Each compare-and-set is a {@link Change} in
+ * the shard's log, and a document is its record in the database plus the changes with higher
+ * versions. A record has an attachment only if release 0.2.0 wrote it, until its next flush.
+ */
+public final class ExternalDocumentStore implements DocumentStore, PatchValidator {
+  private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
   private static final long REPORT_INTERVAL_MS = 250;
 
   final ReplicatedStore log;
@@ -50,10 +49,13 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
   private final DatabaseHealth health;
   final DatabaseSession session;
   final AbsentVersions absentVersions;
+  private final UnflushedChanges changes;
+  private final ChangeFlusher flusher;
+  private boolean mayHaveStoredAttachments = true;
   private @Nullable String restoreFailure;
   private boolean isReady;
 
-  ExternalDocumentStore(
+  public ExternalDocumentStore(
       ReplicatedStore log,
       DocumentDatabase database,
       Supplier<Catalog> catalog,
@@ -66,18 +68,8 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
     this.session = new DatabaseSession(log, database, collections, health);
     this.absentVersions = new AbsentVersions(session.issueVersion());
-  }
-
-  public static ExternalDocumentStore create(
-      WriteMode mode,
-      ReplicatedStore log,
-      DocumentDatabase database,
-      Supplier<Catalog> catalog,
-      BodyWorker worker) {
-    return switch (mode) {
-      case DIRECT -> new DirectStore(log, database, catalog, worker);
-      case DEFERRED -> new DeferredStore(log, database, catalog, worker);
-    };
+    this.changes = new UnflushedChanges(log);
+    this.flusher = new ChangeFlusher(this, changes);
   }
 
   /** Runs {@code onReady} once any restored documents are in the database. */
@@ -90,32 +82,87 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
           isReady = true;
           onReady.run();
         };
-    recover(new RestoreLoader(log, this, onLoaded, failure -> restoreFailure = failure)::start);
+    changes.recover(
+        () -> {
+          changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
+          new RestoreLoader(log, this, onLoaded, failure -> restoreFailure = failure).start();
+        });
   }
 
-  /** Loads what earlier leaders have left in the shard's log. */
-  void recover(Runnable onRecovered) {
-    onRecovered.run();
+  @Override
+  public void get(
+      ByteKey key,
+      @Nullable String projection,
+      Consistency consistency,
+      Consumer<Document> callback) {
+    Consumer<Document> deliver =
+        consistency == Consistency.POSSIBLY_STALE
+            ? callback
+            : document -> log.confirmLeadership(() -> callback.accept(document));
+    read(
+        key,
+        projection != null,
+        state ->
+            project(key, describe(key, state), state, listEdits(key, state), projection, deliver));
   }
 
-  /** Returns the edits that turn a record's body into its document's. */
-  List<Edit> listEdits(ByteKey key, RecordState state) {
-    return List.of();
+  @Override
+  public void compareAndSet(
+      ByteKey key,
+      long expectedVersion,
+      List<Edit> patch,
+      byte[] attachment,
+      LongConsumer callback) {
+    Consumer<@Nullable Outline> compareAndLog =
+        newOutline ->
+            read(
+                key,
+                false,
+                state -> {
+                  Document current = describe(key, state);
+                  if (current.version() == expectedVersion) {
+                    Outline outline = newOutline != null ? newOutline : current.outline();
+                    Document result =
+                        new Document(session.issueVersion(), attachment, outline, null);
+                    logChange(new Change(key, List.copyOf(patch), result), callback);
+                  } else {
+                    callback.accept(CONFLICT);
+                  }
+                });
+    if (patch.isEmpty()) {
+      compareAndLog.accept(null);
+      return;
+    }
+    planPatch(
+        key,
+        expectedVersion,
+        patch,
+        false,
+        (_, plan) -> {
+          if (plan instanceof PatchPlan.Ready ready) {
+            compareAndLog.accept(ready.outline());
+          } else {
+            callback.accept(INVALID_PATCH);
+          }
+        },
+        () -> callback.accept(CONFLICT));
   }
 
-  /** Returns when each change to a body that the database may lack was made. */
-  LongSummaryStatistics summarizeUnflushedTimes() {
-    return session.summarizeQueueTimes();
-  }
-
-  /** Returns a copy of the changes that the database may lack. */
-  NavigableMap<ByteKey, List<Change>> copyUnflushedChanges() {
-    return new TreeMap<>();
+  @Override
+  public void validatePatch(
+      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable EditException> callback) {
+    planPatch(
+        key,
+        version,
+        patch,
+        false,
+        (_, plan) -> callback.accept(plan instanceof PatchPlan.Invalid(var cause) ? cause : null),
+        () -> callback.accept(null));
   }
 
   /** Returns the documents in the records of {@link DocumentFormat}, for a backup. */
   public ShardView openView() {
-    NavigableMap<ByteKey, List<Change>> unflushed = copyUnflushedChanges();
+    NavigableMap<ByteKey, List<Change>> unflushed = changes.copy();
     unflushed.keySet().removeIf(this::isDropped);
     return new DatabaseView(
         loop,
@@ -129,7 +176,7 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
   /**
    * Completes a get of {@code document}, whose body is that of {@code state} after {@code edits}.
    */
-  void project(
+  private void project(
       ByteKey key,
       Document document,
       RecordState state,
@@ -152,7 +199,7 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
     }
   }
 
-  void readVersion(
+  private void readVersion(
       ByteKey key,
       long version,
       boolean needsBody,
@@ -171,7 +218,7 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
   }
 
   /** Passes a plan that is ready or invalid to {@code onPlanned}. */
-  void planPatch(
+  private void planPatch(
       ByteKey key,
       long version,
       List<Edit> patch,
@@ -199,10 +246,50 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
   @Override
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
+    NavigableMap<ByteKey, List<Change>> unflushed = changes.copy().tailMap(fromKey, true);
+    Consumer<List<ByteKey>> merge =
+        stored -> {
+          NavigableSet<ByteKey> keys = new TreeSet<>(stored);
+          unflushed.forEach(
+              (key, keyChanges) -> {
+                Document latest = keyChanges.getLast().result();
+                if (filter == KeyFilter.WITH_BODY
+                    ? latest.outline().exists()
+                    : latest.hasAttachment()) {
+                  keys.add(key);
+                } else {
+                  keys.remove(key);
+                }
+              });
+          callback.accept(keys.stream().limit(limit).toList());
+        };
+    if (filter == KeyFilter.WITH_BODY) {
+      scanStoredKeys(fromKey, filter, limit + unflushed.size(), merge);
+      return;
+    }
+    // No get shows an attachment in a dropped collection, so no caller would remove it.
+    unflushed.keySet().stream().filter(this::isDropped).forEach(this::discardAttachment);
+    if (!mayHaveStoredAttachments) {
+      merge.accept(List.of());
+      return;
+    }
+    scanStoredKeys(
+        fromKey,
+        filter,
+        limit + unflushed.size(),
+        stored -> {
+          mayHaveStoredAttachments = !stored.isEmpty() || !fromKey.equals(DocumentKeys.MIN_KEY);
+          merge.accept(stored);
+        });
+  }
+
+  private void scanStoredKeys(
+      ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
     Runnable retryLater =
         () ->
             loop.schedule(
-                DatabaseSession.RETRY_DELAY_MS, () -> scanKeys(fromKey, filter, limit, callback));
+                DatabaseSession.RETRY_DELAY_MS,
+                () -> scanStoredKeys(fromKey, filter, limit, callback));
     DatabaseCalls.await(
         loop,
         database.scanKeys(
@@ -213,7 +300,12 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
 
   @Override
   public boolean isCongested() {
-    return session.isCongested();
+    return changes.isFull() || session.hasReadBacklog() || log.isCongested();
+  }
+
+  @Override
+  public boolean areUpdatesVisible() {
+    return true;
   }
 
   @Override
@@ -228,7 +320,7 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
 
   private ClusterStatus.DatabaseState getState() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
-    LongSummaryStatistics queueTimes = summarizeUnflushedTimes();
+    LongSummaryStatistics queueTimes = changes.summarizeTimes();
     return new ClusterStatus.DatabaseState(
         database.getName(),
         problem,
@@ -238,8 +330,42 @@ public abstract sealed class ExternalDocumentStore implements DocumentStore, Pat
   }
 
   /** Returns a record's state without a value. */
-  Document describe(ByteKey key, RecordState state) {
+  private Document describe(ByteKey key, RecordState state) {
+    List<Change> unflushed = changes.get(key);
+    if (!unflushed.isEmpty()) {
+      return unflushed.getLast().result();
+    }
     long version = state.version() == NO_RECORD ? absentVersions.get(key) : state.version();
     return new Document(version, state.attachment(), state.outline(), null);
+  }
+
+  /** Returns the edits that turn a record's body into its document's. */
+  private List<Edit> listEdits(ByteKey key, RecordState state) {
+    return Change.listEditsAfter(state.version(), changes.get(key));
+  }
+
+  /** Reads a document's record, unless its last change tells all that is needed. */
+  private void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+    if (needsBody || changes.get(key).isEmpty()) {
+      session.read(key, needsBody, callback);
+    } else {
+      callback.accept(UNREAD);
+    }
+  }
+
+  private void discardAttachment(ByteKey key) {
+    Document latest = describe(key, UNREAD);
+    if (latest.hasAttachment()) {
+      compareAndSet(key, latest.version(), List.of(), NO_ATTACHMENT, _ -> {});
+    }
+  }
+
+  private void logChange(Change change, LongConsumer callback) {
+    changes.add(change);
+    log.whenDurable(
+        () -> {
+          flusher.onDurable(change);
+          callback.accept(change.version());
+        });
   }
 }

@@ -42,7 +42,7 @@ public final class DocumentFormat {
   /** Holds no records, only cache entries of an external database's. */
   public static final byte EXTERNAL_CACHE_KEYSPACE = 5;
 
-  /** With deferred writes to an external database, holds those that it may lack. */
+  /** With an external database, holds the changes that it may lack. */
   public static final byte UNFLUSHED_KEYSPACE = 7;
 
   private static final int FORMAT_VERSION = 2;

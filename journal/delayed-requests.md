@@ -48,3 +48,24 @@ A fingerprint covers table ids, which differ in the new cluster.
 | Keep the source's catalog, and bind again under it on ID_CONFLICT | Chosen. It costs nothing until a conflict, and survives a chain of exports. |
 
 The ids of import batches must not be exported. They derive from the file's contents, so the next import of an unchanged table would be skipped as done.
+
+### An outcome names its catalog
+
+Binding again on ID_CONFLICT was wrong in three ways. A request was first compared under the cluster's own catalog, and then under every imported one, whoever
+had decided its id. So a reused id matched on another table with the same table id, even if the id was never imported. And where the first comparison matched, the results
+were decoded with this cluster's value indexes, which lack the source's dropped columns: the gateway fetched a newer catalog for ever, or misnamed a value.
+
+| Option | Verdict |
+|---|---|
+| Fingerprint names in place of ids | Stored fingerprints cannot be recomputed, and a rename would make a resend a conflict. |
+| Mix the source into the imported fingerprint | The description of a `begin` depends on no catalog, and its fingerprint looks like any other. |
+| Store a hash of the source's catalog in the outcome, and return the outcome to the gateway | Chosen. The gateway binds under that catalog alone and compares locally. Other outcomes gain no byte. |
+
+An outcome that 0.2.0 imported is recognizable, since it has a fingerprint and no attempt, but its source is not recorded. It matches only if every imported catalog
+that defines the request's table ids differently matches too.
+
+### An import that stops
+
+Outcomes before the data report commits whose data may never arrive. Outcomes after the data let a redelivered event apply twice. So commits are stored twice:
+as pending before the data, and as final after it. One flag for each import would save the second pass, but backups, restores and exports would each have to carry it,
+whereas they already copy an outcome's bytes.

@@ -89,7 +89,11 @@ final class EmbeddedCluster implements AutoCloseable {
   }
 
   CompletableFuture<Reply> submit(String id, Operation... operations) {
-    return process.node().transactions().submit(new Request.OneShot(id, List.of(operations)));
+    return submit(new Request.OneShot(id, List.of(operations)));
+  }
+
+  CompletableFuture<Reply> submit(Request request) {
+    return process.node().transactions().submit(request);
   }
 
   Reply commit(String id, Operation... operations) {

@@ -166,7 +166,7 @@ public final class Coordinator {
         outcome -> {
           if (decisionLog.isExpired(key)) {
             replyExpired(key, call::reply);
-          } else if (outcome != null) {
+          } else if (outcome != null && !outcome.isReplacedBy(call.request())) {
             store.whenDurable(() -> call.reply(outcome.replyTo(call.request())));
           } else {
             handleUndecided(call, table.findById(key.id()));

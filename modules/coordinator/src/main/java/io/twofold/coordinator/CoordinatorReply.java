@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param attempt the attempt that a BEGIN request started
  * @param commitTimeMs the Unix time of a queried id's commit, or 0
  * @param running for UNDECIDED, whether an attempt of the id is running
+ * @param importedOutcome the id's outcome, if the gateway must compare the request with it under
+ *     another cluster's catalog. The other fields are the reply in case they differ.
  */
 public record CoordinatorReply(
     Status status,
@@ -27,7 +29,8 @@ public record CoordinatorReply(
     @Nullable AttemptId attempt,
     @Nullable Status outcome,
     long commitTimeMs,
-    boolean running)
+    boolean running,
+    @Nullable Outcome importedOutcome)
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
@@ -38,7 +41,7 @@ public record CoordinatorReply(
       boolean duplicate,
       @Nullable AttemptId attempt,
       @Nullable Status outcome) {
-    this(status, results, error, duplicate, attempt, outcome, 0, false);
+    this(status, results, error, duplicate, attempt, outcome, 0, false, null);
   }
 
   static CoordinatorReply ofUndecided(@Nullable String id, boolean running) {
@@ -48,7 +51,8 @@ public record CoordinatorReply(
             : "no attempt is running; resend it, or resolve it to make it final";
     TransactionError error =
         new TransactionError(ErrorCode.UNDECIDED, "id " + id + " has no outcome, and " + state);
-    return new CoordinatorReply(Status.UNDECIDED, List.of(), error, false, null, null, 0, running);
+    return new CoordinatorReply(
+        Status.UNDECIDED, List.of(), error, false, null, null, 0, running, null);
   }
 
   static CoordinatorReply ofResults(Status status, List<ShardResult> results) {
@@ -63,6 +67,18 @@ public record CoordinatorReply(
     return ofError(status, new TransactionError(code, message));
   }
 
+  /** Returns this reply with its results omitted, if it has any. */
+  public CoordinatorReply withoutResults() {
+    return results == null || results.isEmpty()
+        ? this
+        : new CoordinatorReply(status, null, error, duplicate, attempt, outcome);
+  }
+
+  CoordinatorReply withImportedOutcome(Outcome imported) {
+    return new CoordinatorReply(
+        status, results, error, duplicate, attempt, outcome, commitTimeMs, running, imported);
+  }
+
   @Override
   public void encode(ByteWriter writer) {
     writer
@@ -73,7 +89,9 @@ public record CoordinatorReply(
         .writeOptional(attempt, AttemptId::encode)
         .writeOptional(outcome, (value, output) -> output.writeEnum(value))
         .writeVarint(commitTimeMs)
-        .writeBoolean(running);
+        .writeBoolean(running)
+        .writeOptional(
+            importedOutcome, (imported, output) -> output.writeBytes(imported.toBytes()));
   }
 
   public static CoordinatorReply decode(ByteReader reader) {
@@ -85,6 +103,7 @@ public record CoordinatorReply(
         reader.readOptional(AttemptId::decode),
         reader.readOptional(input -> input.readEnum(STATUSES)),
         reader.readVarint(),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readOptional(input -> Outcome.decode(new ByteReader(input.readBytes()))));
   }
 }

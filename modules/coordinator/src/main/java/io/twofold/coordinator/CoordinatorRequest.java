@@ -45,7 +45,9 @@ public record CoordinatorRequest(
      * schemas. It waits for a commit in progress, and gets the id's outcome or UNDECIDED.
      */
     CHECK_ID,
-    /** Gives the id another cluster's outcome, unless it has one. See {@link OutcomeImport}. */
+    /**
+     * Gives the id another cluster's outcome, unless it has a final one. See {@link OutcomeImport}.
+     */
     IMPORT_OUTCOME,
     /** Raises the expiry watermark to another cluster's. */
     IMPORT_WATERMARK,

@@ -23,15 +23,32 @@ import org.jspecify.annotations.Nullable;
  * @param commitTimeMs the Unix time of the commit decision; 0 for an abort, and in outcomes of
  *     release 0.1.0
  * @param stepDigests identify the steps that preceded an interactive commit
+ * @param origin null unless another cluster decided it
  */
-record Outcome(
+public record Outcome(
     @Nullable AttemptId attempt,
     byte[] fingerprint,
     @Nullable TransactionError error,
     @Nullable StoredResults results,
     long commitTimeMs,
-    List<Integer> stepDigests)
+    List<Integer> stepDigests,
+    @Nullable Origin origin)
     implements Message {
+
+  /**
+   * Where an imported outcome comes from.
+   *
+   * @param catalogId see {@link OutcomeImport#computeCatalogId}; 0 if release 0.2.0 imported it
+   * @param isPending whether the import has yet to write the data of this commit. Until then the id
+   *     neither runs nor is reported as committed.
+   */
+  public record Origin(long catalogId, boolean isPending) {
+    static final Origin UNKNOWN = new Origin(0, false);
+
+    public boolean isCatalogKnown() {
+      return catalogId != UNKNOWN.catalogId;
+    }
+  }
 
   /**
    * The results of a committed step.
@@ -39,7 +56,7 @@ record Outcome(
    * @param workFingerprint identifies the operations that they belong to; empty, like {@code
    *     values}, if they were too large to store
    */
-  record StoredResults(byte[] workFingerprint, List<ShardResult> values) {}
+  public record StoredResults(byte[] workFingerprint, List<ShardResult> values) {}
 
   static Outcome ofCommit(
       AttemptId attempt,
@@ -55,11 +72,11 @@ record Outcome(
               ? new StoredResults(work.fingerprint(), results)
               : new StoredResults(new byte[0], List.of());
     }
-    return new Outcome(attempt, fingerprint, null, stored, commitTimeMs, stepDigests);
+    return new Outcome(attempt, fingerprint, null, stored, commitTimeMs, stepDigests, null);
   }
 
   static Outcome ofAbort(@Nullable AttemptId attempt, byte[] fingerprint, TransactionError error) {
-    return new Outcome(attempt, fingerprint, error, null, 0, List.of());
+    return new Outcome(attempt, fingerprint, error, null, 0, List.of(), null);
   }
 
   static int computeStepDigest(int step, byte[] workFingerprint) {
@@ -67,8 +84,20 @@ record Outcome(
   }
 
   /** Returns the outcome for another cluster, where the attempt's name means something else. */
-  Outcome withoutAttempt() {
-    return new Outcome(null, fingerprint, error, results, commitTimeMs, List.of());
+  Outcome withOrigin(Origin newOrigin) {
+    return new Outcome(null, fingerprint, error, results, commitTimeMs, List.of(), newOrigin);
+  }
+
+  /** Returns whether this outcome is pending, and {@code request} imports the same commit again. */
+  boolean isReplacedBy(CoordinatorRequest request) {
+    return isPending()
+        && request.kind() == CoordinatorRequest.Kind.IMPORT_OUTCOME
+        && Arrays.equals(fingerprint, request.fingerprint())
+        && OutcomeImport.getOutcome(request).error == null;
+  }
+
+  private boolean isPending() {
+    return origin != null && origin.isPending;
   }
 
   static boolean canStore(List<ShardResult> results) {
@@ -81,18 +110,29 @@ record Outcome(
 
   /** Returns the reply to a request that arrives once this outcome is stored. */
   CoordinatorReply replyTo(CoordinatorRequest request) {
+    if (isPending() && request.kind() != CoordinatorRequest.Kind.IMPORT_OUTCOME) {
+      return CoordinatorReply.ofError(
+          Status.UNKNOWN,
+          ErrorCode.UNAVAILABLE,
+          "id %s belongs to an import that has not finished; if that has stopped, run it again"
+              .formatted(request.id()));
+    }
+    if (origin == null || fingerprint.length == 0 || request.work().isEmpty()) {
+      return replyUnderOwnCatalog(request);
+    }
+    CoordinatorReply unmatched =
+        request.fingerprint().length > 0
+            ? createConflict(request)
+            : replyUnderOwnCatalog(request).withoutResults();
+    return unmatched.withImportedOutcome(this);
+  }
+
+  /** Returns the reply to a request that is bound to the catalog of the deciding cluster. */
+  public CoordinatorReply replyUnderOwnCatalog(CoordinatorRequest request) {
     if (fingerprint.length > 0
         && request.fingerprint().length > 0
         && !Arrays.equals(fingerprint, request.fingerprint())) {
-      String message =
-          "id " + request.id() + " was used for a different request, which ended as " + getStatus();
-      return new CoordinatorReply(
-          Status.ID_CONFLICT,
-          List.of(),
-          new TransactionError(ErrorCode.ID_CONFLICT, message),
-          false,
-          null,
-          getStatus());
+      return createConflict(request);
     }
     boolean isSameAttempt = attempt != null && attempt.equals(request.attempt());
     if (isSameAttempt && error == null && request.kind() == CoordinatorRequest.Kind.EXECUTE) {
@@ -107,10 +147,22 @@ record Outcome(
     if (request.kind() == CoordinatorRequest.Kind.RESOLVE
         || request.kind() == CoordinatorRequest.Kind.GET_OUTCOME) {
       return new CoordinatorReply(
-          getStatus(), List.of(), error, false, null, null, commitTimeMs, false);
+          getStatus(), List.of(), error, false, null, null, commitTimeMs, false, null);
     }
     return new CoordinatorReply(
         getStatus(), getResults(request.work()), error, !isSameAttempt, null, null);
+  }
+
+  private CoordinatorReply createConflict(CoordinatorRequest request) {
+    String message =
+        "id " + request.id() + " was used for a different request, which ended as " + getStatus();
+    return new CoordinatorReply(
+        Status.ID_CONFLICT,
+        List.of(),
+        new TransactionError(ErrorCode.ID_CONFLICT, message),
+        false,
+        null,
+        getStatus());
   }
 
   private @Nullable List<ShardResult> getResults(Work work) {
@@ -134,17 +186,29 @@ record Outcome(
                     .writeList(stored.values, ShardResult::encode))
         .writeVarint(commitTimeMs)
         .writeList(stepDigests, (digest, output) -> output.writeInt(digest));
+    if (origin != null) {
+      writer.writeLong(origin.catalogId).writeBoolean(origin.isPending);
+    }
   }
 
-  /** Reads all of {@code reader}. An outcome of release 0.1.0 ends after its results. */
+  /**
+   * Reads all of {@code reader}. An outcome of release 0.1.0 ends after its results. One that 0.2.0
+   * imported has no origin, but is the only kind with a fingerprint and no attempt.
+   */
   static Outcome decode(ByteReader reader) {
+    AttemptId attempt = reader.readOptional(AttemptId::decode);
+    byte[] fingerprint = reader.readBytes();
+    Origin impliedOrigin = attempt == null && fingerprint.length > 0 ? Origin.UNKNOWN : null;
     return new Outcome(
-        reader.readOptional(AttemptId::decode),
-        reader.readBytes(),
+        attempt,
+        fingerprint,
         reader.readOptional(ErrorCodec::decode),
         reader.readOptional(
             input -> new StoredResults(input.readBytes(), input.readList(ShardResult::decode))),
         reader.hasRemaining() ? reader.readVarint() : 0,
-        reader.hasRemaining() ? reader.readList(ByteReader::readInt) : List.of());
+        reader.hasRemaining() ? reader.readList(ByteReader::readInt) : List.of(),
+        reader.hasRemaining()
+            ? new Origin(reader.readLong(), reader.readBoolean())
+            : impliedOrigin);
   }
 }

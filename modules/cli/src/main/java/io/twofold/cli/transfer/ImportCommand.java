@@ -86,12 +86,16 @@ public final class ImportCommand implements Callable<Integer> {
     long importedCount = 0;
     long skippedCount = 0;
     try (TwofoldClient client = cluster.connect()) {
-      for (FileImport fileImport :
-          targetCount == 0 ? prepareExport(client) : List.of(prepareInputFile(client))) {
+      List<FileImport> imports =
+          targetCount == 0 ? prepareExport(client) : List.of(prepareInputFile(client));
+      // No id may run while its data arrives, nor be reported as committed before that is whole.
+      importOutcomes(client, false);
+      for (FileImport fileImport : imports) {
         FileImport.Counts counts = fileImport.writeRecords();
         importedCount += counts.imported();
         skippedCount += counts.skipped();
       }
+      importOutcomes(client, true);
     }
     if (skippedCount > 0) {
       System.err.println(
@@ -113,16 +117,14 @@ public final class ImportCommand implements Callable<Integer> {
             : new ImportTarget.DocumentCollection(catalog, requireNonNull(collection), replaces));
   }
 
-  /**
-   * Creates the export's tables and collections, which may exist unchanged, and stores its
-   * outcomes.
-   */
+  /** Validates an export, and creates its tables and collections, which may exist unchanged. */
   private List<FileImport> prepareExport(TwofoldClient client) throws IOException {
     if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(input::resolve).allMatch(Files::isDirectory)) {
       throw new CommandException(
           "%s is not a complete export: it needs the directories %s, %s and %s"
               .formatted(input, SCHEMAS, TABLES, COLLECTIONS));
     }
+    validateOutcomes();
     for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
       try {
         client.createTable(
@@ -144,19 +146,29 @@ public final class ImportCommand implements Callable<Integer> {
       ImportTarget target = new ImportTarget.DocumentCollection(catalog, file.getKey(), replaces);
       imports.add(prepareFile(client, file.getValue(), target));
     }
-    importOutcomes(client);
     return imports;
   }
 
-  /** Precedes the data, so that an event that is redelivered meanwhile does not apply twice. */
-  private void importOutcomes(TwofoldClient client) {
-    OutcomeFiles outcomes = new OutcomeFiles(input.resolve(OUTCOMES));
-    if (Files.exists(outcomes.directory())) {
-      outcomes.validate();
-      outcomes.importInto(client);
-    } else {
+  private void validateOutcomes() throws IOException {
+    if (!Files.exists(input.resolve(OUTCOMES))) {
       System.err.println(
           "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
+      return;
+    }
+    for (String name : listFiles(SCHEMAS, SCHEMA_SUFFIX).keySet()) {
+      Path dataFile = input.resolve(TABLES).resolve(name + DATA_SUFFIX);
+      if (!Files.exists(dataFile)) {
+        throw new CommandException(
+            "%s is missing, so the export's committed ids would lack their rows. To import the other data alone, remove %s"
+                .formatted(dataFile, input.resolve(OUTCOMES)));
+      }
+    }
+    new OutcomeFiles(input.resolve(OUTCOMES)).validate();
+  }
+
+  private void importOutcomes(TwofoldClient client, boolean isDataImported) {
+    if (Files.exists(input.resolve(OUTCOMES))) {
+      new OutcomeFiles(input.resolve(OUTCOMES)).importInto(client, isDataImported);
     }
   }
 

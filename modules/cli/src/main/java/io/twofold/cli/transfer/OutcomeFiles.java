@@ -1,6 +1,7 @@
 package io.twofold.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
@@ -35,7 +36,8 @@ import java.util.function.Function;
  * The outcomes in an export. Without them, a redelivered event would apply again after an import.
  */
 record OutcomeFiles(Path directory) {
-  private static final int FORMAT_VERSION = 2;
+  private static final int MIN_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int MAX_BATCH_ENTRIES = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
@@ -77,11 +79,20 @@ record OutcomeFiles(Path directory) {
     readEntries(_ -> {});
   }
 
-  /** Names each id that keeps a different outcome on standard error. */
-  void importInto(TwofoldClient client) {
-    Sender sender = new Sender(client);
-    sender.send(readSource());
-    readEntries(sender::add);
+  /**
+   * Stores the outcomes. Commits stay pending until this is repeated with {@code isDataImported},
+   * which also names each id that keeps a different outcome on standard error.
+   */
+  void importInto(TwofoldClient client, boolean isDataImported) {
+    OutcomeBatch header = readSource();
+    OutcomeImport.Source source = new OutcomeImport.Source(requireNonNull(header.source()));
+    Sender sender = new Sender(client, isDataImported);
+    sender.send(header);
+    readEntries(
+        entry ->
+            sender.add(
+                new OutcomeBatch.Entry(
+                    entry.id(), source.convertOutcome(entry.outcome(), isDataImported))));
     sender.flush();
   }
 
@@ -99,9 +110,10 @@ record OutcomeFiles(Path directory) {
         getSourceFile(),
         fields -> {
           long version = Long.parseLong(fields.get("format_version").getSourceText());
-          if (version != FORMAT_VERSION) {
+          if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
             throw new DecodingException(
-                "format_version is " + version + ", expected " + FORMAT_VERSION);
+                "format_version is %d, expected %d to %d"
+                    .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
           }
           Catalog catalog =
               CatalogCodec.decode(
@@ -149,13 +161,15 @@ record OutcomeFiles(Path directory) {
 
   private static final class Sender {
     private final TwofoldClient client;
+    private final boolean isDataImported;
     private final ProgressLog progress = new ProgressLog();
     private final List<OutcomeBatch.Entry> entries = new ArrayList<>();
     private int byteCount;
     private long sentCount;
 
-    Sender(TwofoldClient client) {
+    Sender(TwofoldClient client, boolean isDataImported) {
       this.client = client;
+      this.isDataImported = isDataImported;
     }
 
     void add(OutcomeBatch.Entry entry) {
@@ -171,15 +185,17 @@ record OutcomeFiles(Path directory) {
       sentCount += entries.size();
       entries.clear();
       byteCount = 0;
-      progress.report(() -> "imported " + sentCount + " outcomes");
+      progress.report(() -> (isDataImported ? "imported " : "reserved ") + sentCount + " outcomes");
     }
 
     void send(OutcomeBatch batch) {
       byte[] answer =
           client.await(
               client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
+      if (!isDataImported) {
+        return;
+      }
       for (String id : new ByteReader(answer).readList(ByteReader::readString)) {
-
         System.err.print(
             "This cluster keeps its own, different outcome of id "
                 + new String(ReplyJson.encodeValue(Value.of(id)).toBytes(), UTF_8));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.Outcome;
 import io.twofold.coordinator.Retention;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.gateway.RequestBinder.BoundRequest;
@@ -28,7 +29,6 @@ import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.StaleCatalogException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -184,42 +184,36 @@ public final class Gateway implements TransactionService {
           reply -> {
             if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
               restartWithNewestCatalog();
-            } else if (reply.status() == Status.ID_CONFLICT && request instanceof Request.OneShot) {
-              matchImportedOutcome(catalog.importedCatalogs().iterator(), bound, reply);
+            } else if (reply.importedOutcome() != null) {
+              matchImportedOutcome(reply.importedOutcome(), bound, reply);
             } else {
               resultWorker.runDecoder(reply, () -> decodeReply(bound, reply));
             }
           });
     }
 
-    /**
-     * Answers with {@code conflict}, unless the request is the outcome's own under one of {@code
-     * sources}: an imported fingerprint covers the table ids of the cluster that stored it.
-     */
+    /** Answers with {@code unmatched}, unless the request is the imported outcome's own. */
     private void matchImportedOutcome(
-        Iterator<Catalog> sources, BoundRequest bound, CoordinatorReply conflict) {
-      if (!sources.hasNext()) {
-        decodeReply(bound, conflict);
+        Outcome outcome, BoundRequest bound, CoordinatorReply unmatched) {
+      List<Catalog> sources = ImportedOutcomeMatcher.listSources(outcome, catalog);
+      boolean isSourceFound =
+          requireNonNull(outcome.origin()).isCatalogKnown() && !sources.isEmpty();
+      if (!isSourceFound && !isCatalogFetched) {
+        restartWithNewestCatalog();
         return;
       }
-      Catalog source = sources.next();
-      BoundRequest original;
-      try {
-        original = binder.bind(request, source, isBatched);
-      } catch (TwofoldException _) {
-        matchImportedOutcome(sources, bound, conflict);
-        return;
+      ImportedOutcomeMatcher.Match match =
+          new ImportedOutcomeMatcher(binder).findMatch(request, outcome, sources);
+      if (match == null) {
+        decodeReply(bound, unmatched);
+      } else {
+        // An imported catalog has no newer version to fetch.
+        decodeReply(
+            match.bound(),
+            match.reply(),
+            match.source(),
+            () -> decodeReply(bound, match.reply().withoutResults()));
       }
-      router.deliver(
-          RequestBinder.createIdCheck(original.request()),
-          reply -> {
-            if (reply.status() == Status.ID_CONFLICT) {
-              matchImportedOutcome(sources, bound, conflict);
-            } else {
-              decodeReply(
-                  original, reply, source, () -> matchImportedOutcome(sources, bound, conflict));
-            }
-          });
     }
 
     /**

@@ -95,18 +95,6 @@ final class RequestBinder {
     };
   }
 
-  /** Returns a check that gets the stored reply to {@code oneShot}, and never runs it. */
-  static CoordinatorRequest createIdCheck(CoordinatorRequest oneShot) {
-    return new CoordinatorRequest(
-        Kind.CHECK_ID,
-        oneShot.id(),
-        null,
-        0,
-        oneShot.timeoutMs(),
-        oneShot.fingerprint(),
-        oneShot.work());
-  }
-
   static CoordinatorRequest createCatalogRequirement(long version) {
     return new CoordinatorRequest(
         Kind.REQUIRE_CATALOG_VERSION,
@@ -212,16 +200,15 @@ final class RequestBinder {
   }
 
   private static List<Integer> listStoreIds(List<Operation> operations, Catalog catalog) {
-    return operations.stream()
-        .map(
-            operation ->
-                switch (operation) {
-                  case Operation.RowOperation row -> catalog.getTable(row.table()).id();
-                  case Operation.DocumentOperation document ->
-                      catalog.getCollection(document.collection()).id();
-                })
-        .distinct()
-        .toList();
+    return operations.stream().map(operation -> getStoreId(operation, catalog)).distinct().toList();
+  }
+
+  static int getStoreId(Operation operation, Catalog catalog) {
+    return switch (operation) {
+      case Operation.RowOperation row -> catalog.getTable(row.table()).id();
+      case Operation.DocumentOperation document ->
+          catalog.getCollection(document.collection()).id();
+    };
   }
 
   private static BoundRequest bindQuery(Kind kind, String id) {

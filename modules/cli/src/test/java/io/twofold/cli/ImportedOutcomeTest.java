@@ -1,0 +1,221 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.CommandRun.run;
+import static io.twofold.model.ColumnType.INT64;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.backup.Backup;
+import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.Column;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.Status;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.Settings;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
+@Timeout(120)
+class ImportedOutcomeTest {
+  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+  private static final Operation[] ADD_AND_GET = {
+    new Operation.RowAdd("wide", KEY, Map.of("first", Value.of(1))),
+    new Operation.RowGet("wide", KEY, false)
+  };
+
+  @TempDir static Path sharedDirectory;
+  private static Path export;
+  private static Reply addReply;
+  private static Request.Commit commit;
+  private static Reply commitReply;
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void exportSource() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(sharedDirectory.resolve("source"))) {
+      createTable(cluster, "stock", "amount");
+      createTable(cluster, "accounts", "amount");
+      createTable(cluster, "wide", "first", "secret", "last");
+      cluster.commit(
+          "load",
+          new Operation.RowPut(
+              "wide",
+              KEY,
+              Map.of("first", Value.of(1), "secret", Value.of(2), "last", Value.of(3))));
+      cluster.getService().changeSchema(new SchemaChange.DropColumn("wide", "secret")).join();
+      cluster.commit("put", createPut("stock"));
+      addReply = cluster.commit("add", ADD_AND_GET);
+      String handle = submit(cluster, new Request.Begin("steps", 0, "two steps")).handle();
+      commit = new Request.Commit(handle, 1, List.of(ADD_AND_GET), 0);
+      commitReply = submit(cluster, commit);
+      export = exportCluster(cluster, sharedDirectory);
+    }
+  }
+
+  @Test
+  void resendHasItsResultsWhateverTheColumnsOfThisCluster() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+      assertResendsAreDuplicates(cluster);
+
+      Column added = Column.of("added", INT64).withNullable();
+      cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
+      assertResendsAreDuplicates(cluster);
+    }
+  }
+
+  @Test
+  void idReusedOnAnotherTableIsAConflict() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+      cluster.commit("new", createPut("stock"));
+
+      for (String id : List.of("put", "new")) {
+        Reply reply = cluster.submit(id, createPut("accounts")).join();
+        assertThat(reply.status()).as(id).isEqualTo(Status.ID_CONFLICT);
+        assertThat(reply.outcome()).isEqualTo(Status.COMMITTED);
+        assertThat(cluster.commit(id, createPut("stock")).duplicate()).isTrue();
+      }
+      assertThat(submit(cluster, new Request.Begin("steps", 0, "other steps")).status())
+          .isEqualTo(Status.ID_CONFLICT);
+    }
+  }
+
+  @Test
+  void committedIdIsUnknownUntilItsImportHasFinished() throws IOException {
+    Path halfExport;
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("first"))) {
+      createTable(cluster, "stock", "amount");
+      cluster.commit("obstacle", createPut("stock"));
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertFailure("--replace");
+      assertAddIsUnknown(cluster);
+      halfExport = exportCluster(cluster, directory);
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("second"))) {
+      run("import", "--connect", cluster.getGrpcAddress(), halfExport).assertSuccess();
+      assertAddIsUnknown(cluster);
+
+      run("import", "--connect", cluster.getGrpcAddress(), export, "--replace").assertSuccess();
+      assertResendsAreDuplicates(cluster);
+
+      // A later import that fails takes no outcome back.
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertFailure("--replace");
+      assertResendsAreDuplicates(cluster);
+    }
+  }
+
+  @Test
+  void outcomeWithoutARecordedOriginMatchesUnlessItsTableIdsAreAmbiguous() throws IOException {
+    Path data = directory.resolve("data");
+    Directories.copyRecursively(export, data);
+    Directories.deleteRecursively(data.resolve("outcomes"));
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"));
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      run("import", "--connect", cluster.getGrpcAddress(), data).assertSuccess();
+      Backup backup = Backup.open(sharedDirectory.resolve("backup"));
+      List<OutcomeBatch.Entry> entries = new ArrayList<>();
+      backup.readOutcomes((id, outcome) -> entries.add(new OutcomeBatch.Entry(id, outcome)));
+      sendBatch(client, new OutcomeBatch(backup.getManifest().catalog(), 0, entries));
+
+      assertResendsAreDuplicates(cluster);
+      assertThat(cluster.commit("put", createPut("stock")).duplicate()).isTrue();
+      assertThat(cluster.submit("put", createPut("accounts")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+
+      sendBatch(client, new OutcomeBatch(client.await(client.getCatalog()), 0, List.of()));
+      assertThat(cluster.submit("put", createPut("accounts")).join().status())
+          .isEqualTo(Status.ID_CONFLICT);
+      Reply reply = cluster.commit("add", ADD_AND_GET);
+      assertThat(reply.duplicate()).isTrue();
+      assertThat(reply.resultsOmitted()).isTrue();
+    }
+  }
+
+  @Test
+  void exportWithOutcomesNeedsTheDataFileOfEachTable() throws IOException {
+    Path copy = directory.resolve("copy");
+    Directories.copyRecursively(export, copy);
+    Files.delete(copy.resolve("tables/wide.jsonl"));
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"));
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      run("import", "--connect", cluster.getGrpcAddress(), copy)
+          .assertFailure("wide.jsonl is missing");
+      assertThat(client.getOutcome("add").status()).isEqualTo(Status.UNDECIDED);
+    }
+  }
+
+  /** Sends outcomes as the command line of release 0.2.0 does. */
+  private static void sendBatch(TwofoldClient client, OutcomeBatch batch) {
+    client.await(client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
+  }
+
+  private static void assertAddIsUnknown(EmbeddedCluster cluster) {
+    for (Request request :
+        List.of(
+            new Request.OneShot("add", List.of(ADD_AND_GET)),
+            new Request.GetOutcome("add"),
+            new Request.Resolve("add"))) {
+      Reply reply = submit(cluster, request);
+      assertThat(reply.status()).as("%s", request).isEqualTo(Status.UNKNOWN);
+      assertThat(reply.error().message()).contains("import");
+    }
+  }
+
+  private static void assertResendsAreDuplicates(EmbeddedCluster cluster) {
+    Reply reply = submit(cluster, new Request.OneShot("add", List.of(ADD_AND_GET)));
+    assertThat(reply.duplicate()).isTrue();
+    assertThat(reply.results()).isEqualTo(addReply.results());
+    assertThat(((Result.Row) reply.results().get(1)).columns()).containsEntry("last", Value.of(3));
+    assertThat(submit(cluster, commit).results()).hasSize(2).isEqualTo(commitReply.results());
+    assertThat(submit(cluster, new Request.Begin("steps", 0, "two steps")).status())
+        .isEqualTo(Status.COMMITTED);
+  }
+
+  private static Reply submit(EmbeddedCluster cluster, Request request) {
+    return cluster.submit(request).orTimeout(30, TimeUnit.SECONDS).join();
+  }
+
+  private static EmbeddedCluster startCluster(Path directory) throws IOException {
+    return new EmbeddedCluster(
+        EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS), true);
+  }
+
+  private static Path exportCluster(EmbeddedCluster cluster, Path directory) {
+    Path backup = directory.resolve("backup");
+    run("backup", "--connect", cluster.getGrpcAddress(), "--output", backup).assertSuccess();
+    run("export", "--backup", backup, "--output", directory.resolve("export")).assertSuccess();
+    return directory.resolve("export");
+  }
+
+  private static void createTable(EmbeddedCluster cluster, String name, String... columnNames) {
+    List<Column> columns =
+        Stream.concat(Stream.of("id"), Stream.of(columnNames))
+            .map(columnName -> Column.of(columnName, INT64))
+            .toList();
+    TableSchema schema = new TableSchema(name, List.of("id"), List.of(), columns);
+    cluster.getService().changeSchema(new SchemaChange.CreateTable(schema)).join();
+  }
+
+  private static Operation createPut(String table) {
+    return new Operation.RowPut(table, KEY, Map.of("amount", Value.of(5)));
+  }
+}

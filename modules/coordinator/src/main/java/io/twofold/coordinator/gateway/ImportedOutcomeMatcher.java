@@ -1,0 +1,91 @@
+package io.twofold.coordinator.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.Outcome;
+import io.twofold.coordinator.OutcomeImport;
+import io.twofold.coordinator.gateway.RequestBinder.BoundRequest;
+import io.twofold.model.Catalog;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a request with an imported outcome (R15). The outcome's fingerprint and results hold the
+ * table ids and value indexes of the cluster that decided it, so the request is bound again under
+ * that cluster's catalog, and under no other. Thread-safe.
+ */
+record ImportedOutcomeMatcher(RequestBinder binder) {
+  /** The stored reply to a request, whose results are encoded under {@code source}. */
+  record Match(Catalog source, BoundRequest bound, CoordinatorReply reply) {}
+
+  /** Returns the imported catalogs under which {@code outcome} may have been decided. */
+  static List<Catalog> listSources(Outcome outcome, Catalog catalog) {
+    Outcome.Origin origin = requireNonNull(outcome.origin());
+    return catalog.importedCatalogs().stream()
+        .filter(
+            source ->
+                !origin.isCatalogKnown()
+                    || OutcomeImport.computeCatalogId(source) == origin.catalogId())
+        .toList();
+  }
+
+  /**
+   * Returns null unless {@code request} is the outcome's own. Among several {@code sources}, each
+   * that defines the request's table ids differently must match too, and no results are returned.
+   */
+  @Nullable Match findMatch(Request request, Outcome outcome, List<Catalog> sources) {
+    List<Match> matches = new ArrayList<>();
+    List<Catalog> mismatches = new ArrayList<>();
+    for (Catalog source : sources) {
+      Match match = compareUnder(source, request, outcome);
+      if (match == null) {
+        mismatches.add(source);
+      } else {
+        matches.add(match);
+      }
+    }
+    if (matches.isEmpty()) {
+      return null;
+    }
+    Match first = matches.getFirst();
+    if (mismatches.stream().anyMatch(other -> definesIdsDifferently(other, first))) {
+      return null;
+    }
+    return matches.stream().skip(1).anyMatch(other -> definesIdsDifferently(other.source, first))
+        ? new Match(first.source, first.bound, first.reply.withoutResults())
+        : first;
+  }
+
+  private @Nullable Match compareUnder(Catalog source, Request request, Outcome outcome) {
+    BoundRequest bound;
+    try {
+      bound = binder.bind(request, source, false);
+    } catch (TwofoldException _) {
+      return null;
+    }
+    CoordinatorReply reply = outcome.replyUnderOwnCatalog(bound.request());
+    return reply.status() == Status.ID_CONFLICT ? null : new Match(source, bound, reply);
+  }
+
+  private static boolean definesIdsDifferently(Catalog other, Match match) {
+    Map<Long, byte[]> definitions = OutcomeImport.encodeDefinitions(match.source);
+    Map<Long, byte[]> otherDefinitions = OutcomeImport.encodeDefinitions(other);
+    return match.bound.operations().stream()
+        .map(operation -> getStoreKey(operation, match.source))
+        .filter(otherDefinitions::containsKey)
+        .anyMatch(key -> !Arrays.equals(definitions.get(key), otherDefinitions.get(key)));
+  }
+
+  private static long getStoreKey(Operation operation, Catalog catalog) {
+    return OutcomeImport.getStoreKey(
+        RequestBinder.getStoreId(operation, catalog), operation instanceof Operation.RowOperation);
+  }
+}

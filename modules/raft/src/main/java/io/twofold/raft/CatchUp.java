@@ -3,38 +3,55 @@ package io.twofold.raft;
 /**
  * A peer's progress from the start of a snapshot until it reaches the end of the leader's log.
  *
- * <p>The leader retains the entries that the peer will need for as long as the peer advances: it
- * acknowledges a chunk, or its lag falls to a new minimum. Both can happen only finitely often, so
- * a peer that is stuck, or slower than the log grows, cannot make the log grow without bound.
+ * <p>The leader retains the entries that the peer will need for as long as the peer acknowledges
+ * data and also gains: it acknowledges a chunk, or its lag falls to a new minimum. Both can happen
+ * only finitely often, so a peer that is stuck, or slower than the log grows, cannot make the log
+ * grow without bound.
  */
 final class CatchUp {
-  private static final long STALL_TIMEOUT_MS = 10_000;
+  /** For how long the peer may acknowledge nothing, or be unreachable. */
+  static final long STALL_TIMEOUT_MS = 10_000;
+
+  /** For how long the lag may grow, as it does while the peer's node installs other snapshots. */
+  private static final long GAIN_TIMEOUT_MS = 120_000;
 
   private final int stallTimeoutTicks;
+  private final int gainTimeoutTicks;
   private final long snapshotIndex;
   private long lowestLag = Long.MAX_VALUE;
-  private int stalledTicks;
+  private long previousMatchIndex;
+  private long stalledTicks;
+  private long ticksSinceGain;
 
   CatchUp(Timing timing, long snapshotIndex) {
     this.stallTimeoutTicks = timing.toTicks(STALL_TIMEOUT_MS);
+    this.gainTimeoutTicks = timing.toTicks(GAIN_TIMEOUT_MS);
     this.snapshotIndex = snapshotIndex;
   }
 
   void onChunkAcknowledged() {
     stalledTicks = 0;
+    ticksSinceGain = 0;
   }
 
   void onTick(long matchIndex, long lastIndex) {
+    stalledTicks = matchIndex > previousMatchIndex ? 0 : stalledTicks + 1;
+    previousMatchIndex = matchIndex;
+    ticksSinceGain++;
     if (matchIndex >= snapshotIndex && lastIndex - matchIndex < lowestLag) {
       lowestLag = lastIndex - matchIndex;
-      stalledTicks = 0;
-    } else if (stalledTicks < stallTimeoutTicks) {
-      stalledTicks++;
+      ticksSinceGain = 0;
     }
+  }
+
+  boolean isStalled() {
+    return stalledTicks >= stallTimeoutTicks;
   }
 
   /** Returns the last index that the leader's log may discard. */
   long getReleasableIndex(long matchIndex) {
-    return stalledTicks < stallTimeoutTicks ? Math.max(snapshotIndex, matchIndex) : Long.MAX_VALUE;
+    return isStalled() || ticksSinceGain >= gainTimeoutTicks
+        ? Long.MAX_VALUE
+        : Math.max(snapshotIndex, matchIndex);
   }
 }

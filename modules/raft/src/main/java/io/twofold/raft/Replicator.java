@@ -48,7 +48,9 @@ final class Replicator {
   /** Present exactly while the mode is SENDING_SNAPSHOT. */
   private @Nullable SnapshotSender snapshotSender;
 
-  /** Present from the start of a snapshot until all entries are sent or the peer is unreachable. */
+  /**
+   * Present from the start of a snapshot until the peer has caught up, or is silent and stalled.
+   */
   private @Nullable CatchUp catchUp;
 
   /** The next entry to send: {@code matchIndex < nextIndex <= last index + 1}. */
@@ -119,10 +121,11 @@ final class Replicator {
   }
 
   void onTick() {
-    throttle.refill();
+    throttle.refill(snapshotSender != null || (mode == Mode.PIPELINING && isLagging()));
     if (isReachable()) {
       silentTicks++;
-    } else {
+    } else if (catchUp == null || catchUp.isStalled()) {
+      // A busy peer is often silent for a moment, which must not cost it its snapshot (R29).
       catchUp = null;
       search(nextIndex);
     }
@@ -185,6 +188,9 @@ final class Replicator {
       enterMode(Mode.PIPELINING);
     }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
+    if (mode == Mode.PIPELINING && nextIndex > state.log.getLastIndex()) {
+      catchUp = null;
+    }
   }
 
   private void onRejection(Rejection rejection) {
@@ -300,9 +306,6 @@ final class Replicator {
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, byteCount));
     inFlightBytes += byteCount;
-    if (nextIndex > state.log.getLastIndex()) {
-      catchUp = null;
-    }
   }
 
   private void sendHeartbeat() {

@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
  * outlive the term in which it began. The leader learns of the result from its next heartbeat.
  */
 final class SnapshotReceiver {
-  private static final long IDLE_TIMEOUT_MS = 10_000;
-
   private final ReplicaState state;
   private final StateMachine stateMachine;
   private final Applier applier;
@@ -50,7 +48,7 @@ final class SnapshotReceiver {
   }
 
   void onTick() {
-    if (transfer != null && ++transfer.idleTicks > state.timing.toTicks(IDLE_TIMEOUT_MS)) {
+    if (transfer != null && ++transfer.idleTicks > state.timing.toTicks(CatchUp.STALL_TIMEOUT_MS)) {
       state.logWarning("abandoning a snapshot transfer that makes no progress");
       abort();
     }

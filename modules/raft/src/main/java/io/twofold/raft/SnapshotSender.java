@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Streams the leader's newest checkpoint to one peer, one acknowledged chunk at a time. */
 final class SnapshotSender {
+  /** A late reply more often means a busy peer than a lost chunk, so the resends back off. */
+  private static final int MAX_BACKOFF_EXPONENT = 2;
+
   private final ReplicaState state;
   private final SnapshotSource source;
   private final int nodeId;
@@ -17,6 +20,7 @@ final class SnapshotSender {
   private long sequence;
   private @Nullable SnapshotChunk unacknowledged;
   private int ticksSinceSend;
+  private int resendCount;
   private boolean reading;
   private boolean closed;
 
@@ -49,7 +53,8 @@ final class SnapshotSender {
   void onTick() {
     if (unacknowledged == null) {
       readChunk();
-    } else if (++ticksSinceSend >= state.timing.unreachableTicks()) {
+    } else if (++ticksSinceSend >= state.timing.unreachableTicks() << resendCount) {
+      resendCount = Math.min(resendCount + 1, MAX_BACKOFF_EXPONENT);
       send(unacknowledged);
     }
   }
@@ -61,6 +66,7 @@ final class SnapshotSender {
     }
     if (unacknowledged != null && reply.nextSequence() == sequence + 1) {
       sequence++;
+      resendCount = 0;
       catchUp.onChunkAcknowledged();
       unacknowledged = null;
       readChunk();

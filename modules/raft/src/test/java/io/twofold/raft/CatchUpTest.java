@@ -72,6 +72,66 @@ class CatchUpTest {
     assertThat(cluster.catchUpBandwidth.getShare(12)).isEqualTo(4);
   }
 
+  @Test
+  void snapshotTransferContinuesAfterThePeerWasSilent() {
+    startWithLaggingFollower(RaftCluster.SETTINGS);
+    cluster.getNode(3).setMaxWorkerDelayMs(200);
+
+    for (int i = 0; i < 30 && cluster.getCounter("snapshots.installed") == 0; i++) {
+      cluster.network.heal();
+      writeFor(1_000);
+      cluster.network.isolate(3);
+      writeFor(700);
+    }
+    cluster.network.heal();
+    cluster.getNode(3).setMaxWorkerDelayMs(1);
+    assertThat(cluster.getCounter("snapshots.installed")).isEqualTo(1);
+
+    writeFor(20_000);
+    assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
+    assertThat(cluster.getCounter("snapshots.installed")).isEqualTo(1);
+  }
+
+  @Test
+  void followerGainsOnTheLogAlthoughEveryReadOfItTakesSeveralTicks() {
+    startWithBacklog("4MiB", 20_000);
+    cluster.getNode(1).setMaxWorkerDelayMs(200);
+    cluster.network.heal();
+
+    writeFor(4_000);
+
+    assertThat(cluster.getStatus(1).commitIndex() - cluster.getStatus(3).commitIndex())
+        .isLessThan(1_000);
+  }
+
+  @Test
+  void followerGetsHalfOfTheCatchUpRateWhileCommitsAreSlow() {
+    startWithBacklog("1MiB", 60_000);
+    cluster.network.heal();
+    cluster.network.setSendDelayMs(2, 120);
+
+    // The backlog is over 7 MB. A sixteenth of the rate and the log's growth would need 40 s.
+    writeFor(15_000);
+
+    assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
+  }
+
+  private void startWithBacklog(String catchUpRate, int commandCount) {
+    cluster =
+        new RaftCluster(
+            1,
+            3,
+            RaftCluster.SETTINGS
+                .with(LogSettings.RETENTION_SIZE.key(), "64MiB")
+                .with(RaftSettings.CATCH_UP_RATE.key(), catchUpRate));
+    cluster.commit(5);
+    cluster.getStateMachine(1).stopRequestingCheckpoints();
+    cluster.getStateMachine(2).stopRequestingCheckpoints();
+    cluster.getStateMachine(3).stopRequestingCheckpoints();
+    cluster.network.isolate(3);
+    writeFor(commandCount);
+  }
+
   private void startWithLaggingFollower(Settings settings) {
     cluster = new RaftCluster(1, 3, settings);
     cluster.commit(5);

@@ -56,6 +56,11 @@ final class DiskTasks {
     submitRead(resources.getScanners(), checkpoint, task, callback);
   }
 
+  /** Like {@link #read}, for a chunk of an outgoing snapshot. */
+  <T> void readTransfer(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
+    submitRead(resources.getTransferWorkers(), checkpoint, task, callback);
+  }
+
   private <T> void submitRead(
       Executor worker, SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
     checkpoint.retain();
@@ -81,10 +86,19 @@ final class DiskTasks {
         });
   }
 
-  /** Runs a task that writes. A failure other than a full disk ends the store (R19). */
+  /** Runs a task that writes a part of an incoming snapshot. */
+  <T> void writeTransfer(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
+    write(resources.getTransferWorkers(), task, callback, onDiskFull);
+  }
+
   <T> void write(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
+    write(resources.getWriters(), task, callback, onDiskFull);
+  }
+
+  /** Runs a task that writes. A failure other than a full disk ends the store (R19). */
+  private <T> void write(Executor worker, Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
     submit(
-        resources.getWriters(),
+        worker,
         task,
         callback,
         failure -> {

@@ -43,7 +43,7 @@ public final class SnapshotInstaller {
 
   public void writeChunk(byte[] chunk, Runnable onWritten) {
     beginCall();
-    diskTasks.write(
+    diskTasks.writeTransfer(
         () -> writeEntries(SnapshotChunk.decode(chunk)),
         _ -> {
           endCall();
@@ -61,7 +61,7 @@ public final class SnapshotInstaller {
   public void finish(byte[] metadata, Runnable onInstalled, Runnable onDiskFull) {
     beginCall();
     ended = true;
-    diskTasks.write(
+    diskTasks.writeTransfer(
         () -> commitReplacement(metadata),
         installed -> {
           endCall();

@@ -34,7 +34,7 @@ public final class SnapshotReader {
 
   /** Reads the next chunk, or null after the last. No callback follows {@link #close}. */
   public void readChunk(Consumer<byte @Nullable []> callback) {
-    diskTasks.scan(
+    diskTasks.readTransfer(
         checkpoint,
         () -> exhausted ? Optional.<byte[]>empty() : Optional.of(encodeNextChunk()),
         chunk -> {

@@ -19,12 +19,16 @@ public final class StorageResources {
   private static final int SCANNER_THREAD_COUNT = 4;
   private static final int WRITER_THREAD_COUNT = 1;
 
+  /** Snapshot transfers have their own threads, so no scan or checkpoint delays them (R29). */
+  private static final int TRANSFER_THREAD_COUNT = 4;
+
   /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
   private final Executor readers;
   private final Executor scanners;
   private final Executor writers;
+  private final Executor transferWorkers;
   private final MeterRegistry meters;
   private final SlabPool pool;
   private final long memtableBudget;
@@ -38,6 +42,7 @@ public final class StorageResources {
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
     scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
+    transferWorkers = runtime.createWorker("storage-transfer", TRANSFER_THREAD_COUNT);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
@@ -87,6 +92,10 @@ public final class StorageResources {
 
   Executor getWriters() {
     return writers;
+  }
+
+  Executor getTransferWorkers() {
+    return transferWorkers;
   }
 
   MeterRegistry getMeters() {

@@ -60,4 +60,17 @@ a directory from an earlier cluster with the same addresses and shard counts, du
 | Refuse to start if the host's witness names another run of 0.1.0 | It also refuses a whole cluster that was put back from a cold copy, which is valid data. |
 | Record that fact in the lineage | Chosen. Such directories match only each other, like those of one restore. |
 
-Not covered: after a reboot there is no witness, and such a directory is accepted.
+After a reboot there is no witness, so 0.2.0 accepted such a directory, and its higher terms overwrote the cluster.
+
+| Option | Verdict |
+|---|---|
+| Ask the operator to vouch for each directory without a witness | The operator who mounted the wrong volume vouches for it. |
+| Elect the median log of three | Loses a commit if the foreign log is the shortest and the third replica is behind. |
+| Compare the last entry of each log | A replica that stopped a second earlier ends elsewhere. |
+| Compare checksums of commands at indexes that both sides derive alone | Chosen. They travel in the handshake, so no protocol message precedes the verdict. |
+
+A directory matches nobody until peers with its history make a majority of each of its shards. Equal index and term with different contents
+refutes at once. Otherwise the equal shards must outnumber the different ones, since an uncommitted tail differs in one cluster too, and the
+same setup script writes equal entries in two. The cost is a false refusal of a replica that is far behind, which is then emptied.
+
+Not covered after a reboot: a majority of a shard's replicas from one foreign cluster, and with one replica a foreign directory with an equal catalog.

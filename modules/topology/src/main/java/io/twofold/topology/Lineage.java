@@ -28,6 +28,12 @@ record Lineage(
   /** Stands for the founding id of data that release 0.1.0 wrote. */
   static final String LEGACY = "legacy";
 
+  /**
+   * Starts the founding id of legacy data until its peers confirm its {@link LegacyHistory}. The
+   * node's id follows, so that it matches no peer.
+   */
+  private static final String UNCONFIRMED_PREFIX = "unconfirmed-";
+
   private static final String PEER_PROTOCOL_KEY = "peer_protocol";
   private static final String FOUNDING_ID_KEY = "founding id";
   private static final String BACKUP_KEY = "restored backup";
@@ -65,7 +71,27 @@ record Lineage(
   }
 
   static boolean isFoundingId(String text) {
-    return !text.equals(NONE) && !text.equals(LEGACY);
+    return !text.equals(NONE) && !text.equals(LEGACY) && !text.startsWith(UNCONFIRMED_PREFIX);
+  }
+
+  Lineage withUnconfirmedLegacy(int nodeId) {
+    return withFounding(UNCONFIRMED_PREFIX + nodeId, ProductVersions.LEGACY_CLUSTER);
+  }
+
+  boolean isUnconfirmed() {
+    return foundingId.startsWith(UNCONFIRMED_PREFIX);
+  }
+
+  /** Returns whether the directory holds data of release 0.1.0 and has no founding id yet. */
+  boolean isLegacy() {
+    return isFounded() && !hasFoundingId();
+  }
+
+  /** Returns whether {@code peer} differs from this directory in its founding id at most. */
+  boolean matchesExceptFoundingId(PeerIdentity peer) {
+    return withFounding(parsePeerLineage(peer).foundingId, clusterVersion)
+        .toIdentity(Map.of())
+        .matches(peer);
   }
 
   /** Returns whether the directory belongs to a cluster, and so may hold replicas. */
@@ -105,7 +131,9 @@ record Lineage(
     boolean isAdoptable =
         switch (foundingId) {
           case NONE ->
-              other.isFounded() && (backupId.equals(NONE) || backupId.equals(other.backupId));
+              other.isFounded()
+                  && !other.isUnconfirmed()
+                  && (backupId.equals(NONE) || backupId.equals(other.backupId));
           case LEGACY ->
               other.hasFoundingId()
                   && other.clusterVersion == ProductVersions.LEGACY_CLUSTER
@@ -126,7 +154,7 @@ record Lineage(
   }
 
   /** Returns the lineage that {@code peer} has if its parameters are this directory's. */
-  private Lineage parsePeerLineage(PeerIdentity peer) {
+  Lineage parsePeerLineage(PeerIdentity peer) {
     return new Lineage(
         parameters,
         peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),

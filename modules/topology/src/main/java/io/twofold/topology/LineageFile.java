@@ -57,7 +57,7 @@ public final class LineageFile {
    */
   public void recordSupersededLegacy() throws IOException {
     Lineage lineage = open(MetadataFile.load(disk));
-    if (lineage.foundingId().equals(Lineage.LEGACY)) {
+    if (lineage.isLegacy()) {
       write(lineage.withBackup("an outdated or foreign directory of 0.1.0"));
     }
   }
@@ -155,16 +155,16 @@ public final class LineageFile {
   /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */
   private Lineage inferLineage() throws IOException {
     if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
-      return emptyLineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
+      return emptyLineage.withUnconfirmedLegacy(nodeId);
     }
     return disk.list("checkpoints").isEmpty()
         ? emptyLineage
         : emptyLineage.withBackup(Lineage.LEGACY);
   }
 
-  /** The copy of the metadata is all that tells one legacy cluster from another. */
+  /** Checks what needs no peer. {@link LegacyHistory} tells similar legacy clusters apart. */
   private void checkMetadata(Lineage lineage, ClusterMetadata metadata) throws LineageException {
-    if (lineage.foundingId().equals(Lineage.LEGACY)) {
+    if (lineage.isLegacy()) {
       requireEqual("replicas", metadata.getReplicationFactor(), config.replicationFactor());
       for (Role role : Role.values()) {
         long shardCount =

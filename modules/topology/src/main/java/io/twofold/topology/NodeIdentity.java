@@ -1,5 +1,9 @@
 package io.twofold.topology;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
+
+import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.NodeRuntime;
@@ -12,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +33,7 @@ final class NodeIdentity {
   private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
   private static final String RELEASE_KEY = "release";
   private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
+  private static final String LEGACY_HISTORY_KEY = "legacy_history";
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -37,6 +43,7 @@ final class NodeIdentity {
   private final LineageFile file;
   private final Executor worker;
   private final Map<String, String> attributes;
+  private final int memberCount;
 
   /** Used if this process founds the cluster, or gives a legacy cluster its id. */
   private final String drawnFoundingId;
@@ -69,6 +76,15 @@ final class NodeIdentity {
     attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
     lineage = file.open(storedMetadata);
+    memberCount =
+        storedMetadata == null
+            ? config.nodes().size()
+            : storedMetadata.listCurrentMemberIds().size();
+    if (lineage.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
+      attributes.put(
+          LEGACY_HISTORY_KEY,
+          LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
+    }
     runtime.setIdentity(lineage.toIdentity(attributes));
   }
 
@@ -78,7 +94,9 @@ final class NodeIdentity {
 
   /** Takes the next step toward the lineage of the cluster, if there is one to take. */
   void advanceLineage(ClusterState state) {
-    if (state.hasFoundingId()) {
+    if (lineage.isUnconfirmed()) {
+      confirmLegacyHistory();
+    } else if (state.hasFoundingId()) {
       Lineage recorded = lineage.withFounding(state.foundingId(), state.clusterVersion());
       Invariants.check(
           !lineage.hasFoundingId() || lineage.foundingId().equals(state.foundingId()),
@@ -104,6 +122,9 @@ final class NodeIdentity {
    */
   ClusterState computeNextState(ClusterMetadata metadata) {
     ClusterState state = metadata.state();
+    if (lineage.isUnconfirmed()) {
+      return state;
+    }
     if (!state.hasFoundingId()) {
       state =
           lineage.hasFoundingId()
@@ -139,24 +160,34 @@ final class NodeIdentity {
 
   /** Returns why this node has no lineage, or why it refuses the peer {@code nodeId}. */
   Optional<String> findProblem(int nodeId) {
-    if (nodeId == runtime.nodeId()) {
-      return lineage.isFounded() || diskFailure != null
-          ? Optional.ofNullable(diskFailure)
-          : Optional.of(describeWait());
+    boolean isSelf = nodeId == runtime.nodeId();
+    if (isSelf && (diskFailure != null || !lineage.isFounded())) {
+      return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
+    }
+    return findIdentity(nodeId).map(this::describeRefusal);
+  }
+
+  private @Nullable String describeRefusal(PeerIdentity peer) {
+    if (lineage.matchesExceptFoundingId(peer)) {
+      if (lineage.parsePeerLineage(peer).isUnconfirmed()) {
+        return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
+            + " run, this data directory is another cluster's or far behind: see docs/upgrading.md";
+      }
+      if (lineage.isUnconfirmed()) {
+        return null;
+      }
     }
     PeerIdentity own = lineage.toIdentity(attributes);
-    return findIdentity(nodeId)
-        .filter(peer -> !peer.matches(own) && !lineage.isJoining(peer))
-        .map(
-            peer ->
-                "refused (release %s): %s"
-                    .formatted(
-                        peer.attributes().get(RELEASE_KEY),
-                        Lineage.describeDifferences(
-                            peer.requirements(),
-                            "there",
-                            own.requirements(),
-                            "on nodes " + List.of(runtime.nodeId()))));
+    return peer.matches(own) || lineage.isJoining(peer)
+        ? null
+        : "refused (release %s): %s"
+            .formatted(
+                peer.attributes().get(RELEASE_KEY),
+                Lineage.describeDifferences(
+                    peer.requirements(),
+                    "there",
+                    own.requirements(),
+                    "on nodes " + List.of(runtime.nodeId())));
   }
 
   private String describeWait() {
@@ -192,6 +223,20 @@ final class NodeIdentity {
                         .count()
                     >= minCount)
         .max(Comparator.comparingInt(Lineage::clusterVersion));
+  }
+
+  private void confirmLegacyHistory() {
+    List<LegacyHistory> histories =
+        runtime.getPeerIdentities().values().stream()
+            .filter(lineage::matchesExceptFoundingId)
+            .flatMap(peer -> Stream.ofNullable(peer.attributes().get(LEGACY_HISTORY_KEY)))
+            .map(LegacyHistory::parseText)
+            .toList();
+    LegacyHistory own = LegacyHistory.parseText(requireNonNull(attributes.get(LEGACY_HISTORY_KEY)));
+    if (own.isConfirmedBy(histories, config.replicationFactor(), memberCount)) {
+      Lineage confirmed = lineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
+      runOnWorker(() -> store(confirmed));
+    }
   }
 
   private void foundIfRequested() {

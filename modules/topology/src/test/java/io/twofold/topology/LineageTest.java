@@ -29,8 +29,14 @@ class LineageTest {
   @TempDir Path directory;
 
   @Test
-  void directoryWithALogAndNoLineageIsLegacy() throws IOException {
-    assertThat(openLegacyDirectoryOf(CONFIG)).isEqualTo(LEGACY);
+  void directoryWithALogAndNoLineageIsLegacyAndMatchesNoPeerUntilConfirmed() throws IOException {
+    Lineage lineage = openLegacyDirectoryOf(CONFIG);
+
+    assertThat(lineage.isLegacy()).isTrue();
+    assertThat(List.of(LEGACY, EMPTY.withUnconfirmedLegacy(1)))
+        .noneMatch(other -> other.toIdentity(Map.of()).matches(lineage.toIdentity(Map.of())));
+    assertThat(lineage.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
+    assertThat(EMPTY.findAdoptable(lineage.toIdentity(Map.of()))).isEmpty();
   }
 
   @Test
@@ -56,7 +62,7 @@ class LineageTest {
       new LineageFile(disk, CONFIG, NO_SETTINGS, 0).recordSupersededLegacy();
     }
 
-    Lineage superseded = openLegacyDirectoryOf(CONFIG);
+    Lineage superseded = openLegacyDirectoryOf(CONFIG).withFounding(Lineage.LEGACY, 1);
 
     assertThat(superseded.toIdentity(Map.of()).matches(LEGACY.toIdentity(Map.of()))).isFalse();
     assertThat(superseded.findAdoptable(EMPTY.withFounding("id", 1).toIdentity(Map.of())))

@@ -7,7 +7,6 @@ import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.OptionalLong;
 
 /** The file that gives the log's format version, its node and its random id. */
 final class LogIdentity {
@@ -23,26 +22,23 @@ final class LogIdentity {
 
   private LogIdentity() {}
 
-  /** Returns the id of the existing log if only release 0.1.0 has opened it. */
-  static OptionalLong findLegacyId(Disk disk, int nodeId) throws IOException {
-    if (!disk.list(Segment.DIRECTORY).contains(FILE_NAME)) {
-      return OptionalLong.empty();
-    }
-    Contents stored = load(disk, nodeId);
-    return stored.formatVersion == 1 ? OptionalLong.of(stored.logId) : OptionalLong.empty();
+  /** Returns whether a log exists that only release 0.1.0 has opened. */
+  static boolean isLegacy(Disk disk, int nodeId) throws IOException {
+    return exists(disk) && load(disk, nodeId).formatVersion == 1;
+  }
+
+  static long loadId(Disk disk, int nodeId) throws IOException {
+    return load(disk, nodeId).logId;
   }
 
   /** Returns the id of the existing log, or creates the file with {@code newLogId}. */
   static long loadOrCreate(Disk disk, int nodeId, long newLogId) throws IOException {
-    if (disk.list(Segment.DIRECTORY).contains(FILE_NAME)) {
+    if (exists(disk) || !Segment.listSequences(disk).isEmpty()) {
       Contents stored = load(disk, nodeId);
       if (stored.formatVersion < FORMAT_VERSION) {
         store(disk, nodeId, stored.logId);
       }
       return stored.logId;
-    }
-    if (!Segment.listSequences(disk).isEmpty()) {
-      throw new LogDamagedException(PATH + " is missing");
     }
     store(disk, nodeId, newLogId);
     return newLogId;
@@ -60,7 +56,14 @@ final class LogIdentity {
     disk.syncDirectory(Segment.DIRECTORY);
   }
 
+  private static boolean exists(Disk disk) throws IOException {
+    return disk.list(Segment.DIRECTORY).contains(FILE_NAME);
+  }
+
   private static Contents load(Disk disk, int nodeId) throws IOException {
+    if (!exists(disk)) {
+      throw new LogDamagedException(PATH + " is missing");
+    }
     byte[] bytes = new byte[CHECKED_SIZE + Integer.BYTES];
     try (DiskFile file = disk.open(PATH)) {
       file.read(0, ByteBuffer.wrap(bytes));

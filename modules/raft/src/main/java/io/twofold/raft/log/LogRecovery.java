@@ -79,24 +79,50 @@ final class LogRecovery {
   /** Implements {@link SharedLog#isSupersededLegacyLog}. */
   static boolean isSupersededLegacyLog(NodeRuntime runtime) throws IOException {
     OptionalLong runId = SyncedState.findLegacyRunId(runtime.witness());
-    OptionalLong logId = LogIdentity.findLegacyId(runtime.disk(), runtime.nodeId());
-    List<Long> sequences = Segment.listSequences(runtime.disk());
-    if (runId.isEmpty() || logId.isEmpty() || sequences.isEmpty()) {
-      return false;
+    return runId.isPresent()
+        && LogIdentity.isLegacy(runtime.disk(), runtime.nodeId())
+        && !Segment.listSequences(runtime.disk()).isEmpty()
+        && inspectLog(runtime, log -> log.lastRunId != runId.getAsLong());
+  }
+
+  /** Implements {@link SharedLog#readSamples}. */
+  static Map<Integer, LogSample> readSamples(NodeRuntime runtime) throws IOException {
+    Map<Integer, LogSample> samples = new TreeMap<>();
+    if (Segment.listSequences(runtime.disk()).isEmpty()) {
+      return samples;
     }
-    LogRecovery recovery = new LogRecovery(logId.getAsLong());
+    return inspectLog(
+        runtime,
+        log -> {
+          for (Map.Entry<Integer, StoredGroup> group : log.groups.entrySet()) {
+            samples.put(
+                group.getKey(),
+                LogSample.read(group.getKey(), group.getValue().entries, log.chain));
+          }
+          return samples;
+        });
+  }
+
+  private interface Inspection<T> {
+    T apply(LogRecovery log) throws IOException;
+  }
+
+  /** Replays a log that has segments, and writes nothing. */
+  private static <T> T inspectLog(NodeRuntime runtime, Inspection<T> inspection)
+      throws IOException {
+    LogRecovery recovery = new LogRecovery(LogIdentity.loadId(runtime.disk(), runtime.nodeId()));
     List<Segment> segments = new ArrayList<>();
     try {
-      for (long sequence : sequences) {
+      for (long sequence : Segment.listSequences(runtime.disk())) {
         segments.add(Segment.open(runtime.disk(), sequence));
       }
       recovery.replaySegments(segments);
+      return inspection.apply(recovery);
     } finally {
       for (Segment segment : segments) {
         segment.file().close();
       }
     }
-    return recovery.lastRunId != runId.getAsLong();
   }
 
   private void replaySegments(List<Segment> segments) throws IOException {

@@ -66,6 +66,11 @@ public final class SharedLog implements AutoCloseable {
     return LogRecovery.isSupersededLegacyLog(runtime);
   }
 
+  /** Samples each group of a log that is not open, by group id. Blocks, and writes nothing. */
+  public static Map<Integer, LogSample> readSamples(NodeRuntime runtime) throws IOException {
+    return LogRecovery.readSamples(runtime);
+  }
+
   /**
    * Returns a group's log, creating it if it is absent. A group stays on its first loop. Opening it
    * again revokes its releases, as a restart does, because its checkpoint may be gone.

@@ -153,6 +153,21 @@ class LogDamageTest {
   }
 
   @Test
+  void samplesOfALogAndOfItsPrefixesShareACommand() throws IOException {
+    List<LogSample> samples = new ArrayList<>();
+    for (int entryCount : new int[] {70, 30, 1, 1}) {
+      fixture.appendAndSync(1, entryCount, 8);
+      samples.add(SharedLog.readSamples(node.runtime()).get(1));
+    }
+
+    assertThat(samples.getLast().commands()).hasSizeLessThan(16);
+    assertThat(samples)
+        .allSatisfy(
+            prefix ->
+                assertThat(prefix.commands()).containsAnyElementsOf(samples.getLast().commands()));
+  }
+
+  @Test
   void refusesAnUnknownFormatVersion() throws IOException {
     writeIdentity(99, LOG_ID);
     assertThatThrownBy(() -> LogIdentity.loadOrCreate(node.disk(), node.id(), 0))

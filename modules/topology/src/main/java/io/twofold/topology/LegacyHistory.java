@@ -1,0 +1,115 @@
+package io.twofold.topology;
+
+import io.twofold.model.Catalog;
+import io.twofold.raft.log.LogSample;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Checksums;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What shows the cluster of a data directory that release 0.1.0 wrote without an id (R20): replicas
+ * of one cluster hold the same commands at the same indexes, and those of two clusters do not.
+ *
+ * @param samples by Raft group id, and the node's copy of the catalog under {@link #CATALOG_ID}
+ */
+record LegacyHistory(Map<Integer, LogSample> samples) {
+  /** No Raft group has this id. */
+  static final int CATALOG_ID = -1;
+
+  private enum Comparison {
+    /** The last command that both samples have is equal. */
+    EQUAL,
+    /** Neither log has anything that the other is known to lack. */
+    NO_EVIDENCE,
+    /** One cluster has this too, after an election or with a replica that is far behind. */
+    DIFFERENT,
+    /** Two commands have the same index and term, which one cluster never has. */
+    CONTRADICTORY
+  }
+
+  static LegacyHistory create(Map<Integer, LogSample> logs, @Nullable ClusterMetadata metadata) {
+    Map<Integer, LogSample> samples = new TreeMap<>(logs);
+    if (metadata != null) {
+      samples.put(CATALOG_ID, sampleCatalog(metadata.catalog()));
+    }
+    return new LegacyHistory(samples);
+  }
+
+  private static LogSample sampleCatalog(Catalog catalog) {
+    ByteWriter writer = new ByteWriter();
+    CatalogCodec.encode(catalog, writer);
+    int crc = Checksums.computeCrc(writer.array(), 0, writer.size());
+    return new LogSample(
+        catalog.version(), List.of(new LogSample.Command(catalog.version(), 0, crc)));
+  }
+
+  /**
+   * Returns whether the nodes with this history are a majority of each shard's replicas. With one
+   * replica no peer has the shards, so one other member must have the catalog.
+   */
+  boolean isConfirmedBy(List<LegacyHistory> peers, int replicaCount, int memberCount) {
+    List<LegacyHistory> agreeing = peers.stream().filter(this::agreesWith).toList();
+    return samples.keySet().stream()
+        .allMatch(
+            id ->
+                1 + agreeing.stream().filter(peer -> peer.samples.containsKey(id)).count()
+                    >= (id == CATALOG_ID ? Math.min(2, memberCount) : replicaCount / 2 + 1));
+  }
+
+  /** One equal sample is no proof, because two clusters may have created the same tables. */
+  private boolean agreesWith(LegacyHistory peer) {
+    int equalCount = 0;
+    int differentCount = 0;
+    for (Map.Entry<Integer, LogSample> own : samples.entrySet()) {
+      LogSample other = peer.samples.get(own.getKey());
+      switch (other == null ? Comparison.NO_EVIDENCE : compareSamples(own.getValue(), other)) {
+        case EQUAL -> equalCount++;
+        case DIFFERENT -> differentCount++;
+        case NO_EVIDENCE -> {}
+        case CONTRADICTORY -> {
+          return false;
+        }
+      }
+    }
+    return differentCount == 0 || equalCount > differentCount;
+  }
+
+  private static Comparison compareSamples(LogSample first, LogSample second) {
+    for (LogSample.Command command : first.commands()) {
+      for (LogSample.Command other : second.commands()) {
+        if (command.equals(other)) {
+          return Comparison.EQUAL;
+        }
+        if (command.index() == other.index()) {
+          return command.term() == other.term() ? Comparison.CONTRADICTORY : Comparison.DIFFERENT;
+        }
+      }
+    }
+    // A replica of an idle shard may have discarded the entries that another one retains.
+    boolean isIdle =
+        first.lastIndex() == second.lastIndex()
+            ? first.commands().isEmpty() || second.commands().isEmpty()
+            : first.commands().isEmpty() && second.commands().isEmpty();
+    return isIdle ? Comparison.NO_EVIDENCE : Comparison.DIFFERENT;
+  }
+
+  String toText() {
+    ByteWriter writer = new ByteWriter();
+    samples.forEach((id, sample) -> sample.encode(writer.writeInt(id)));
+    return Base64.getEncoder().encodeToString(writer.toByteArray());
+  }
+
+  static LegacyHistory parseText(String text) {
+    Map<Integer, LogSample> samples = new TreeMap<>();
+    ByteReader reader = new ByteReader(Base64.getDecoder().decode(text));
+    while (reader.hasRemaining()) {
+      samples.put(reader.readInt(), LogSample.decode(reader));
+    }
+    return new LegacyHistory(samples);
+  }
+}

@@ -7,17 +7,23 @@ import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ViewAddress;
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
+import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -32,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class CompatibilityTest {
   private static final Path FIXTURES = Path.of("src/test/fixtures");
   private static final String IN_DOUBT_ID = "in-doubt";
+  private static final String RESULTS_ID = "with-results";
 
   @TempDir Path directory;
 
@@ -54,6 +61,51 @@ class CompatibilityTest {
     }
   }
 
+  /** Release 0.1.0 had no feed, and its exports no outcomes. */
+  static List<Path> listReleasesWithFeed() throws IOException {
+    return listReleases().stream().filter(release -> !release.endsWith("0.1.0")).toList();
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithFeed")
+  void dataDirectoryKeepsItsFeedAndResults(Path release) throws IOException {
+    Path copy = directory.resolve("cluster");
+    Directories.copyRecursively(release.resolve("cluster"), copy);
+
+    try (EmbeddedCluster cluster =
+            new EmbeddedCluster(copy.resolve(LocalCluster.CONFIG_FILE_NAME), false);
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      String cursor = Files.readString(release.resolve("feed-cursor"));
+      List<FeedTransaction> feed =
+          client.getFeed().read(cursor, 1000).transactions().stream()
+              .filter(transaction -> transaction.id().startsWith("sample-"))
+              .toList();
+
+      assertThat(feed).hasSize(SampleData.TRANSACTION_COUNT);
+      for (int number = 0; number < feed.size(); number++) {
+        assertThat(feed.get(number).id()).isEqualTo("sample-" + number);
+        assertThat(feed.get(number).operations())
+            .containsExactly(SampleData.createOperations(number));
+      }
+      assertResultsAreRemembered(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReleasesWithFeed")
+  void exportImports(Path release) throws IOException {
+    Path configFile =
+        EmbeddedCluster.writeConfig(directory, new ShardCounts(2, 2, 2), Settings.DEFAULTS);
+
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, false)) {
+      CommandRun.run("import", "--connect", cluster.getGrpcAddress(), release.resolve("export"))
+          .assertSuccess();
+
+      SampleData.assertLoaded(cluster);
+      assertResultsAreRemembered(cluster);
+    }
+  }
+
   @ParameterizedTest
   @MethodSource("listReleases")
   void backupRestores(Path release) throws IOException {
@@ -72,10 +124,13 @@ class CompatibilityTest {
 
     try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, false)) {
       SampleData.assertLoaded(cluster);
+      if (listReleasesWithFeed().contains(release)) {
+        assertResultsAreRemembered(cluster);
+      }
     }
   }
 
-  /** Leaves checkpoints, a log tail, a prepare record and an intent. */
+  /** Leaves checkpoints, a log tail, a feed, a prepare record and an intent. */
   @Test
   @EnabledIfSystemProperty(named = "fixture.release", matches = ".+")
   void writeFixture() throws IOException, InterruptedException {
@@ -83,8 +138,12 @@ class CompatibilityTest {
     Settings settings = Settings.DEFAULTS.with("backup_hold_timeout", "1h");
     Path configFile =
         EmbeddedCluster.writeConfig(release.resolve("cluster"), new ShardCounts(1, 1, 1), settings);
-    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, false)) {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, false);
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      Files.writeString(release.resolve("feed-cursor"), client.getFeed().enable());
       SampleData.load(cluster);
+      cluster.commit(RESULTS_ID, createOperationsWithResults());
+      cluster.commit("delete", new Operation.DocumentDelete("trips", "read"));
       // A checkpoint follows the views of a backup.
       BackupWriter.takeBackup(
           message -> cluster.getService().exchangeBackupMessage(message).join(),
@@ -102,6 +161,9 @@ class CompatibilityTest {
       assertThat(inDoubt).isNotDone();
     }
     deleteDiagnosticFiles(release);
+    CommandRun.run(
+            "export", "--backup", release.resolve("backup"), "--output", release.resolve("export"))
+        .assertSuccess();
   }
 
   /** RocksDB needs none of these to open a database, and they describe the writing machine. */
@@ -113,6 +175,29 @@ class CompatibilityTest {
         }
       }
     }
+  }
+
+  private static Operation[] createOperationsWithResults() {
+    return new Operation[] {
+      new Operation.DocumentPut("trips", "read", "{\"n\":1}"),
+      new Operation.DocumentGet("trips", "read", "/n", false),
+      new Operation.RowGet(
+          "events",
+          Map.of(
+              "name", Value.of(SampleData.TEXT + 3),
+              "time", Value.of(Instant.ofEpochSecond(3, 123_456_789))),
+          false)
+    };
+  }
+
+  private static void assertResultsAreRemembered(EmbeddedCluster cluster) {
+    Reply reply = cluster.commit(RESULTS_ID, createOperationsWithResults());
+
+    assertThat(reply.duplicate()).isTrue();
+    assertThat(((Result.Document) reply.results().get(1)).json()).isEqualTo("1");
+    assertThat(((Result.Row) reply.results().get(2)).columns())
+        .containsEntry("ratio", Value.of(1.0))
+        .containsEntry("count", Value.of(Long.MIN_VALUE));
   }
 
   private static Operation[] createInDoubtOperations() {

@@ -2,12 +2,16 @@ package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.cli.local.LocalCluster;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.storage.Directories;
+import io.twofold.topology.ProductVersions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,14 +45,48 @@ class CrashCompatibilityTest {
   @MethodSource("io.twofold.cli.CompatibilityTest#listReleases")
   void recoveredTransactionsAreAtomicAndApplyOnce(Path release) throws IOException {
     extractArchive(release.resolve("crashed-cluster.zip"));
+
+    assertClusterRecovers();
+  }
+
+  /** The other cluster had the same addresses, shard counts and tables, and higher terms. */
+  @Test
+  void foreignDirectoryOfTheFirstReleaseIsRefusedWithoutAWitness() throws IOException {
+    Path release = Path.of("src/test/fixtures/0.1.0");
+    Path foreign = directory.resolve("data/node-0");
+    extractArchive(release.resolve("crashed-cluster.zip"));
+    Directories.deleteRecursively(foreign);
+    extractArchive(release.resolve("foreign-directory.zip"));
+
+    try (RelocatedCluster cluster = new RelocatedCluster(directory)) {
+      cluster.waitUntil(status -> status.nodes().get(1).reachable());
+      Operation read = new Operation.RowGet("totals", Map.of("id", Value.of(0)), false);
+      assertThat(cluster.submit(new Request.OneShot(null, List.of(read))).status())
+          .as("the shards wait for their third replica")
+          .isEqualTo(Status.RETRY);
+      ClusterStatus.NodeStatus node =
+          cluster
+              .waitUntil(status -> status.nodes().getFirst().version() != null)
+              .nodes()
+              .getFirst();
+
+      assertThat(node.reachable()).isFalse();
+      assertThat(node.warnings()).singleElement().asString().contains("another cluster's");
+    }
+
+    Directories.deleteRecursively(foreign);
+    assertClusterRecovers();
+  }
+
+  private void assertClusterRecovers() throws IOException {
     List<Integer> acknowledged =
         Files.readAllLines(directory.resolve("acknowledged")).stream()
             .map(Integer::valueOf)
             .toList();
     List<Integer> all = IntStream.rangeClosed(1, TRANSACTION_COUNT).boxed().toList();
 
-    try (EmbeddedCluster cluster =
-        new EmbeddedCluster(directory.resolve(LocalCluster.CONFIG_FILE_NAME), true)) {
+    try (RelocatedCluster cluster = new RelocatedCluster(directory)) {
+      cluster.waitUntil(ClusterStatus::isHealthy);
       List<Integer> recovered = readAppliedNumbers(cluster);
       assertThat(recovered).doesNotHaveDuplicates().containsAll(acknowledged);
 
@@ -56,11 +95,36 @@ class CrashCompatibilityTest {
 
       assertThat(all.stream().filter(n -> replies.get(n - 1).duplicate())).containsAll(recovered);
       assertThat(readAppliedNumbers(cluster)).isEqualTo(all);
-      while (cluster.getService().getStatus().join().clusterVersion() < 3) {
-        assertThat(Thread.interrupted()).as("timeout before the upgrade completed").isFalse();
-        LockSupport.parkNanos(50_000_000);
+      if (Files.exists(directory.resolve("feed-cursor"))) {
+        assertThat(readFedNumbers(cluster)).isEqualTo(all);
+        assertResultsAreRemembered(cluster);
       }
+      cluster.waitUntil(status -> status.clusterVersion() == ProductVersions.MAX_CLUSTER);
     }
+  }
+
+  private List<Integer> readFedNumbers(RelocatedCluster cluster) throws IOException {
+    String cursor = Files.readString(directory.resolve("feed-cursor")).strip();
+    Reply reply = submitWithRetry(cluster, new Request.ReadFeed(cursor, 2 * TRANSACTION_COUNT));
+    return ((Result.Feed) reply.results().getFirst())
+        .transactions().stream()
+            .map(FeedTransaction::id)
+            .filter(id -> id.startsWith("add-"))
+            .map(id -> Integer.valueOf(id.substring("add-".length())))
+            .sorted()
+            .toList();
+  }
+
+  /** The row's sum was 0 only before the load. */
+  private static void assertResultsAreRemembered(RelocatedCluster cluster) {
+    Reply reply =
+        commitWithRetry(
+            cluster,
+            "with-results",
+            new Operation.DocumentPut("numbers", "other", "{}"),
+            new Operation.RowGet("totals", Map.of("id", Value.of(0)), false));
+
+    assertThat(((Result.Row) reply.results().get(1)).columns()).containsEntry("sum", Value.of(0));
   }
 
   private void extractArchive(Path archive) {
@@ -71,7 +135,7 @@ class CrashCompatibilityTest {
   }
 
   /** Returns the sorted numbers in the documents, and asserts that the rows hold their sums. */
-  private static List<Integer> readAppliedNumbers(EmbeddedCluster cluster) {
+  private static List<Integer> readAppliedNumbers(RelocatedCluster cluster) {
     List<Operation> reads = new ArrayList<>();
     for (int id = 0; id < ROW_COUNT; id++) {
       reads.add(new Operation.RowGet("totals", Map.of("id", Value.of(id)), false));
@@ -96,7 +160,7 @@ class CrashCompatibilityTest {
     return numbers;
   }
 
-  private static Reply resendNumber(EmbeddedCluster cluster, int number) {
+  private static Reply resendNumber(RelocatedCluster cluster, int number) {
     return commitWithRetry(
         cluster,
         "add-" + number,
@@ -113,11 +177,15 @@ class CrashCompatibilityTest {
   }
 
   private static Reply commitWithRetry(
-      EmbeddedCluster cluster, String id, Operation... operations) {
-    Reply reply = cluster.submit(id, operations).join();
+      RelocatedCluster cluster, String id, Operation... operations) {
+    return submitWithRetry(cluster, new Request.OneShot(id, List.of(operations)));
+  }
+
+  private static Reply submitWithRetry(RelocatedCluster cluster, Request request) {
+    Reply reply = cluster.submit(request);
     for (int retryCount = 0; reply.status() != Status.COMMITTED && retryCount < 100; retryCount++) {
       LockSupport.parkNanos(50_000_000);
-      reply = cluster.submit(id, operations).join();
+      reply = cluster.submit(request);
     }
     assertThat(reply.status()).as("%s", reply).isEqualTo(Status.COMMITTED);
     return reply;

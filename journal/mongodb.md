@@ -50,7 +50,25 @@ is aborted when found. A restore pays for this with two writes for each document
 
 Storing every fraction as a double would return `1.50` as `1.5`, and storing every one as a decimal would surprise each reader of
 `52.5`. A number gets the first type that returns its digits, so one field can hold both. MongoDB compares and sums across them.
-Edits are applied to the BSON, because a trip through JSON would turn an attached document's small `long` into an `int`.
+
+## Types
+
+0.2.0 applied edits to the BSON, because a trip through JSON turned an attached document's small `long` into an `int`. But reads and backups made that
+trip anyway, so a restore turned most `decimal` amounts into doubles. A wrapper was typed only if the driver printed it the same way, and the driver prints
+`.120Z` as `.12Z`. The text is now lossless: a number has a wrapper exactly if its digits alone would get another type. Edits therefore need only the text,
+and the second implementation of them is gone.
+
+| Option | Why not |
+|---|---|
+| Plain numbers in reads, wrappers only in backups | A get followed by a put would still change the type. |
+| A wrapper for every `decimal` | A plain `1.50` would no longer be read as written. The price is that one field can show both forms. |
+| The driver's JSON reader | It accepts shell syntax and has no exact range check: `Decimal128.parse` threw the `AssertionError` that halted nodes. |
+| Changing the spelling at the flush | A version would read differently before and after it, and an edit that was valid before it could fail after it. The log holds the stored spelling instead. |
+| Refusing every malformed wrapper | Exports of 0.2.0 may hold them. Only a `$date` string is refused, since a near miss is common there, and only at the vote, so that old logs and backups apply. |
+
+`$push` took the path `/0/readings` of a top-level array for the field `0.readings` beside `_twofold_value`, and created it. The model test had missed that because it
+seldom flushed between two edits. The elements are still in that field, so a read merges them. A test of all wrappers also found that the server replaces a
+top-level timestamp of zero, unless the command has `bypassEmptyTsReplacement`.
 
 ## Deferred writes
 

@@ -61,6 +61,8 @@ final class BulkWrite {
         .append("ops", operations)
         .append("nsInfo", namespaces)
         .append("ordered", BsonBoolean.TRUE)
+        // The server would replace a top-level timestamp of zero with the current one.
+        .append("bypassEmptyTsReplacement", BsonBoolean.TRUE)
         .append("cursor", new BsonDocument("batchSize", new BsonInt32(operations.size())))
         .append("writeConcern", WRITE_CONCERN);
   }

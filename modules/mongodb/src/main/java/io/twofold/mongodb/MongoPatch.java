@@ -6,7 +6,6 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.model.ErrorCode;
-import io.twofold.mongodb.bson.BsonEdits;
 import io.twofold.mongodb.bson.JsonToBson;
 import java.util.List;
 import org.bson.BsonArray;
@@ -40,14 +39,11 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (push != null || (document == null && storedSize > 0 && !patch.getFirst().discardsBody())) {
       return push;
     }
-    BsonValue body = document == null ? null : RecordFormat.decodeBody(document);
-    for (Edit edit : patch) {
-      body = BsonEdits.apply(body, edit);
-    }
+    byte[] body = (document == null ? StoredDocument.MISSING : document).editBody(patch).read("");
     if (body == null) {
       return new Replacement(new BsonDocument(), 0);
     }
-    BsonDocument fields = RecordFormat.toFields(body);
+    BsonDocument fields = RecordFormat.toFields(JsonToBson.parse(body));
     int size = RecordFormat.toBytes(fields).length;
     if (size > RecordFormat.MAX_BODY_SIZE) {
       throw new EditException(
@@ -61,7 +57,7 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
   private static @Nullable Push tryEncodePush(List<Edit> patch, int storedSize) {
     String path = patch.getFirst().path();
     List<String> tokens = JsonPointers.splitTokens(path);
-    if (tokens.isEmpty() || RecordFormat.isReserved(tokens.getFirst())) {
+    if (tokens.isEmpty() || !RecordFormat.isFieldName(tokens.getFirst())) {
       return null;
     }
     BsonArray values = new BsonArray(patch.size());

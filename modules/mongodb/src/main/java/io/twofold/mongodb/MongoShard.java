@@ -6,6 +6,7 @@ import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
@@ -13,6 +14,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.runtime.ByteKey;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -38,6 +40,11 @@ record MongoShard(
   @Override
   public String getName() {
     return database.getConnection().name();
+  }
+
+  @Override
+  public ValueMapping getValueMapping() {
+    return BsonMapping.INSTANCE;
   }
 
   @Override

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
+import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.mongodb.bson.BsonToJson;
 import java.util.Arrays;
+import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonBoolean;
@@ -15,7 +17,6 @@ import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
-import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.codecs.EncoderContext;
 import org.bson.io.BasicOutputBuffer;
@@ -66,12 +67,6 @@ final class RecordFormat {
     return new StoredDocument(version, attachment, text, toBytes(record));
   }
 
-  static @Nullable BsonValue decodeBody(StoredDocument document) {
-    return document.text() == null
-        ? null
-        : toBody(new RawBsonDocument(document.encodedBody()).decode(CODEC));
-  }
-
   /** Returns the filter of a compare-and-set. */
   static BsonDocument encodeFilter(String name, long version) {
     BsonDocument filter = new BsonDocument(ID, new BsonString(name));
@@ -103,7 +98,15 @@ final class RecordFormat {
     return fields;
   }
 
-  static boolean isReserved(String topLevelName) {
+  /**
+   * Returns whether the first token of a path into a body names a field of the record. An index may
+   * not, since a body that is an array is nested in {@code _twofold_value}.
+   */
+  static boolean isFieldName(String firstToken) {
+    return !isReserved(firstToken) && JsonPointers.parseIndex(firstToken) < 0;
+  }
+
+  private static boolean isReserved(String topLevelName) {
     return topLevelName.equals(ID)
         || topLevelName.startsWith(METADATA)
         || topLevelName.startsWith("$");
@@ -118,6 +121,9 @@ final class RecordFormat {
   private static BsonValue toBody(BsonDocument fields) {
     BsonValue value = fields.get(VALUE);
     if (value != null) {
+      if (value.isArray()) {
+        mergeMisplacedAppends(value, fields);
+      }
       return value;
     }
     BsonDocument object = new BsonDocument();
@@ -127,5 +133,25 @@ final class RecordFormat {
                 name.startsWith(ESCAPE_PREFIX) ? name.substring(ESCAPE_PREFIX.length()) : name,
                 member));
     return object;
+  }
+
+  /**
+   * Release 0.2.0 pushed an append below a top-level array to a new field beside {@code
+   * _twofold_value}, named by the index. Adds such elements to {@code target}.
+   */
+  private static void mergeMisplacedAppends(@Nullable BsonValue target, BsonValue pushed) {
+    if (target instanceof BsonArray array && pushed instanceof BsonArray elements) {
+      array.addAll(elements);
+    } else if (pushed instanceof BsonDocument members) {
+      members.forEach(
+          (token, member) -> {
+            int index = JsonPointers.parseIndex(token);
+            if (target instanceof BsonDocument object) {
+              mergeMisplacedAppends(object.get(token), member);
+            } else if (target instanceof BsonArray array && index >= 0 && index < array.size()) {
+              mergeMisplacedAppends(array.get(index), member);
+            }
+          });
+    }
   }
 }

@@ -3,10 +3,12 @@ package io.twofold.mongodb;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.InsertOneOptions;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
@@ -35,6 +37,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -44,6 +47,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
 
@@ -97,6 +101,11 @@ abstract class MongoStoreContract extends DocumentStoreContract {
       strings = {
         "1e7000",
         "1e-999999999",
+        "1e99999999999999999",
+        "10000000000000000000000000000000000E+6111",
+        "1e-6177",
+        "{\"$date\":\"2027-01-08T05:00:00.123456Z\"}",
+        "[{\"$date\":\"2027-01-08T05:00:00\"}]",
         "0.12345678901234567890123456789012345",
         "\"\\ud800\"",
         "{\"\\u0000\":1}"
@@ -114,11 +123,15 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         "[1,9223372036854775807,9223372036854775808,1.0,1.50,1.50E+400,-0,-0.0,0.0001]",
         "{\"_id\":[1],\"_twofold\":2,\"_twofold_value\":3,\"_twofold:_id\":4,\"$sortKey\":5}",
         "{\"a\":{\"$ref\":1,\"$each\":[],\"$set\":\"$$ROOT\",\"_id\":{\"$x\":1}},\"a.b\":2,\"\":3}",
-        "{\"a\":{\"$id\":1},\"b\":{\"$oid\":\"x\"},\"c\":{\"$date\":1},\"d\":{\"$binary\":[]}}",
+        "{\"a\":{\"$id\":1},\"b\":{\"$oid\":\"x\"},\"c\":{\"$date\":[]},\"d\":{\"$binary\":[]}}",
         "{\"$date\":\"2027-01-02T03:04:05Z\"}",
+        "{\"$timestamp\":{\"t\":0,\"i\":0}}",
         "[\"\\u0000😀é\"]"
       })
   void valueComesBackAsWritten(String json) {
+    write(KEY, replace(json));
+    awaitFlush();
+    assertThat(read("")).isEqualTo(json);
     write(KEY, replace(json));
     awaitFlush();
     assertThat(read("")).isEqualTo(json);
@@ -127,6 +140,82 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     write(KEY, append("/a", json));
     awaitFlush();
     assertThat(read("/a/0")).isEqualTo(json);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [{"readings":[]}] | /0/readings | [{"readings":[1,2,3]}]
+          [[],[]]           | /1          | [[],[1,2,3]]
+          {"0":{"1":[]}}    | /0/1        | {"0":{"1":[1,2,3]}}
+          {"a":[{"0":[]}]}  | /a/0/0      | {"a":[{"0":[1,2,3]}]}
+          """)
+  void separatelyFlushedAppendsReachAnArrayAtANumericPath(
+      String json, String path, String expected) {
+    write(KEY, replace(json));
+    for (String element : List.of("1", "2", "3")) {
+      awaitFlush();
+      write(KEY, append(path, element));
+    }
+    awaitFlush();
+    assertThat(read("")).isEqualTo(expected);
+  }
+
+  @Test
+  void appendsThatAnEarlierReleasePushedBesideATopLevelArrayAreRecovered() {
+    write(DocumentKeys.encode(1, "registers the database"));
+    trips
+        .withWriteConcern(WriteConcern.MAJORITY)
+        .insertOne(
+            BsonDocument.parse(
+                "{_id: '1234567/12', _twofold_value: [{readings: [1]}], '0': {readings: [2, 3]}}"),
+            new InsertOneOptions().bypassDocumentValidation(true));
+
+    write(KEY, append("/0/readings", "4"));
+
+    assertThat(findBodies())
+        .containsExactly(
+            BsonDocument.parse("{_id: '1234567/12', _twofold_value: [{readings: [1, 2, 3, 4]}]}"));
+  }
+
+  @Test
+  void editsThatCompleteAWrapperGiveItsType() {
+    write(KEY, replace("{\"a\":{\"$numberInt\":\"5\",\"x\":1}}"));
+    write(KEY, new Edit.Unset("/a/x"), new Edit.Assign("/b/$date", toBytes("120")));
+
+    assertThat(read("")).isEqualTo("{\"a\":5,\"b\":{\"$date\":\"1970-01-01T00:00:00.120Z\"}}");
+    assertThat(validate(new Edit.Assign("/b/x", toBytes("1")))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(findBodies())
+        .containsExactly(BsonDocument.parse("{_id: '1234567/12', a: 5, b: {$date: 120}}"));
+  }
+
+  @Test
+  void valueWhoseStoredSpellingExceedsALimitIsRejectedBeforeTheVote() {
+    String path = "/a".repeat(Limits.MAX_NESTING_DEPTH - 2);
+    assertThat(validate(append(path, "{\"$date\":1}"))).isEmpty();
+    assertThat(validate(append(path, "{\"$date\":-1}"))).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(replace("[" + "1e20,".repeat(800_000) + "0]")))
+        .contains(ErrorCode.TOO_LARGE);
+  }
+
+  /** The server validates the content of some subtypes, which must not fail a flush (R9). */
+  @Test
+  void everyBinarySubtypeIsFlushed() {
+    StringJoiner values = new StringJoiner(",", "[", "]");
+    for (int subtype = 0; subtype < 256; subtype++) {
+      for (String base64 : List.of("", "/wAB", "AQIDBAUGBwgJCgsMDQ4PEA==")) {
+        values.add(
+            "{\"$binary\":{\"base64\":\"%s\",\"subType\":\"%02X\"}}".formatted(base64, subtype));
+      }
+    }
+    write(KEY, replace("{\"a\":[" + values + "]}"));
+    awaitFlush();
+    write(KEY, append("/a", values.toString()));
+
+    assertThat(findBodies()).hasSize(1);
+    assertThat(read("/a")).isEqualTo("[" + values + "," + values + "]");
   }
 
   @Test

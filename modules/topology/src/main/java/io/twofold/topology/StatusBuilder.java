@@ -4,12 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -46,13 +46,19 @@ final class StatusBuilder {
     }
   }
 
-  ClusterStatus describeCluster(ShardCounts shardCounts) {
+  ClusterStatus describeCluster(ClusterConfig config) {
+    Map<String, String> settings = new TreeMap<>(metadata.state().settings().overrides());
+    int mongoDbCount = config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS);
+    if (mongoDbCount > 0) {
+      // Tells a client that documents have BSON types, even while their shards have no leader.
+      settings.put(TopologySettings.DOCUMENT_STORE_SERVERS.key(), Integer.toString(mongoDbCount));
+    }
     return new ClusterStatus(
-        shardCounts,
+        config.shardCounts(),
         describeNodes(),
         metadata.placement().keySet().stream().map(this::describeShard).toList(),
         metadata.state().clusterVersion(),
-        metadata.state().settings().overrides());
+        settings);
   }
 
   List<ClusterStatus.NodeStatus> describeNodes() {

@@ -287,7 +287,7 @@ public final class Topology {
   }
 
   public ClusterStatus getStatus() {
-    return createStatusBuilder().describeCluster(config.shardCounts());
+    return createStatusBuilder().describeCluster(config);
   }
 
   public ClusterStatus.ShardStatus getShardStatus(ShardId shard) {

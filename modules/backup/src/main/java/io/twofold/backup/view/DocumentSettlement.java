@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.participant.DocumentSnapshotReads;
 import io.twofold.document.participant.Intent;
 import io.twofold.document.participant.IntentToken;
@@ -28,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class DocumentSettlement implements ShardSettlement {
   private final Map<Integer, String> collectionNames = new HashMap<>();
   private final NavigableMap<ByteKey, List<Edit>> patches = new TreeMap<>();
+  private final ValueMapping mapping;
 
-  DocumentSettlement(Catalog catalog) {
+  DocumentSettlement(Catalog catalog, ValueMapping mapping) {
+    this.mapping = mapping;
     catalog.collections().forEach((name, collection) -> collectionNames.put(collection.id(), name));
   }
 
@@ -76,6 +79,7 @@ final class DocumentSettlement implements ShardSettlement {
 
   @Override
   public SnapshotRead decodeRead(byte[] command) {
-    return DocumentSnapshotReads.decode(command, id -> requireNonNull(collectionNames.get(id)));
+    return DocumentSnapshotReads.decode(
+        command, id -> requireNonNull(collectionNames.get(id)), mapping);
   }
 }

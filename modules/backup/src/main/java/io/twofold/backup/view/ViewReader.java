@@ -6,6 +6,7 @@ import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ShardRequest.Reads;
 import io.twofold.backup.cut.ShardResponse;
 import io.twofold.coordinator.CoordinatorKeys;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
@@ -69,7 +70,7 @@ final class ViewReader {
     this.settlement =
         switch (shard.role()) {
           case ROW -> new RowSettlement(catalog);
-          case DOCUMENT -> new DocumentSettlement(catalog);
+          case DOCUMENT -> new DocumentSettlement(catalog, ValueMapping.of(view));
           case COORDINATOR, METADATA -> null;
         };
   }

@@ -14,9 +14,11 @@ import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.Settings;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.SchemaJson;
 import io.twofold.storage.Directories;
+import io.twofold.topology.TopologySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -114,7 +116,7 @@ public final class ImportCommand implements Callable<Integer> {
         input,
         table != null
             ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser())
-            : new ImportTarget.DocumentCollection(catalog, requireNonNull(collection), replaces));
+            : createCollectionTarget(client, catalog, requireNonNull(collection)));
   }
 
   /** Validates an export, and creates its tables and collections, which may exist unchanged. */
@@ -143,7 +145,7 @@ public final class ImportCommand implements Callable<Integer> {
       imports.add(prepareFile(client, file.getValue(), target));
     }
     for (Map.Entry<String, Path> file : collectionFiles.entrySet()) {
-      ImportTarget target = new ImportTarget.DocumentCollection(catalog, file.getKey(), replaces);
+      ImportTarget target = createCollectionTarget(client, catalog, file.getKey());
       imports.add(prepareFile(client, file.getValue(), target));
     }
     return imports;
@@ -182,6 +184,12 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     return files;
+  }
+
+  private ImportTarget createCollectionTarget(TwofoldClient client, Catalog catalog, String name) {
+    Settings settings = new Settings(client.await(client.getStatus()).settings());
+    return new ImportTarget.DocumentCollection(
+        catalog, name, replaces, settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
   }
 
   private FileImport prepareFile(TwofoldClient client, Path path, ImportTarget target)

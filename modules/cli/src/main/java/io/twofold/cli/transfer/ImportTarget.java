@@ -128,7 +128,7 @@ sealed interface ImportTarget {
   }
 
   /** A collection, whose records have the fields {@code key} and {@code value}. */
-  record DocumentCollection(Catalog catalog, String name, boolean replaces)
+  record DocumentCollection(Catalog catalog, String name, boolean replaces, boolean isInMongoDb)
       implements ImportTarget {
     @Override
     public int getId() {

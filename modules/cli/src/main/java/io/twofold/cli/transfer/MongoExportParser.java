@@ -24,13 +24,15 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The output of {@code mongoexport}: relaxed or canonical Extended JSON, in lines, indented or as
- * one array. Numbers become plain JSON numbers; ids, dates and binary data become strings. A value
- * that JSON cannot express, such as NaN, keeps its wrapper.
+ * one array. A collection in MongoDB gets each value with its type. Elsewhere, and in {@code _id},
+ * numbers become plain JSON numbers; ids, dates and binary data become strings; and a value that
+ * JSON cannot express, such as NaN, keeps its wrapper.
  */
 final class MongoExportParser implements RecordParser {
   private static final String ID_FIELD = "_id";
@@ -56,7 +58,7 @@ final class MongoExportParser implements RecordParser {
       for (JsonToken token; (token = parser.nextToken()) != null; ) {
         lineNumber = parser.currentTokenLocation().getLineNr();
         if (token == JsonToken.START_OBJECT) {
-          String json = convertDocument(readFields(parser));
+          String json = convertDocument(readDocument(parser));
           consumer.accept(
               new InputRecord(
                   lineNumber,
@@ -104,12 +106,19 @@ final class MongoExportParser implements RecordParser {
     return missing.size() == 1 ? missing.getFirst() : ID_FIELD;
   }
 
-  /** Returns the plain JSON text of each field of the object that starts at the current token. */
-  private static Map<String, String> readFields(JsonParser parser) throws IOException {
+  private Map<String, String> readDocument(JsonParser parser) throws IOException {
+    boolean keepsTypes =
+        target instanceof ImportTarget.DocumentCollection collection && collection.isInMongoDb();
+    return readFields(parser, name -> keepsTypes && !name.equals(ID_FIELD));
+  }
+
+  /** Returns the JSON text of each field of the object that starts at the current token. */
+  private static Map<String, String> readFields(JsonParser parser, Predicate<String> keepsTypes)
+      throws IOException {
     Map<String, String> fields = new LinkedHashMap<>();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
-      putField(fields, name, readValue(parser));
+      putField(fields, name, readValue(parser, keepsTypes.test(name)));
     }
     return fields;
   }
@@ -120,21 +129,27 @@ final class MongoExportParser implements RecordParser {
     }
   }
 
-  private static String readValue(JsonParser parser) throws IOException {
+  private static String readValue(JsonParser parser, boolean keepsTypes) throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
-        Map<String, String> fields = readFields(parser);
-        String plain = fields.size() == 1 ? unwrap(fields.entrySet().iterator().next()) : null;
+        Map<String, String> fields = readFields(parser, _ -> keepsTypes);
+        String plain =
+            fields.size() == 1 && !keepsTypes ? unwrap(fields.entrySet().iterator().next()) : null;
         yield plain != null ? plain : formatObject(fields);
       }
       case START_ARRAY -> {
         StringJoiner elements = new StringJoiner(",", "[", "]");
         while (parser.nextToken() != JsonToken.END_ARRAY) {
-          elements.add(readValue(parser));
+          elements.add(readValue(parser, keepsTypes));
         }
         yield elements.toString();
       }
       case VALUE_STRING -> quote(parser.getText());
+      // In Extended JSON 1E+300 is a double, but MongoDB's adapter would keep it as a decimal.
+      case VALUE_NUMBER_FLOAT ->
+          keepsTypes && Double.isFinite(parser.getDoubleValue())
+              ? Double.toString(parser.getDoubleValue())
+              : parser.getText();
       default -> parser.getText();
     };
   }

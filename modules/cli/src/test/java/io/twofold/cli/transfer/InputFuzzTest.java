@@ -89,7 +89,7 @@ final class InputFuzzTest {
 
   @Test
   void readsOrRefusesMutatedJsonLines() throws IOException {
-    ImportTarget target = new ImportTarget.DocumentCollection(CATALOG, "c", false);
+    ImportTarget target = new ImportTarget.DocumentCollection(CATALOG, "c", false, false);
     fuzzImport(
         "{\"key\":\"k\",\"value\":{\"a\":[1.5,null]}}\n{\"key\":\"\\u00e9\",\"value\":0}\n",
         target,

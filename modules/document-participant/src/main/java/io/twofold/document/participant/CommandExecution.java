@@ -4,6 +4,7 @@ import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.Document;
@@ -320,7 +321,7 @@ final class CommandExecution {
     if (read instanceof DocumentCommand.Check check) {
       this.<@Nullable String>compute(
           value == null ? 0 : value.length,
-          () -> check.findViolation(value),
+          () -> check.findViolation(value, ValueMapping.of(participant.store())),
           violation -> completeCheck(check, violation));
       return;
     }

@@ -2,8 +2,8 @@ package io.twofold.document.participant;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonScanner;
-import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -67,14 +67,14 @@ sealed interface DocumentCommand extends Message {
     }
 
     /** Describes the first condition that {@code actual} violates, or returns null. */
-    @Nullable String findViolation(byte @Nullable [] actual) {
-      String violation = compareValue(actual);
+    @Nullable String findViolation(byte @Nullable [] actual, ValueMapping mapping) {
+      String violation = compareValue(actual, mapping);
       return violation == null || path.isEmpty()
           ? violation
           : "at path '" + path + "' " + violation;
     }
 
-    private @Nullable String compareValue(byte @Nullable [] actual) {
+    private @Nullable String compareValue(byte @Nullable [] actual, ValueMapping mapping) {
       if (actual == null) {
         boolean needsValue = value != null || length != null || Boolean.TRUE.equals(exists);
         return needsValue ? "does not exist" : null;
@@ -82,7 +82,7 @@ sealed interface DocumentCommand extends Message {
       if (Boolean.FALSE.equals(exists)) {
         return "exists";
       }
-      if (value != null && !ParsedJson.areEqual(value, actual)) {
+      if (value != null && !mapping.areEqual(value, actual)) {
         return "does not have the expected value";
       }
       if (length == null) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.PathCache;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.ErrorCode;
@@ -29,12 +30,13 @@ public final class DocumentSnapshotReads {
   private DocumentSnapshotReads() {}
 
   /** Decodes a command that only reads. {@code collectionNames} gives the name for an id. */
-  public static SnapshotRead decode(byte[] command, IntFunction<String> collectionNames) {
+  public static SnapshotRead decode(
+      byte[] command, IntFunction<String> collectionNames, ValueMapping mapping) {
     return switch (DocumentCommand.decode(command, new PathCache())) {
       case DocumentCommand.Read read ->
           SnapshotRead.ofKey(
               toBodyKey(read.key()),
-              text -> evaluateRead(read, project(text, read.path()), collectionNames));
+              text -> evaluateRead(read, project(text, read.path()), collectionNames, mapping));
       case DocumentCommand.Scan scan ->
           new SnapshotRead(
               // One more document tells whether the page is the last.
@@ -50,7 +52,10 @@ public final class DocumentSnapshotReads {
   }
 
   private static byte[] evaluateRead(
-      DocumentCommand.Read read, byte @Nullable [] value, IntFunction<String> collectionNames) {
+      DocumentCommand.Read read,
+      byte @Nullable [] value,
+      IntFunction<String> collectionNames,
+      ValueMapping mapping) {
     BiFunction<ErrorCode, String, TwofoldException> rejections =
         (code, violation) -> {
           String collection = collectionNames.apply(DocumentKeys.getCollectionId(read.key()));
@@ -59,7 +64,7 @@ public final class DocumentSnapshotReads {
               Status.ABORTED, new TransactionError(code, subject + " " + violation));
         };
     String violation =
-        read instanceof DocumentCommand.Check check ? check.findViolation(value) : null;
+        read instanceof DocumentCommand.Check check ? check.findViolation(value, mapping) : null;
     if (violation != null) {
       throw rejections.apply(ErrorCode.CHECK_FAILED, violation);
     }

@@ -4,6 +4,7 @@ import static io.twofold.document.store.DocumentFormat.BODY_KEYSPACE;
 
 import io.twofold.document.external.DocumentDatabase.ReadResult;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentFormat.Attachment;
 import io.twofold.document.store.DocumentKeys;
@@ -37,7 +38,7 @@ record DatabaseView(
     long fence,
     long snapshotTime,
     NavigableMap<ByteKey, List<Change>> unflushed)
-    implements ShardView {
+    implements ShardView, ValueMapping.Provider {
   /** The snapshot time of a leader that does not serve yet. */
   static final long NOT_READY = -1;
 
@@ -55,6 +56,11 @@ record DatabaseView(
         readPage(query, DocumentFormat.toDocumentKey(query.fromKey())),
         onPage,
         problem -> onFailure.accept(database.getName() + ": " + problem));
+  }
+
+  @Override
+  public ValueMapping getValueMapping() {
+    return database.getValueMapping();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.twofold.document.external;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
@@ -69,6 +70,10 @@ public interface DocumentDatabase {
 
   /** Returns the database's URL, without any secret. */
   String getName();
+
+  default ValueMapping getValueMapping() {
+    return ValueMapping.VERBATIM;
+  }
 
   /**
    * Encodes a patch that applies to a body. May be called on any thread.

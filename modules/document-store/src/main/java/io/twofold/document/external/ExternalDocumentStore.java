@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.AbsentVersions;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.CollectionDirectory;
@@ -20,7 +21,6 @@ import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.NavigableMap;
@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
  * the shard's log, and a document is its record in the database plus the changes with higher
  * versions. A record has an attachment only if release 0.2.0 wrote it, until its next flush.
  */
-public final class ExternalDocumentStore implements DocumentStore, PatchValidator {
+public final class ExternalDocumentStore
+    implements DocumentStore, PatchValidator, ValueMapping.Provider {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
   private static final long REPORT_INTERVAL_MS = 250;
 
@@ -113,18 +114,19 @@ public final class ExternalDocumentStore implements DocumentStore, PatchValidato
       List<Edit> patch,
       byte[] attachment,
       LongConsumer callback) {
-    Consumer<@Nullable Outline> compareAndLog =
-        newOutline ->
+    Consumer<PatchPlan.@Nullable Ready> compareAndLog =
+        ready ->
             read(
                 key,
                 false,
                 state -> {
                   Document current = describe(key, state);
                   if (current.version() == expectedVersion) {
-                    Outline outline = newOutline != null ? newOutline : current.outline();
+                    Outline outline = ready != null ? ready.outline() : current.outline();
+                    List<Edit> edits = ready != null ? ready.edits() : List.of();
                     Document result =
                         new Document(session.issueVersion(), attachment, outline, null);
-                    logChange(new Change(key, List.copyOf(patch), result), callback);
+                    logChange(new Change(key, edits, result), callback);
                   } else {
                     callback.accept(CONFLICT);
                   }
@@ -138,9 +140,10 @@ public final class ExternalDocumentStore implements DocumentStore, PatchValidato
         expectedVersion,
         patch,
         false,
+        false,
         (_, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
-            compareAndLog.accept(ready.outline());
+            compareAndLog.accept(ready);
           } else {
             callback.accept(INVALID_PATCH);
           }
@@ -155,6 +158,7 @@ public final class ExternalDocumentStore implements DocumentStore, PatchValidato
         key,
         version,
         patch,
+        true,
         false,
         (_, plan) -> callback.accept(plan instanceof PatchPlan.Invalid(var cause) ? cause : null),
         () -> callback.accept(null));
@@ -222,19 +226,22 @@ public final class ExternalDocumentStore implements DocumentStore, PatchValidato
       ByteKey key,
       long version,
       List<Edit> patch,
+      boolean isVote,
       boolean usesBody,
       BiConsumer<RecordState, PatchPlan> onPlanned,
       Runnable onConflict) {
     Consumer<RecordState> onFound =
         state -> {
-          List<Edit> edits = new ArrayList<>(listEdits(key, state));
-          edits.addAll(patch);
+          List<Edit> unflushed = listEdits(key, state);
+          StoredDocument document = usesBody ? state.document() : null;
           worker.run(
-              Edit.estimateSize(edits) + (usesBody ? state.outline().size() : 0),
-              () -> PatchPlan.compute(database, state, usesBody ? state.document() : null, edits),
+              Edit.estimateSize(unflushed)
+                  + Edit.estimateSize(patch)
+                  + (usesBody ? state.outline().size() : 0),
+              () -> PatchPlan.compute(database, state, document, unflushed, patch, isVote),
               plan -> {
                 if (plan instanceof PatchPlan.NeedsBody) {
-                  planPatch(key, version, patch, true, onPlanned, onConflict);
+                  planPatch(key, version, patch, isVote, true, onPlanned, onConflict);
                 } else {
                   onPlanned.accept(state, plan);
                 }
@@ -306,6 +313,11 @@ public final class ExternalDocumentStore implements DocumentStore, PatchValidato
   @Override
   public boolean areUpdatesVisible() {
     return true;
+  }
+
+  @Override
+  public ValueMapping getValueMapping() {
+    return database.getValueMapping();
   }
 
   @Override

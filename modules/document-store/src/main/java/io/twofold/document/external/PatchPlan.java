@@ -1,56 +1,128 @@
 package io.twofold.document.external;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.document.external.DocumentDatabase.EncodedPatch;
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonPointers;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.ParsedJson;
+import io.twofold.document.json.ValueMapping;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TwofoldException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a patch does to one state of a record. */
+/**
+ * What a patch does to one state of a record. The computations use nothing of the loop, so that a
+ * worker can run them.
+ */
 sealed interface PatchPlan {
-  record Ready(EncodedPatch patch, Outline outline) implements PatchPlan {}
+  /**
+   * A patch that applies.
+   *
+   * @param edits the new edits in the database's spelling, so that a flush changes no read
+   */
+  record Ready(EncodedPatch patch, Outline outline, List<Edit> edits) implements PatchPlan {}
 
   record NeedsBody() implements PatchPlan {}
 
   record Invalid(EditException cause) implements PatchPlan {}
 
-  /**
-   * Returns the patched draft, or null if that needs {@code body}. The text's size is not limited
-   * here: the database may spell it differently than at the vote, and a commit must apply (R9).
-   */
-  private static @Nullable Draft tryDraft(
-      Outline outline, @Nullable JsonTree body, List<Edit> patch) {
-    Draft draft = new Draft(outline, Integer.MAX_VALUE);
-    if (body != null) {
-      draft.loadBody(body);
-    }
-    for (Edit edit : patch) {
-      if (!draft.tryApply(edit)) {
-        return null;
-      }
-    }
-    return draft;
-  }
-
-  /** Uses nothing of the loop, so that a worker can run it. */
+  /** Plans the flush of edits that are in the log. */
   static PatchPlan compute(
       DocumentDatabase database,
       RecordState state,
       @Nullable StoredDocument document,
-      List<Edit> patch) {
+      List<Edit> unflushed) {
+    return compute(database, state, document, unflushed, List.of(), false);
+  }
+
+  /**
+   * Plans {@code patch}, which follows the edits {@code unflushed}.
+   *
+   * @param isVote whether to enforce the limits on new input. A commit must apply even if an
+   *     earlier release has voted for it (R9), and so must a restore.
+   */
+  static PatchPlan compute(
+      DocumentDatabase database,
+      RecordState state,
+      @Nullable StoredDocument document,
+      List<Edit> unflushed,
+      List<Edit> patch,
+      boolean isVote) {
+    ValueMapping mapping = database.getValueMapping();
+    Draft draft = new Draft(state.outline(), Integer.MAX_VALUE);
+    if (document != null) {
+      draft.loadBody(new JsonTree(document.text()));
+    }
     try {
-      Draft draft =
-          tryDraft(state.outline(), document == null ? null : new JsonTree(document.text()), patch);
-      if (draft == null) {
+      if (!unflushed.stream().allMatch(draft::tryApply)) {
         return new NeedsBody();
       }
+      List<Edit> edits = new ArrayList<>(patch.size());
+      for (Edit given : patch) {
+        Edit edit = normalizeEdit(mapping, given, isVote);
+        if (isVote) {
+          mapping.validateEdit(edit, draft);
+        }
+        if (!draft.tryApply(edit)) {
+          return new NeedsBody();
+        }
+        edits.add(edit);
+      }
+      if (!edits.isEmpty()
+          && !edits.getLast().discardsBody()
+          && draft.hasBody()
+          && draft.exists()) {
+        // Edits of an object's members can turn it into a value of another type.
+        Edit result = new Edit.Replace(requireNonNull(draft.read("")));
+        Edit normalized = normalizeEdit(mapping, result, isVote);
+        if (!normalized.equals(result) && draft.tryApply(normalized)) {
+          edits = List.of(normalized);
+        }
+      }
+      if (isVote && draft.getSize() > Limits.MAX_DOCUMENT_BYTES) {
+        throw createLimitError(
+            "the size would be %d bytes, the limit is %d"
+                .formatted(draft.getSize(), Limits.MAX_DOCUMENT_BYTES));
+      }
       EncodedPatch encoded = database.encodePatch(draft.getEdits(), state.storedSize(), document);
-      return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline());
+      return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e);
     }
+  }
+
+  /** Returns {@code edit} itself if the database keeps the spelling of its value. */
+  private static Edit normalizeEdit(ValueMapping mapping, Edit edit, boolean isVote) {
+    if (!(edit instanceof Edit.WithValue write)) {
+      return edit;
+    }
+    byte[] value = mapping.normalize(write.value());
+    if (Arrays.equals(value, write.value())) {
+      return edit;
+    }
+    if (isVote) {
+      try {
+        int parentDepth = JsonPointers.validate(edit.path());
+        ParsedJson.parse(
+            new String(value, UTF_8), parentDepth + (edit instanceof Edit.Append ? 1 : 0));
+      } catch (TwofoldException e) {
+        throw createLimitError(e.getMessage());
+      }
+    }
+    return write.withValue(value);
+  }
+
+  private static EditException createLimitError(@Nullable String problem) {
+    return new EditException(ErrorCode.TOO_LARGE, "in the database's spelling, " + problem);
   }
 }

@@ -9,8 +9,22 @@ import java.util.List;
 
 /** One change to a document's body. Values are compact text, and paths are valid pointers. */
 public sealed interface Edit extends Message {
+  /** An edit that writes a value. */
+  sealed interface WithValue extends Edit {
+    byte[] value();
+
+    /** Returns the same edit with another value. */
+    default WithValue withValue(byte[] value) {
+      return switch (this) {
+        case Replace _ -> new Replace(value);
+        case Assign _ -> new Assign(path(), value);
+        case Append _ -> new Append(path(), value);
+      };
+    }
+  }
+
   /** Writes the whole body. */
-  record Replace(byte[] value) implements Edit {
+  record Replace(byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(0).writeBytes(value);
@@ -26,7 +40,7 @@ public sealed interface Edit extends Message {
   }
 
   /** Sets a member or an existing element, creating missing parent objects, the root included. */
-  record Assign(String path, byte[] value) implements Edit {
+  record Assign(String path, byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(2).writeString(path).writeBytes(value);
@@ -34,7 +48,7 @@ public sealed interface Edit extends Message {
   }
 
   /** Adds an element to the end of an array, creating the array and its missing parent objects. */
-  record Append(String path, byte[] value) implements Edit {
+  record Append(String path, byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeByte(3).writeString(path).writeBytes(value);

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A reference implementation of {@link Edit} on Jackson trees, and a generator of edits. */
-final class TreeModel {
+public final class TreeModel {
   private static final ObjectMapper MAPPER = new ObjectMapper();
   private static final List<String> NAMES = List.of("a", "b", "0", "1", "", "_id", "$a.b", "~/\"é");
 
@@ -28,16 +28,16 @@ final class TreeModel {
   private final RandomGenerator random;
   private String appendPath = "/a";
 
-  TreeModel(RandomGenerator random) {
+  public TreeModel(RandomGenerator random) {
     this.random = random;
   }
 
-  String read(String path) {
+  public String read(String path) {
     JsonNode node = holder.at("/body" + path);
     return node.isMissingNode() ? null : node.toString();
   }
 
-  boolean tryApply(Edit[] patch) {
+  public boolean tryApply(Edit[] patch) {
     ObjectNode original = holder.deepCopy();
     boolean isApplied = Arrays.stream(patch).allMatch(this::tryApplyEdit);
     holder = isApplied ? holder : original;
@@ -88,7 +88,7 @@ final class TreeModel {
     return exists ? holder.at(pointer) : MissingNode.getInstance();
   }
 
-  Edit[] generatePatch() {
+  public Edit[] generatePatch() {
     return Stream.generate(this::generateEdit).limit(1 + random.nextInt(3)).toArray(Edit[]::new);
   }
 

@@ -22,17 +22,18 @@ final class BsonNumbers {
   /** Bounds the parsing time, which is quadratic. */
   private static final int MAX_CHARS = 400;
 
-  /** The driver would compute a power of ten with such an exponent. */
-  private static final Pattern HUGE_EXPONENT = Pattern.compile("[eE][-+]?0*[1-9][0-9]{4}");
+  private static final int DECIMAL_DIGITS = 34;
+  private static final int MIN_DECIMAL_SCALE = -6111;
+  private static final int MAX_DECIMAL_SCALE = 6176;
+  private static final Pattern NON_FINITE =
+      Pattern.compile("[-+]?(nan|inf|infinity)", Pattern.CASE_INSENSITIVE);
 
   private BsonNumbers() {}
 
   /** Throws {@link EditException} if no BSON number has the value of {@code text}. */
-  static BsonValue parseNumber(String text, boolean isInteger) {
-    if (text.length() > MAX_CHARS) {
-      throw createRangeError(text);
-    }
-    if (isInteger && !text.equals("-0") && fitsLong(text)) {
+  static BsonValue parseNumber(String text) {
+    requireBoundedLength(text);
+    if (isInteger(text) && !text.equals("-0") && fitsLong(text)) {
       long value = Long.parseLong(text);
       return value == (int) value ? new BsonInt32((int) value) : new BsonInt64(value);
     }
@@ -40,20 +41,65 @@ final class BsonNumbers {
     if (Double.isFinite(binary) && formatDouble(binary).equals(text)) {
       return new BsonDouble(binary);
     }
-    if (HUGE_EXPONENT.matcher(text).find()) {
+    BsonDecimal128 decimal = parseDecimal(text);
+    String decimalText = decimal.getValue().toString();
+    if (decimalText.equals(text)) {
+      return decimal;
+    }
+    boolean isExactDouble =
+        Double.isFinite(binary) && BigDecimal.valueOf(binary).compareTo(new BigDecimal(text)) == 0;
+    // The type of decimalText is the one that is read back without a wrapper.
+    return isExactDouble ? new BsonDouble(binary) : parseNumber(decimalText);
+  }
+
+  /** Rounds to the nearest double, or throws {@link EditException} if none is near. */
+  static BsonDouble parseDouble(String text) {
+    if (NON_FINITE.matcher(text).matches()) {
+      return new BsonDouble(Decimal128.parse(text).doubleValue());
+    }
+    double value = parseFinite(text).doubleValue();
+    if (Double.isInfinite(value)) {
       throw createRangeError(text);
     }
-    Decimal128 decimal;
+    return new BsonDouble(Math.copySign(value, text.startsWith("-") ? -1 : 1));
+  }
+
+  /**
+   * Adds or removes trailing zeros as the format's range requires, or throws {@link EditException}.
+   * The driver's own range check computes huge powers of ten, and can throw an AssertionError.
+   */
+  static BsonDecimal128 parseDecimal(String text) {
+    if (NON_FINITE.matcher(text).matches()) {
+      return new BsonDecimal128(Decimal128.parse(text));
+    }
+    BigDecimal value = parseFinite(text).abs();
+    long minScale = MIN_DECIMAL_SCALE;
+    long maxScale = MAX_DECIMAL_SCALE;
+    if (value.signum() != 0) {
+      String digits = value.unscaledValue().toString();
+      int significantCount = digits.length();
+      while (digits.charAt(significantCount - 1) == '0') {
+        significantCount--;
+      }
+      long leadingScale = (long) value.scale() - digits.length();
+      minScale = Math.max(minScale, leadingScale + significantCount);
+      maxScale = Math.min(maxScale, leadingScale + DECIMAL_DIGITS);
+    }
+    if (minScale > maxScale) {
+      throw createRangeError(text);
+    }
+    BigDecimal clamped = value.setScale((int) Math.clamp(value.scale(), minScale, maxScale));
+    return new BsonDecimal128(Decimal128.parse((text.startsWith("-") ? "-" : "") + clamped));
+  }
+
+  /** Returns whether the digits of a finite decimal, without a wrapper, are parsed as a decimal. */
+  static boolean isImplicitDecimal(BsonDecimal128 decimal) {
     try {
-      decimal = Decimal128.parse(text);
-    } catch (NumberFormatException | ArithmeticException e) {
-      throw createRangeError(text);
+      return parseNumber(decimal.getValue().toString()).isDecimal128();
+    } catch (EditException _) {
+      // Another program can store a coefficient that is out of range.
+      return false;
     }
-    boolean prefersDouble =
-        !decimal.toString().equals(text)
-            && Double.isFinite(binary)
-            && BigDecimal.valueOf(binary).compareTo(new BigDecimal(text)) == 0;
-    return prefersDouble ? new BsonDouble(binary) : new BsonDecimal128(decimal);
   }
 
   /**
@@ -66,6 +112,25 @@ final class BsonNumbers {
     }
     String plain = new BigDecimal(text).stripTrailingZeros().toPlainString();
     return plain.indexOf('.') < 0 ? plain + ".0" : plain;
+  }
+
+  private static BigDecimal parseFinite(String text) {
+    requireBoundedLength(text);
+    try {
+      return new BigDecimal(text);
+    } catch (NumberFormatException _) {
+      throw createRangeError(text);
+    }
+  }
+
+  private static void requireBoundedLength(String text) {
+    if (text.length() > MAX_CHARS) {
+      throw createRangeError(text);
+    }
+  }
+
+  private static boolean isInteger(String text) {
+    return text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0;
   }
 
   private static boolean fitsLong(String integer) {

@@ -1,9 +1,6 @@
 package io.twofold.mongodb.bson;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
-import io.twofold.document.json.ParsedJson;
 import java.util.Map;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -16,34 +13,43 @@ import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
 
-/** Writes compact JSON text. A type that JSON lacks is written as relaxed Extended JSON. */
+/** Writes compact JSON text. A value has a wrapper if plain JSON would give it another type. */
 public final class BsonToJson {
-  private static final String WRAPPER_START = "{\"v\":";
-
   private final StringBuilder text = new StringBuilder();
+  private final boolean hasPlainNumbers;
 
-  private BsonToJson() {}
+  private BsonToJson(BsonValue value, boolean hasPlainNumbers) {
+    this.hasPlainNumbers = hasPlainNumbers;
+    writeValue(value);
+  }
 
+  /** Returns text from which {@link JsonToBson} recovers {@code value}. */
   public static String format(BsonValue value) {
-    BsonToJson writer = new BsonToJson();
-    writer.writeValue(value);
-    return writer.text.toString();
+    return new BsonToJson(value, false).text.toString();
+  }
+
+  /** As {@link #format}, but no finite number has a wrapper. */
+  static String formatWithPlainNumbers(BsonValue value) {
+    return new BsonToJson(value, true).text.toString();
   }
 
   private void writeValue(BsonValue value) {
     switch (value) {
       case BsonString string -> writeString(string.getValue());
       case BsonInt32 integer -> text.append(integer.getValue());
-      case BsonInt64 integer -> text.append(integer.getValue());
+      case BsonInt64 integer when hasPlainNumbers || integer.getValue() != integer.intValue() ->
+          text.append(integer.getValue());
       case BsonDouble binary when Double.isFinite(binary.getValue()) ->
           text.append(BsonNumbers.formatDouble(binary.getValue()));
-      case BsonDecimal128 decimal when decimal.getValue().isFinite() ->
+      case BsonDecimal128 decimal
+          when decimal.getValue().isFinite()
+              && (hasPlainNumbers || BsonNumbers.isImplicitDecimal(decimal)) ->
           text.append(decimal.getValue());
       case BsonDocument object -> writeObject(object);
       case BsonArray array -> writeArray(array);
       case BsonBoolean flag -> text.append(flag.getValue());
       case BsonNull _ -> text.append("null");
-      default -> writeExtendedJson(value);
+      default -> writeObject(ExtendedJson.wrap(value));
     }
   }
 
@@ -70,11 +76,5 @@ public final class BsonToJson {
   private void writeString(String string) {
     JsonStringEncoder.getInstance().quoteAsString(string, text.append('"'));
     text.append('"');
-  }
-
-  private void writeExtendedJson(BsonValue value) {
-    String spaced = new BsonDocument("v", value).toJson();
-    String wrapped = new String(ParsedJson.parse(spaced, 0).text(), UTF_8);
-    text.append(wrapped, WRAPPER_START.length(), wrapped.length() - 1);
   }
 }

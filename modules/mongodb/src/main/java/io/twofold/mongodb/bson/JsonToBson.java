@@ -1,7 +1,6 @@
 package io.twofold.mongodb.bson;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -12,10 +11,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Set;
 import org.bson.BsonArray;
-import org.bson.BsonBinary;
-import org.bson.BsonBinarySubType;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -24,9 +20,6 @@ import org.bson.BsonValue;
 
 /** Parses compact JSON text. */
 public final class JsonToBson {
-  /** The Extended JSON forms that are stored as their BSON types. */
-  private static final Set<String> TYPE_NAMES = Set.of("$oid", "$date", "$binary");
-
   /** The text has been validated, so only the document's size limits it. */
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -51,7 +44,7 @@ public final class JsonToBson {
   }
 
   /** Returns a member's name, or throws {@link EditException} if BSON cannot represent it. */
-  static String requireValidName(String name) {
+  private static String requireValidName(String name) {
     if (name.indexOf('\0') >= 0) {
       throw new EditException(
           ErrorCode.TYPE_MISMATCH, "MongoDB cannot store a member name that contains U+0000");
@@ -66,9 +59,7 @@ public final class JsonToBson {
         for (String name; (name = parser.nextFieldName()) != null; ) {
           object.put(requireValidName(name), parseValue(parser, parser.nextToken()));
         }
-        yield object.size() == 1 && TYPE_NAMES.contains(object.getFirstKey())
-            ? parseExtendedJson(object)
-            : object;
+        yield ExtendedJson.unwrap(object);
       }
       case START_ARRAY -> {
         BsonArray array = new BsonArray();
@@ -78,37 +69,11 @@ public final class JsonToBson {
         yield array;
       }
       case VALUE_STRING -> new BsonString(requireWellFormed(parser.getText()));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT ->
-          BsonNumbers.parseNumber(parser.getText(), token == JsonToken.VALUE_NUMBER_INT);
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> BsonNumbers.parseNumber(parser.getText());
       case VALUE_TRUE, VALUE_FALSE -> BsonBoolean.valueOf(token == JsonToken.VALUE_TRUE);
       case VALUE_NULL -> BsonNull.VALUE;
       default -> throw new IllegalStateException("token " + token + " does not start a value");
     };
-  }
-
-  /**
-   * Returns the typed value that {@link BsonToJson} writes as {@code object}, or else the object.
-   */
-  private static BsonValue parseExtendedJson(BsonDocument object) {
-    String text = BsonToJson.format(object);
-    try {
-      BsonValue typed = requireNonNull(BsonDocument.parse("{\"v\":" + text + "}").get("v"));
-      boolean isStorable =
-          typed.isObjectId()
-              || typed.isDateTime()
-              || (typed instanceof BsonBinary binary && isOpaque(binary));
-      return isStorable && BsonToJson.format(typed).equals(text) ? typed : object;
-    } catch (RuntimeException e) {
-      // The driver reports malformed Extended JSON with several unrelated exception types.
-      return object;
-    }
-  }
-
-  /** The server validates the content of some other subtypes, which could fail a commit (R9). */
-  private static boolean isOpaque(BsonBinary binary) {
-    return binary.getType() == BsonBinarySubType.BINARY.getValue()
-        || (binary.getType() == BsonBinarySubType.UUID_STANDARD.getValue()
-            && binary.getData().length == 16);
   }
 
   private static String requireWellFormed(String text) {

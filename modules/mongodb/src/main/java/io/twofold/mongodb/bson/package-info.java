@@ -1,4 +1,7 @@
-/** Translates JSON values and edits to BSON and back. Everything here is thread-safe. */
+/**
+ * Translates JSON text to BSON and back. The text of a BSON value parses to the same type and
+ * value, so reads, edits and backups need only the text. Everything here is thread-safe.
+ */
 @NullMarked
 package io.twofold.mongodb.bson;
 

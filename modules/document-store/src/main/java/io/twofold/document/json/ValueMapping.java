@@ -1,0 +1,38 @@
+package io.twofold.document.json;
+
+/**
+ * How a store interprets JSON values. The defaults are those of a store that keeps their text. All
+ * values are compact text, and all methods are thread-safe.
+ */
+public interface ValueMapping {
+  ValueMapping VERBATIM = new ValueMapping() {};
+
+  /** A store or a view whose mapping is not {@link #VERBATIM}. */
+  interface Provider {
+    ValueMapping getValueMapping();
+  }
+
+  static ValueMapping of(Object storeOrView) {
+    return storeOrView instanceof Provider provider ? provider.getValueMapping() : VERBATIM;
+  }
+
+  /**
+   * Returns the text that is read back after storing {@code value}. Normalizing it has no effect.
+   *
+   * @throws EditException if the store cannot represent the value
+   */
+  default byte[] normalize(byte[] value) {
+    return value;
+  }
+
+  /**
+   * Throws {@link EditException} if the store refuses {@code edit} as the next edit of {@code
+   * draft}. Only the vote asks, so an edit that an earlier release has accepted still applies.
+   */
+  default void validateEdit(Edit edit, Draft draft) {}
+
+  /** Returns whether two texts are the same value for {@code document.check}. */
+  default boolean areEqual(byte[] left, byte[] right) {
+    return ParsedJson.areEqual(left, right);
+  }
+}

@@ -1,0 +1,134 @@
+package io.twofold.mongodb;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.document.json.EditException;
+import io.twofold.mongodb.bson.BsonMapping;
+import io.twofold.mongodb.bson.BsonToJson;
+import io.twofold.mongodb.bson.JsonToBson;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Random;
+import org.bson.BsonDecimal128;
+import org.bson.BsonDouble;
+import org.bson.BsonValue;
+import org.bson.types.Decimal128;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class BsonMappingTest {
+  private final Random random = new Random(1);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          {"$date":"2027-01-08T05:00:00.120Z"}     | DATE_TIME  |
+          {"$date":"2027-01-08T05:00:00.000Z"}     | DATE_TIME  | {"$date":"2027-01-08T05:00:00Z"}
+          {"$date":"2027-01-08t06:30:00.1+0130"}   | DATE_TIME  | {"$date":"2027-01-08T05:00:00.100Z"}
+          {"$date":"1969-12-31T23:59:59Z"}         | DATE_TIME  | {"$date":{"$numberLong":"-1000"}}
+          {"$date":"2027-02-30T05:00:00Z"}         | DOCUMENT   |
+          {"$date":"+999999999-01-01T00:00:00Z"}   | DOCUMENT   |
+          {"$oid":"65A1B2C3D4E5F60718293A4B"}      | OBJECT_ID  | {"$oid":"65a1b2c3d4e5f60718293a4b"}
+          {"$binary":{"subType":"0","base64":""}}  | BINARY     | {"$binary":{"base64":"","subType":"00"}}
+          {"$type":"8a","$binary":"AP8="}          | BINARY     | {"$binary":{"base64":"AP8=","subType":"8A"}}
+          {"$uuid":"00000000-0000-0000-0000-000000000001"} | BINARY | {"$binary":{"base64":"AAAAAAAAAAAAAAAAAAAAAQ==","subType":"04"}}
+          {"$numberDecimal":"12.34"}               | DECIMAL128 |
+          {"$numberDecimal":"12.50"}               | DECIMAL128 | 12.50
+          {"$numberDecimal":"-Inf"}                | DECIMAL128 | {"$numberDecimal":"-Infinity"}
+          {"$numberDecimal":"-0E+99999"}           | DECIMAL128 | -0E+6111
+          {"$numberDecimal":"1E+6145"}             | DOCUMENT   |
+          {"$numberDouble":"1"}                    | DOUBLE     | 1.0
+          {"$numberDouble":"1e999999999"}          | DOCUMENT   |
+          {"$numberInt":"2147483648"}              | DOCUMENT   |
+          {"$numberLong":"1"}                      | INT64      |
+          {"$regex":"^a","$options":"i"}           | DOCUMENT   |
+          {"$timestamp":{"t":4294967296,"i":0}}    | DOCUMENT   |
+          1E+6144                                  | DECIMAL128 | 1.000000000000000000000000000000000E+6144
+          12345678901234567e0                      | INT64      | 12345678901234567
+          """)
+  void spellingHasItsType(String json, String typeName, String normalized) {
+    BsonValue value = parse(json);
+
+    assertThat(value.getBsonType().name()).isEqualTo(typeName);
+    assertThat(BsonToJson.format(value)).isEqualTo(normalized == null ? json : normalized);
+    assertThat(parse(BsonToJson.format(value))).isEqualTo(value);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          [{"$numberLong":"1"}]      | [1.0]                               | true
+          {"$numberDecimal":"12.34"} | 12.340                              | true
+          {"$date":120}              | {"$date":"1970-01-01T00:00:00.12Z"} | true
+          {"$date":120}              | 120                                 | false
+          {"$numberLong":"1"}        | 2                                   | false
+          1e7000                     | 1                                   | false
+          """)
+  void checkComparesValuesWhateverTheirSpelling(String left, String right, boolean expected) {
+    assertThat(BsonMapping.INSTANCE.areEqual(left.getBytes(UTF_8), right.getBytes(UTF_8)))
+        .isEqualTo(expected);
+  }
+
+  @Test
+  void numberIsStoredExactlyIfADecimalHasItsValueAndIsOtherwiseRefused() {
+    for (int index = 0; index < 20_000; index++) {
+      String text = generateNumber();
+      BigDecimal expected = new BigDecimal(text).stripTrailingZeros();
+      boolean fitsDecimal =
+          expected.precision() <= 34
+              && expected.scale() <= 6176
+              && expected.precision() - expected.scale() <= 6145;
+      BsonValue value;
+      try {
+        value = parse(text);
+      } catch (EditException _) {
+        assertThat(fitsDecimal).as(text).isFalse();
+        continue;
+      }
+      assertThat(new BigDecimal(BsonToJson.format(value))).as(text).isEqualByComparingTo(expected);
+      assertThat(parse(BsonToJson.format(value))).as(text).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void storedNumberKeepsItsBitsThroughText() {
+    for (int index = 0; index < 20_000; index++) {
+      BigDecimal decimal =
+          BigDecimal.valueOf(random.nextLong() >> random.nextInt(64), random.nextInt(-5, 30));
+      for (BsonValue value :
+          List.of(
+              new BsonDouble(Double.longBitsToDouble(random.nextLong())),
+              new BsonDouble(decimal.doubleValue()),
+              new BsonDecimal128(new Decimal128(decimal)))) {
+        assertThat(parse(BsonToJson.format(value))).isEqualTo(value);
+      }
+    }
+  }
+
+  /** Favors the bounds of a decimal's digits and of the exponents of doubles and decimals. */
+  private String generateNumber() {
+    StringBuilder text = new StringBuilder(random.nextBoolean() ? "-" : "");
+    int digitsStart = text.length();
+    text.append(random.nextInt(1, 10));
+    random.ints(random.nextInt(3) * random.nextInt(19), 0, 10).forEach(text::append);
+    text.append("0".repeat(random.nextInt(3) * random.nextInt(20)));
+    int point = random.nextInt(digitsStart + 1, 2 * text.length());
+    if (point < text.length()) {
+      text.insert(point, '.');
+    }
+    int exponent = List.of(0, 308, -324, 6111, -6176).get(random.nextInt(5));
+    return text + (random.nextInt(5) == 0 ? "" : "E" + (exponent + random.nextInt(-40, 40)));
+  }
+
+  private static BsonValue parse(String json) {
+    return JsonToBson.parse(json.getBytes(UTF_8));
+  }
+}

@@ -215,11 +215,12 @@ final class LogRecovery {
     Segment segment = chain.getActive();
     FrameHeader header =
         FrameHeader.parse(segment.read(chain.getActiveOffset(), FrameHeader.SIZE), 0, logId);
-    boolean hasDroppedFrame =
-        header != null && header.bodyLength() > 0 && header.number() == nextFrameNumber;
-    if ((hasDroppedFrame || redundancy == Redundancy.ONLY_COPY)
-        && SyncedState.isSynced(
-            hasDroppedFrame ? header.runId() : lastRunId, nextFrameNumber, witness)) {
+    boolean isSynced =
+        (header != null && header.bodyLength() > 0 && header.number() == nextFrameNumber)
+            ? SyncedState.isSynced(header.runId(), nextFrameNumber, witness)
+            : (redundancy == Redundancy.ONLY_COPY
+                && SyncedState.isSynced(lastRunId, nextFrameNumber, witness));
+    if (isSynced) {
       throw new LogDamagedException(
           "frame %d of %s is unreadable, but the witness shows that it was synced"
               .formatted(nextFrameNumber, segment.path()));

@@ -14,6 +14,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -326,7 +327,7 @@ class SystemRuntimeTest {
 
     Handshake delayed = new Handshake("test", 1, 2, createIdentity("none", "1"));
     ByteBuf frame = Frames.finish(Frames.begin(0).writeBytes(delayed.toBytes()));
-    try (Socket socket = new Socket("127.0.0.1", receiver.getPeerPort())) {
+    try (Socket socket = new Socket(InetAddress.ofLiteral("127.0.0.1"), receiver.getPeerPort())) {
       frame.readBytes(socket.getOutputStream(), frame.readableBytes()).release();
       assertThat(socket.getInputStream().readAllBytes()).as("the answer").isNotEmpty();
     }

@@ -57,6 +57,13 @@ public final class SchemaProtos {
             .setNextId(catalog.nextId())
             .setFeedId(catalog.feedId());
     catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
+    for (Catalog.PendingChange pending : catalog.pendingChanges()) {
+      proto
+          .addPendingChangesBuilder()
+          .setVersion(pending.version())
+          .setChange(toProto(pending.change()))
+          .setStoreId(pending.storeId());
+    }
     for (Catalog.Table table : catalog.tables().values()) {
       proto
           .addTablesBuilder()
@@ -153,7 +160,13 @@ public final class SchemaProtos {
         tables,
         collections,
         proto.getImportedCatalogsList().stream().map(SchemaProtos::fromProto).toList(),
-        proto.getFeedId());
+        proto.getFeedId(),
+        proto.getPendingChangesList().stream()
+            .map(
+                pending ->
+                    new Catalog.PendingChange(
+                        pending.getVersion(), fromProto(pending.getChange()), pending.getStoreId()))
+            .toList());
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto) {

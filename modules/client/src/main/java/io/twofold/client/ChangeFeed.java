@@ -6,8 +6,8 @@ import io.twofold.model.TwofoldException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every committed transaction, once and whole, in an order that replays to the live data.
- * Thread-safe. A call that fails throws {@link TwofoldException}.
+ * Every committed transaction and schema change, once and whole, in an order that replays to the
+ * live data. Thread-safe. A call that fails throws {@link TwofoldException}.
  */
 public final class ChangeFeed {
   private final TwofoldClient client;

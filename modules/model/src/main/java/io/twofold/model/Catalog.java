@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
  *     smaller id that is not listed was dropped.
  * @param importedCatalogs the catalogs of the clusters whose outcomes were imported, newest first
  * @param feedId drawn when the change feed is enabled, or {@link #NO_FEED}
+ * @param pendingChanges the changes that the feed may not have yet, oldest first
  */
 public record Catalog(
     long version,
@@ -26,7 +27,8 @@ public record Catalog(
     Map<String, Table> tables,
     Map<String, DocumentCollection> collections,
     List<Catalog> importedCatalogs,
-    long feedId) {
+    long feedId,
+    List<PendingChange> pendingChanges) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -37,7 +39,8 @@ public record Catalog(
    * never changes, and is never reused.
    *
    * @param droppedIndexes the value indexes of dropped columns
-   * @param alteredVersion the version that last dropped a column or changed a bound, or 0
+   * @param alteredVersion the version that last dropped a column, changed a bound or, with the feed
+   *     enabled, renamed a column; or 0
    * @param checkedColumns for each column whose narrower bounds are still being checked, its
    *     definition with the bounds that every row is known to satisfy
    */
@@ -114,7 +117,15 @@ public record Catalog(
 
   public record DocumentCollection(int id, String name) {}
 
+  /**
+   * A change that made {@code version} while the feed was enabled.
+   *
+   * @param storeId the table or collection that it created or altered, or 0
+   */
+  public record PendingChange(long version, SchemaChange change, int storeId) {}
+
   public Catalog {
+    pendingChanges = List.copyOf(pendingChanges);
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
@@ -125,7 +136,7 @@ public record Catalog(
       int nextId,
       Map<String, Table> tables,
       Map<String, DocumentCollection> collections) {
-    this(version, nextId, tables, collections, List.of(), NO_FEED);
+    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of());
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -153,7 +164,7 @@ public record Catalog(
     }
     return importedCatalogs.containsAll(kept)
         ? this
-        : new Catalog(version + 1, nextId, tables, collections, kept, feedId);
+        : new Catalog(version + 1, nextId, tables, collections, kept, feedId, pendingChanges);
   }
 
   public boolean hasFeed() {
@@ -164,7 +175,34 @@ public record Catalog(
   public Catalog withFeedId(long newFeedId) {
     return newFeedId == feedId
         ? this
-        : new Catalog(version + 1, nextId, tables, collections, importedCatalogs, newFeedId);
+        : new Catalog(
+            version + 1, nextId, tables, collections, importedCatalogs, newFeedId, List.of());
+  }
+
+  /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
+  public Catalog withRecordedChanges(long lastVersion) {
+    List<PendingChange> remaining =
+        pendingChanges.stream().filter(pending -> pending.version > lastVersion).toList();
+    return remaining.size() == pendingChanges.size()
+        ? this
+        : new Catalog(
+            version + 1, nextId, tables, collections, importedCatalogs, feedId, remaining);
+  }
+
+  /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
+  public int getStoreId(Operation operation) {
+    return operation instanceof Operation.RowOperation row
+        ? getTable(row.table()).id
+        : getCollection(((Operation.DocumentOperation) operation).collection()).id;
+  }
+
+  /** Returns whether one of the operations is a write that could precede its schema in the feed. */
+  public boolean hasPendingChangeFor(List<Operation> operations) {
+    return !pendingChanges.isEmpty()
+        && operations.stream()
+            .filter(Operation::isWrite)
+            .map(this::getStoreId)
+            .anyMatch(id -> pendingChanges.stream().anyMatch(pending -> pending.storeId == id));
   }
 
   public Catalog withoutImported() {
@@ -176,7 +214,8 @@ public record Catalog(
     Table table = getTable(tableName);
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     newTables.put(tableName, table.withCheckedColumns(table.listCheckedColumnsExcept(columnName)));
-    return new Catalog(version + 1, nextId, newTables, collections, importedCatalogs, feedId);
+    return new Catalog(
+        version + 1, nextId, newTables, collections, importedCatalogs, feedId, pendingChanges);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -203,24 +242,37 @@ public record Catalog(
   public Catalog apply(SchemaChange change) {
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
+    int storeId = 0;
     if (change instanceof SchemaChange.CreateTable create) {
+      storeId = nextId;
       TableSchema schema = create.schema();
       Table existing = newTables.putIfAbsent(schema.name(), new Table(nextId, schema));
       requireSameDefinition(
           existing == null || existing.schema.equals(schema), "table " + schema.name());
     } else if (change instanceof SchemaChange.CreateCollection create) {
+      storeId = nextId;
       requireValidName(create.name(), "collection");
       newCollections.putIfAbsent(create.name(), new DocumentCollection(nextId, create.name()));
     } else if (change instanceof SchemaChange.ColumnChange alter) {
-      newTables.put(
-          alter.table(), ColumnChanges.apply(getTable(alter.table()), alter, version + 1));
+      storeId = getTable(alter.table()).id;
+      newTables.put(alter.table(), ColumnChanges.apply(this, alter));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
     } else if (change instanceof SchemaChange.DropCollection drop) {
       newCollections.remove(getCollection(drop.name()).name);
     }
-    if (newTables.equals(tables) && newCollections.equals(collections)) {
+    // An attachment follows the creation, and only tells the feed's readers that data exists.
+    boolean isAttachment =
+        change instanceof SchemaChange.AttachTable
+            || change instanceof SchemaChange.AttachCollection;
+    if (newTables.equals(tables)
+        && newCollections.equals(collections)
+        && !(isAttachment && hasFeed())) {
       return this;
+    }
+    List<PendingChange> newPendingChanges = new ArrayList<>(pendingChanges);
+    if (hasFeed()) {
+      newPendingChanges.add(new PendingChange(version + 1, change, storeId));
     }
     boolean usedId = newTables.size() > tables.size() || newCollections.size() > collections.size();
     return new Catalog(
@@ -229,7 +281,8 @@ public record Catalog(
         newTables,
         newCollections,
         importedCatalogs,
-        feedId);
+        feedId,
+        newPendingChanges);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

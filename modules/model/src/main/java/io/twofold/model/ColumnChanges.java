@@ -10,17 +10,20 @@ final class ColumnChanges {
   private final Catalog.Table table;
   private final TableSchema schema;
   private final long newVersion;
+  private final boolean hasFeed;
 
-  private ColumnChanges(Catalog.Table table, long newVersion) {
+  private ColumnChanges(Catalog.Table table, long newVersion, boolean hasFeed) {
+    this.hasFeed = hasFeed;
     this.table = table;
     this.schema = table.schema();
     this.newVersion = newVersion;
   }
 
-  /** Returns the table for catalog {@code newVersion}, or an equal one if it has the change. */
-  static Catalog.Table apply(
-      Catalog.Table table, SchemaChange.ColumnChange change, long newVersion) {
-    ColumnChanges changes = new ColumnChanges(table, newVersion);
+  /** Returns the table for the next catalog, or an equal one if it has the change. */
+  static Catalog.Table apply(Catalog catalog, SchemaChange.ColumnChange change) {
+    ColumnChanges changes =
+        new ColumnChanges(
+            catalog.getTable(change.table()), catalog.version() + 1, catalog.hasFeed());
     if (change instanceof SchemaChange.AddColumn add) {
       return changes.addColumn(add.column());
     } else if (change instanceof SchemaChange.RenameColumn rename) {
@@ -49,7 +52,10 @@ final class ColumnChanges {
 
   private Catalog.Table renameColumn(String oldName, String newName) {
     Column column = schema.getColumn(oldName);
-    if (!newName.equals(oldName) && schema.findColumn(newName).isPresent()) {
+    if (newName.equals(oldName)) {
+      return table;
+    }
+    if (schema.findColumn(newName).isPresent()) {
       throw TwofoldException.invalid(
           ErrorCode.ALREADY_EXISTS, "table " + schema.name() + " already has a column " + newName);
     }
@@ -58,14 +64,17 @@ final class ColumnChanges {
         table.checkedColumns().stream()
             .map(checked -> checked.withName(renamer.apply(checked.name())))
             .toList();
-    return table
-        .withCheckedColumns(checkedColumns)
-        .withSchema(
-            new TableSchema(
-                schema.name(),
-                schema.partitionKey().stream().map(renamer).toList(),
-                schema.clusteringKey().stream().map(renamer).toList(),
-                replaceColumn(column, column.withName(newName))));
+    // The feed stores column names, so an open transaction's writes must not follow the change.
+    return new Catalog.Table(
+        table.id(),
+        new TableSchema(
+            schema.name(),
+            schema.partitionKey().stream().map(renamer).toList(),
+            schema.clusteringKey().stream().map(renamer).toList(),
+            replaceColumn(column, column.withName(newName))),
+        table.droppedIndexes(),
+        hasFeed ? newVersion : table.alteredVersion(),
+        checkedColumns);
   }
 
   private Catalog.Table dropColumn(String name) {

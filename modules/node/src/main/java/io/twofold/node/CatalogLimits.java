@@ -12,11 +12,23 @@ import io.twofold.model.TwofoldException;
  * imported catalogs each have {@link Limits#MAX_CATALOG_BYTES}.
  */
 final class CatalogLimits {
+  private static final int MAX_PENDING_BYTES = 64 << 10;
+
   private CatalogLimits() {}
 
   /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
-  static Catalog applyChange(Catalog catalog, SchemaChange change) {
+  static Catalog applyChange(Catalog catalog, SchemaChange change, SchemaChange... followUps) {
     Catalog changed = catalog.apply(change);
+    if (changed.equals(catalog)) {
+      return catalog;
+    }
+    for (SchemaChange followUp : followUps) {
+      changed = changed.apply(followUp);
+    }
+    if (computePendingSize(catalog) > MAX_PENDING_BYTES) {
+      throw TwofoldException.unavailable(
+          "more than " + MAX_PENDING_BYTES + " bytes of schema changes wait for the feed");
+    }
     int size = computeOwnSize(changed);
     if (size > Limits.MAX_CATALOG_BYTES && size > computeOwnSize(catalog)) {
       throw TwofoldException.invalid(
@@ -34,6 +46,12 @@ final class CatalogLimits {
         imported ->
             imported.stream().mapToLong(CatalogLimits::computeOwnSize).sum()
                 <= Limits.MAX_CATALOG_BYTES);
+  }
+
+  private static long computePendingSize(Catalog catalog) {
+    return catalog.pendingChanges().stream()
+        .mapToLong(pending -> SchemaProtos.toProto(pending.change()).getSerializedSize())
+        .sum();
   }
 
   private static int computeOwnSize(Catalog catalog) {

@@ -105,6 +105,7 @@ public final class Node implements AutoCloseable {
   private final ExternalStores externalStores;
   private final ShardCreations shardCreations;
   private final Gateway gateway;
+  private final CatalogPublisher catalogPublisher;
   private final TransactionService transactionService;
   private final ViewResources viewResources;
   private final ClusterService clusterService;
@@ -175,8 +176,10 @@ public final class Node implements AutoCloseable {
         new FeedShards(
             shardCounts,
             gateway::deliver,
-            FeedWire::decodeOperations,
+            FeedWire::encodeSchemaChange,
+            FeedWire::decodeContent,
             runtime.createWorker("feed-reader", 2));
+    catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
     transactionService = new FeedService(snapshotService, firstLoop, topology, feedShards);
     BackupDriver backupDriver =
         new BackupDriver(
@@ -190,7 +193,11 @@ public final class Node implements AutoCloseable {
             shardCounts,
             topology,
             new SchemaChanger(
-                topology, gateway, externalStores, new PendingBounds(topology, gateway)),
+                topology,
+                gateway,
+                catalogPublisher,
+                externalStores,
+                new PendingBounds(topology, gateway, catalogPublisher)),
             backupDriver,
             rowBinder,
             documentBinder);
@@ -299,7 +306,8 @@ public final class Node implements AutoCloseable {
                       externalDocuments, topology.getDatabaseMonitor(), views));
       case METADATA -> {
         services.add(topology.createMetadataService());
-        services.add(new PendingBounds(topology, gateway));
+        services.add(new PendingBounds(topology, gateway, catalogPublisher));
+        services.add(catalogPublisher);
       }
       case COORDINATOR -> {
         services.add(

@@ -17,7 +17,8 @@ import java.util.function.UnaryOperator;
  * restores the old ones. The node that set them does so at once. In case it fails, the metadata
  * shard's leader does so too. Thread-safe.
  */
-record PendingBounds(Topology topology, Gateway gateway) implements LeaderService {
+record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publisher)
+    implements LeaderService {
   private static final int POLL_INTERVAL_MS = 5_000;
 
   @Override
@@ -83,10 +84,6 @@ record PendingBounds(Topology topology, Gateway gateway) implements LeaderServic
                 table.equals(metadata.catalog().tables().get(table.schema().name()))
                     ? metadata.withCatalog(update.apply(metadata.catalog()))
                     : metadata)
-        .thenCompose(
-            metadata ->
-                gateway
-                    .requireCatalogVersion(metadata.catalog().version())
-                    .thenApply(_ -> metadata.catalog()));
+        .thenCompose(metadata -> publisher.publishCatalog(metadata.catalog()));
   }
 }

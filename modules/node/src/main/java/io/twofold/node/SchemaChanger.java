@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 record SchemaChanger(
     Topology topology,
     Gateway gateway,
+    CatalogPublisher publisher,
     ExternalStores externalStores,
     PendingBounds pendingBounds) {
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
@@ -33,18 +34,23 @@ record SchemaChanger(
   }
 
   private CompletableFuture<Catalog> recordChange(
-      Administration.Change request, SchemaChange change) {
+      Administration.Change request, SchemaChange change, SchemaChange... followUps) {
     return externalStores
         .checkChange(this::fetchCatalog, change)
-        .thenCompose(_ -> commitChange(request, change));
+        .thenCompose(_ -> commitChange(request, change, followUps));
   }
 
   private CompletableFuture<Catalog> commitChange(
-      Administration.Change request, SchemaChange change) {
-    return request
-        .applyOnce(
-            metadata -> metadata.withCatalog(CatalogLimits.applyChange(metadata.catalog(), change)))
-        .thenCompose(this::raiseFence)
+      Administration.Change request, SchemaChange change, SchemaChange... followUps) {
+    return publisher
+        .checkFeed()
+        .thenCompose(
+            _ ->
+                request.applyOnce(
+                    metadata ->
+                        metadata.withCatalog(
+                            CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
+        .thenCompose(metadata -> publisher.publishCatalog(metadata.catalog()))
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
 
@@ -54,23 +60,22 @@ record SchemaChanger(
         .thenCompose(
             catalog ->
                 (role == Role.ROW ? catalog.tables() : catalog.collections()).containsKey(name)
-                    ? gateway.requireCatalogVersion(catalog.version()).thenApply(_ -> catalog)
+                    ? publisher.publishCatalog(catalog)
                     : externalStores
                         .attach(role, name)
                         .thenCompose(
                             creation ->
                                 role == Role.ROW
-                                    ? recordChange(request, creation)
-                                    : commitChange(request, creation)));
+                                    ? recordChange(
+                                        request, creation, new SchemaChange.AttachTable(name))
+                                    : commitChange(
+                                        request,
+                                        creation,
+                                        new SchemaChange.AttachCollection(name))));
   }
 
   private CompletableFuture<Catalog> fetchCatalog() {
     return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
-  }
-
-  private CompletableFuture<Catalog> raiseFence(ClusterMetadata metadata) {
-    Catalog catalog = metadata.catalog();
-    return gateway.requireCatalogVersion(catalog.version()).thenApply(_ -> catalog);
   }
 
   /**

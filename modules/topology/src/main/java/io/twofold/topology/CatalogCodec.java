@@ -16,10 +16,11 @@ import java.util.Map;
 
 /**
  * Stores a {@link Catalog} as its protobuf message, and reads format 1 too. That has no version of
- * its own, so later formats put zeros where it has {@code version} and {@code nextId}.
+ * its own, so later formats put zeros where it has {@code version} and {@code nextId}. Format 2
+ * lacks some fields.
  */
 public final class CatalogCodec {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private CatalogCodec() {}
 
@@ -38,7 +39,7 @@ public final class CatalogCodec {
       return decodeFormat1(version, nextId, reader);
     }
     int formatVersion = reader.readByte();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 2 || formatVersion > FORMAT_VERSION) {
       throw new DecodingException(
           "catalog has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }

@@ -6,6 +6,7 @@ import static io.twofold.api.v1.Proto.FeedTransaction.COMMIT_TIME_MS_FIELD_NUMBE
 import static io.twofold.api.v1.Proto.FeedTransaction.ID_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.FeedTransaction.OPERATIONS_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.FeedTransaction.POSITION_FIELD_NUMBER;
+import static io.twofold.api.v1.Proto.FeedTransaction.SCHEMA_CHANGE_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.ReadFeedRequest.CURSOR_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.ReadFeedRequest.LIMIT_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.ReadFeedRequest.PARTITION_COUNT_FIELD_NUMBER;
@@ -14,12 +15,14 @@ import static io.twofold.api.v1.Proto.Request.DISABLE_FEED_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.ENABLE_FEED_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Request.READ_FEED_FIELD_NUMBER;
 
+import io.twofold.api.SchemaProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,8 +40,16 @@ public final class FeedWire {
     return writer.toByteArray();
   }
 
-  public static List<Operation> decodeOperations(byte[] bytes) {
-    return WireReader.decode(bytes, FeedWire::readTransaction).operations();
+  public static byte[] encodeSchemaChange(SchemaChange change) {
+    return Proto.FeedTransaction.newBuilder()
+        .setSchemaChange(SchemaProtos.toProto(change))
+        .build()
+        .toByteArray();
+  }
+
+  /** Decodes operations or a schema change. The result's other fields are empty. */
+  public static FeedTransaction decodeContent(byte[] bytes) {
+    return WireReader.decode(bytes, FeedWire::readTransaction);
   }
 
   static boolean isRequestKind(int kind) {
@@ -98,6 +109,11 @@ public final class FeedWire {
       writer.writeVarint(COMMIT_TIME_MS_FIELD_NUMBER, transaction.commitTime().toEpochMilli());
       writer.writeString(POSITION_FIELD_NUMBER, transaction.position());
       writer.writeVarint(CATALOG_VERSION_FIELD_NUMBER, transaction.catalogVersion());
+      if (transaction.schemaChange() != null) {
+        writer.writeBytes(
+            SCHEMA_CHANGE_FIELD_NUMBER,
+            SchemaProtos.toProto(transaction.schemaChange()).toByteArray());
+      }
       writer.endMessage(start);
     }
     writer.writeString(Proto.FeedPage.CURSOR_FIELD_NUMBER, page.cursor());
@@ -129,6 +145,7 @@ public final class FeedWire {
     long commitTimeMs = 0;
     String position = "";
     long catalogVersion = 0;
+    SchemaChange schemaChange = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = reader.readString();
@@ -137,10 +154,12 @@ public final class FeedWire {
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
         case POSITION_FIELD_NUMBER -> position = reader.readString();
         case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();
+        case SCHEMA_CHANGE_FIELD_NUMBER ->
+            schemaChange = SchemaProtos.fromProto(Proto.SchemaChange.parseFrom(reader.readBytes()));
         default -> reader.skipField();
       }
     }
     return new FeedTransaction(
-        id, Instant.ofEpochMilli(commitTimeMs), position, catalogVersion, operations);
+        id, Instant.ofEpochMilli(commitTimeMs), position, catalogVersion, operations, schemaChange);
   }
 }

@@ -31,7 +31,8 @@ public record Cut(
         reader.readLong(),
         reader.readVarint(),
         reader.readList(ViewAddress::decode),
-        reader.readOptional(input -> FeedCursor.ofStamp(input.readLong(), input.readLong())));
+        reader.readOptional(
+            input -> FeedCursor.ofStamp(input.readLong(), input.readLong(), input.readLong())));
   }
 
   /** Returns the shards of a cut, in the order of its views. */
@@ -57,6 +58,10 @@ public record Cut(
     writer.writeLong(timeMs).writeVarint(catalogVersion).writeList(views, ViewAddress::encode);
     writer.writeOptional(
         feedCursor,
-        (cursor, output) -> output.writeLong(cursor.feedId()).writeLong(cursor.stamp()));
+        (cursor, output) ->
+            output
+                .writeLong(cursor.feedId())
+                .writeLong(cursor.stamp())
+                .writeLong(cursor.epochDigest()));
   }
 }

@@ -153,9 +153,10 @@ final class CutDriver {
 
   private @Nullable FeedCursor findFeedCursor() {
     long feedId = FeedState.findStartedFeedId(feedStates);
+    long stamp = FeedState.getMaxWatermark(feedStates);
     return feedId == Catalog.NO_FEED
         ? null
-        : FeedCursor.ofStamp(feedId, FeedState.getMaxWatermark(feedStates));
+        : FeedCursor.ofStamp(feedId, stamp, FeedState.computeEpochDigest(feedStates, stamp));
   }
 
   private void onReleased(ByteReader body) {
@@ -180,7 +181,8 @@ final class CutDriver {
         .thenAcceptAsync(
             catalog -> {
               catalogVersions.add(catalog.version());
-              if (catalogVersions.size() > 1) {
+              // The feed could have a pending change on either side of the cut.
+              if (catalogVersions.size() > 1 || !catalog.pendingChanges().isEmpty()) {
                 throw TwofoldException.unavailable(
                     "a schema changed while the snapshot was opened");
               }

@@ -13,10 +13,12 @@ import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.server.json.FeedJson;
 import io.twofold.server.json.JsonOutput;
+import io.twofold.server.json.SchemaJson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,7 +49,7 @@ public final class FeedCommand {
     }
   }
 
-  @Command(name = "tail", description = "Print one transaction on each line.")
+  @Command(name = "tail", description = "Print one transaction or schema change on each line.")
   void tailFeed(
       @Option(
               names = "--cursor",
@@ -107,8 +109,10 @@ public final class FeedCommand {
         + " "
         + formatJson(json -> json.writeString(transaction.id()))
         + " "
-        + transaction.operations().stream()
-            .map(write -> formatJson(FeedJson.encodeWrite(write)))
+        + Stream.concat(
+                Stream.ofNullable(transaction.schemaChange()).map(SchemaJson::encodeChange),
+                transaction.operations().stream().map(FeedJson::encodeWrite))
+            .map(FeedCommand::formatJson)
             .collect(Collectors.joining(" "));
   }
 

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
+import java.util.List;
 
 /** A request to a {@link FeedLog}. It may be repeated or delayed. */
 sealed interface FeedCall extends Message {
@@ -39,6 +40,34 @@ sealed interface FeedCall extends Message {
     }
   }
 
+  /**
+   * Appends the schema changes that the shard lacks, above {@code stamp}. Answered like {@link
+   * Sync}.
+   */
+  record AppendChanges(long feedId, long stamp, List<Change> changes) implements FeedCall {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer
+          .writeByte(3)
+          .writeLong(feedId)
+          .writeLong(stamp)
+          .writeList(
+              changes,
+              (change, output) -> output.writeVarint(change.version).writeBytes(change.content));
+    }
+  }
+
+  /** An encoded schema change, and the catalog version that it made. */
+  record Change(long version, byte[] content) {}
+
+  /** Raises the watermark. Answered like {@link Sync}. */
+  record Raise(long stamp) implements FeedCall {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(4).writeLong(stamp);
+    }
+  }
+
   static FeedCall decode(ByteReader reader) {
     int type = reader.readByte();
     return switch (type) {
@@ -50,6 +79,12 @@ sealed interface FeedCall extends Message {
               reader.readLong(),
               reader.readVarintAsInt(),
               reader.readVarintAsInt());
+      case 3 ->
+          new AppendChanges(
+              reader.readLong(),
+              reader.readLong(),
+              reader.readList(input -> new Change(input.readVarint(), input.readBytes())));
+      case 4 -> new Raise(reader.readLong());
       default -> throw new DecodingException("unknown feed call type " + type);
     };
   }

@@ -13,16 +13,18 @@ import java.util.zip.CRC32;
 /**
  * A reader's position: it has all entries up to ({@code stamp}, {@code shardIndex}) of the
  * coordinator shards whose index modulo {@code partitionCount} is {@code partition}.
+ *
+ * @param epochDigest see {@link FeedState#computeEpochDigest}; the text omits it if it is 0
  */
 public record FeedCursor(
-    long feedId, long stamp, int shardIndex, int partition, int partitionCount) {
+    long feedId, long stamp, int shardIndex, int partition, int partitionCount, long epochDigest) {
   static final int ALL_SHARDS = 0xFFFF;
 
-  private static final Pattern FORMAT = Pattern.compile("f[0-9a-f]{52}");
+  private static final Pattern FORMAT = Pattern.compile("f[0-9a-f]{52}([0-9a-f]{16})?");
 
   /** Returns the cursor of the whole feed above {@code stamp}. */
-  public static FeedCursor ofStamp(long feedId, long stamp) {
-    return new FeedCursor(feedId, stamp, ALL_SHARDS, 0, 1);
+  public static FeedCursor ofStamp(long feedId, long stamp, long epochDigest) {
+    return new FeedCursor(feedId, stamp, ALL_SHARDS, 0, 1, epochDigest);
   }
 
   static FeedCursor parse(String text) {
@@ -33,23 +35,20 @@ public record FeedCursor(
               HexFormat.fromHexDigitsToLong(text, 17, 33),
               HexFormat.fromHexDigits(text, 33, 37),
               HexFormat.fromHexDigits(text, 37, 41),
-              HexFormat.fromHexDigits(text, 41, 45));
+              HexFormat.fromHexDigits(text, 41, 45),
+              HexFormat.fromHexDigitsToLong(text, 45, text.length() - 8));
       if (cursor.format().equals(text) && cursor.stamp > 0) {
         return cursor;
       }
     }
-    throw createMalformedError();
-  }
-
-  static TwofoldException createMalformedError() {
-    return TwofoldException.invalid(
-        ErrorCode.MALFORMED, "cursor is not one that the feed returned");
+    throw TwofoldException.invalid(ErrorCode.MALFORMED, "cursor is not one that the feed returned");
   }
 
   /** The text ends with a checksum, since a damaged stamp would skip transactions. */
   public String format() {
     String fields =
-        "f%016x%016x%04x%04x%04x".formatted(feedId, stamp, shardIndex, partition, partitionCount);
+        "f%016x%016x%04x%04x%04x".formatted(feedId, stamp, shardIndex, partition, partitionCount)
+            + (epochDigest == 0 ? "" : HexFormat.of().toHexDigits(epochDigest));
     CRC32 checksum = new CRC32();
     checksum.update(fields.getBytes(UTF_8));
     return fields + HexFormat.of().toHexDigits((int) checksum.getValue());
@@ -60,13 +59,23 @@ public record FeedCursor(
     return shard.index() <= shardIndex ? stamp : stamp - 1;
   }
 
-  FeedCursor advanceTo(long newStamp, int newShardIndex) {
+  /** {@code states} are those of the partition's shards, whose watermarks cover both stamps. */
+  FeedCursor advanceTo(long newStamp, int newShardIndex, List<FeedState> states) {
     return newStamp < stamp
-        ? this
-        : new FeedCursor(feedId, newStamp, newShardIndex, partition, partitionCount);
+        ? advanceTo(stamp, shardIndex, states)
+        : new FeedCursor(
+            feedId,
+            newStamp,
+            newShardIndex,
+            partition,
+            partitionCount,
+            FeedState.computeEpochDigest(states, newStamp));
   }
 
-  /** Applies a request's partition, or throws an INVALID {@link TwofoldException}. */
+  /**
+   * Applies a request's partition, or throws an INVALID {@link TwofoldException}. The digest stays
+   * that of the old partition until {@link #advanceTo}.
+   */
   FeedCursor narrowTo(int newPartition, int newCount) {
     if ((newPartition == 0 && newCount == 0)
         || (newPartition == partition && newCount == partitionCount)) {
@@ -77,7 +86,7 @@ public record FeedCursor(
           ErrorCode.MALFORMED,
           "cursor belongs to partition " + partition + " of " + partitionCount);
     }
-    return new FeedCursor(feedId, stamp, shardIndex, newPartition, newCount);
+    return new FeedCursor(feedId, stamp, shardIndex, newPartition, newCount, epochDigest);
   }
 
   /** Returns the shards of the partition, or throws an INVALID {@link TwofoldException}. */

@@ -4,9 +4,12 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 
-/** One committed transaction, as its coordinator shard stores it. */
+/** One committed transaction or schema change, as a coordinator shard stores it. */
 record FeedEntry(long stamp, String id, long commitTimeMs, long catalogVersion, byte[] writes)
     implements Message {
+  /** No transaction has this id. */
+  static final String SCHEMA_CHANGE_ID = "";
+
   static FeedEntry decode(ByteReader reader) {
     return new FeedEntry(
         reader.readLong(),

@@ -31,7 +31,7 @@ public final class FeedLog {
               + " bytes");
 
   private static final byte[] STATE_KEY = {CoordinatorKeys.FEED_STATE};
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
   private static final int COUNTER_BITS = 16;
   private static final int CHUNK_BYTES = 32 << 10;
   private static final int TICK_MS = 250;
@@ -55,6 +55,11 @@ public final class FeedLog {
   private long deletedStamp;
   private long watermark;
   private long newestStamp;
+  private FeedEpochs epochs = FeedEpochs.INITIAL;
+
+  /** The catalog version of the last schema change that this shard has appended. */
+  private long lastChangeVersion;
+
   private long clusterTimeMs;
   private long deletedAtMs;
 
@@ -74,6 +79,9 @@ public final class FeedLog {
           if (value != null) {
             decodeState(new ByteReader(value));
           }
+          if (isEnabled()) {
+            beginEpoch();
+          }
           onTick();
           loop.scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
@@ -85,8 +93,8 @@ public final class FeedLog {
   }
 
   public FeedState getState() {
-    return new FeedState(
-        feedId, startStamp == 0 ? 0 : Math.max(startStamp, deletedStamp), watermark);
+    long floor = Math.max(Math.max(startStamp, deletedStamp), epochs.getFloor());
+    return new FeedState(feedId, startStamp == 0 ? 0 : floor, watermark, epochs);
   }
 
   /** Learns that a catalog version has no feed, and returns whether its writes may commit. */
@@ -139,6 +147,14 @@ public final class FeedLog {
         }
         respondWithState(responder);
       }
+      case FeedCall.AppendChanges changes -> {
+        appendChanges(changes);
+        respondWithState(responder);
+      }
+      case FeedCall.Raise raise -> {
+        raiseWatermark(raise.stamp());
+        respondWithState(responder);
+      }
       case FeedCall.Read read -> {
         // The scan waits until the watermark and all entries below it are durable.
         raiseWatermark(read.lastStamp());
@@ -151,6 +167,22 @@ public final class FeedLog {
             chunks -> responder.accept(ShardPage.create(getState(), read, chunks, scannedStamp)));
       }
     }
+  }
+
+  private void appendChanges(FeedCall.AppendChanges call) {
+    for (FeedCall.Change change : call.changes()) {
+      if (call.feedId() == feedId && change.version() > lastChangeVersion) {
+        lastChangeVersion = change.version();
+        long timeMs = Math.max(0, loop.wallClockMs());
+        append(
+            call.stamp(), FeedEntry.SCHEMA_CHANGE_ID, timeMs, change.version(), change.content());
+      }
+    }
+  }
+
+  /** The epoch is logged with the next watermark, before which it covers no stamp. */
+  private void beginEpoch() {
+    epochs = epochs.withEpoch(loop.random().nextLong(), watermark, getState().floor());
   }
 
   private void respondWithState(Consumer<Message> responder) {
@@ -168,6 +200,8 @@ public final class FeedLog {
       feedId = newFeedId;
       startStamp = 0;
       newestStamp = 0;
+      epochs = FeedEpochs.INITIAL;
+      beginEpoch();
       scheduleWrite();
     }
   }
@@ -232,12 +266,14 @@ public final class FeedLog {
         .writeLong(deletedStamp)
         .writeLong(watermark)
         .writeLong(newestStamp)
+        .writeVarint(lastChangeVersion)
+        .writeRaw(epochs.toBytes())
         .toByteArray();
   }
 
   private void decodeState(ByteReader reader) {
     int version = reader.readByte();
-    if (version != FORMAT_VERSION) {
+    if (version < 1 || version > FORMAT_VERSION) {
       throw new DecodingException(
           "the feed has format version " + version + ", expected " + FORMAT_VERSION);
     }
@@ -247,6 +283,10 @@ public final class FeedLog {
     deletedStamp = reader.readLong();
     watermark = reader.readLong();
     newestStamp = reader.readLong();
+    if (version > 1) {
+      lastChangeVersion = reader.readVarint();
+      epochs = FeedEpochs.decode(reader);
+    }
   }
 
   private static byte[] encodeKey(long stamp) {

@@ -9,10 +9,10 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Limits;
-import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -39,7 +39,8 @@ public final class FeedShards {
   private final List<ShardId> allShards;
   private final BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>>
       transport;
-  private final Function<byte[], List<Operation>> writeDecoder;
+  private final Function<SchemaChange, byte[]> changeEncoder;
+  private final Function<byte[], FeedTransaction> contentDecoder;
   private final Executor worker;
 
   private record ShardEntry(int shardIndex, FeedEntry entry) {}
@@ -47,17 +48,41 @@ public final class FeedShards {
   public FeedShards(
       ShardCounts shardCounts,
       BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>> transport,
-      Function<byte[], List<Operation>> writeDecoder,
+      Function<SchemaChange, byte[]> changeEncoder,
+      Function<byte[], FeedTransaction> contentDecoder,
       Executor worker) {
     this.allShards = shardCounts.listShards(Role.COORDINATOR);
     this.transport = transport;
-    this.writeDecoder = writeDecoder;
+    this.changeEncoder = changeEncoder;
+    this.contentDecoder = contentDecoder;
     this.worker = worker;
   }
 
   /** Completes once every shard has the feed of {@code catalog} or of a later version. */
-  public CompletableFuture<?> announceCatalog(Catalog catalog) {
+  public CompletableFuture<List<FeedState>> announceCatalog(Catalog catalog) {
     return fetchStates(allShards, new FeedCall.Sync(catalog.version(), catalog.feedId()));
+  }
+
+  /**
+   * Appends the pending changes of {@code catalog} to the first shard, at most once. They follow
+   * every entry that was logged before the call, and precede every one that is logged after it.
+   */
+  public CompletableFuture<?> appendChanges(Catalog catalog) {
+    List<FeedCall.Change> changes =
+        catalog.pendingChanges().stream()
+            .map(
+                pending ->
+                    new FeedCall.Change(pending.version(), changeEncoder.apply(pending.change())))
+            .toList();
+    return announceCatalog(catalog)
+        .thenApply(FeedState::getMaxWatermark)
+        .thenCompose(
+            stamp ->
+                fetchStates(
+                    allShards.subList(0, 1),
+                    new FeedCall.AppendChanges(catalog.feedId(), stamp, changes)))
+        .thenApply(FeedState::getMaxWatermark)
+        .thenCompose(stamp -> fetchStates(allShards, new FeedCall.Raise(stamp)));
   }
 
   /**
@@ -81,7 +106,10 @@ public final class FeedShards {
               }
               long floor = states.stream().mapToLong(FeedState::floor).max().orElseThrow();
               return fetchStates(allShards, new FeedCall.Start(feedId, floor))
-                  .thenApply(_ -> FeedCursor.ofStamp(feedId, floor));
+                  .thenApply(
+                      raised ->
+                          FeedCursor.ofStamp(
+                              feedId, floor, FeedState.computeEpochDigest(raised, floor)));
             });
   }
 
@@ -93,22 +121,22 @@ public final class FeedShards {
           "limit is " + request.limit() + ", expected 1 to " + Limits.MAX_FEED_PAGE_TRANSACTIONS);
     }
     int limit = request.limit() == 0 ? DEFAULT_LIMIT : request.limit();
-    FeedCursor cursor =
-        FeedCursor.parse(request.cursor()).narrowTo(request.partition(), request.partitionCount());
+    FeedCursor cursor = FeedCursor.parse(request.cursor());
+    FeedCursor narrowed = cursor.narrowTo(request.partition(), request.partitionCount());
+    List<ShardId> narrowedShards = narrowed.selectShards(allShards);
     List<ShardId> shards = cursor.selectShards(allShards);
     return fetchStates(shards, FeedCall.Sync.QUERY)
         .thenCompose(
             states -> {
               String expiry = findExpiry(cursor, shards, states);
+              if (expiry == null && !isOfSameHistory(cursor, states)) {
+                expiry = "the cluster was rolled back to a state before the cursor";
+              }
               if (expiry != null) {
                 throw new TwofoldException(
                     Status.EXPIRED, new TransactionError(ErrorCode.EXPIRED, expiry));
               }
-              long lastStamp = FeedState.getMaxWatermark(states);
-              if (cursor.stamp() > lastStamp) {
-                throw FeedCursor.createMalformedError();
-              }
-              return readUpTo(cursor, lastStamp, shards, limit);
+              return readUpTo(narrowed, FeedState.getMaxWatermark(states), narrowedShards, limit);
             });
   }
 
@@ -124,15 +152,15 @@ public final class FeedShards {
         .thenComposeAsync(
             answers -> {
               List<ShardPage> pages = answers.stream().map(ShardPage::decode).toList();
+              List<FeedState> states = pages.stream().map(ShardPage::state).toList();
               // These states may be a stale leader's, so only the next call can report an expiry.
-              if (findExpiry(cursor, shards, pages.stream().map(ShardPage::state).toList())
-                  != null) {
+              if (findExpiry(cursor, shards, states) != null) {
                 throw TwofoldException.unavailable("the feed changed during the read");
               }
               long completeStamp =
                   pages.stream().mapToLong(ShardPage::completeStamp).min().orElseThrow();
               List<ShardEntry> entries = mergeEntries(shards, pages, completeStamp);
-              FeedCursor next = cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS);
+              FeedCursor next = cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS, states);
               if (entries.isEmpty() && completeStamp < lastStamp) {
                 return readUpTo(next, lastStamp, shards, limit);
               }
@@ -140,12 +168,18 @@ public final class FeedShards {
               if (count < entries.size()) {
                 entries = entries.subList(0, count);
                 next =
-                    cursor.advanceTo(entries.getLast().entry.stamp(), entries.getLast().shardIndex);
+                    cursor.advanceTo(
+                        entries.getLast().entry.stamp(), entries.getLast().shardIndex, states);
               }
               return CompletableFuture.completedFuture(
                   new Result.Feed(entries.stream().map(this::decodeEntry).toList(), next.format()));
             },
             worker);
+  }
+
+  private static boolean isOfSameHistory(FeedCursor cursor, List<FeedState> states) {
+    return cursor.stamp() <= FeedState.getMaxWatermark(states)
+        && cursor.epochDigest() == FeedState.computeEpochDigest(states, cursor.stamp());
   }
 
   private static @Nullable String findExpiry(
@@ -196,12 +230,14 @@ public final class FeedShards {
     String position =
         HexFormat.of().toHexDigits(entry.stamp())
             + HexFormat.of().toHexDigits((short) merged.shardIndex);
+    FeedTransaction content = contentDecoder.apply(entry.writes());
     return new FeedTransaction(
-        entry.id(),
+        content.schemaChange() == null ? entry.id() : "schema-" + position,
         Instant.ofEpochMilli(entry.commitTimeMs()),
         position,
         entry.catalogVersion(),
-        writeDecoder.apply(entry.writes()));
+        content.operations(),
+        content.schemaChange());
   }
 
   private CompletableFuture<List<FeedState>> fetchStates(List<ShardId> shards, FeedCall call) {

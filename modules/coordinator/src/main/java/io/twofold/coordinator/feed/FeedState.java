@@ -13,13 +13,20 @@ import java.util.List;
  *     shards
  * @param watermark every later entry gets a higher stamp
  */
-public record FeedState(long feedId, long floor, long watermark) implements Message {
+public record FeedState(long feedId, long floor, long watermark, FeedEpochs epochs)
+    implements Message {
   public static FeedState decode(ByteReader reader) {
-    return new FeedState(reader.readLong(), reader.readLong(), reader.readLong());
+    return new FeedState(
+        reader.readLong(), reader.readLong(), reader.readLong(), FeedEpochs.decode(reader));
   }
 
   public static long getMaxWatermark(List<FeedState> states) {
     return states.stream().mapToLong(FeedState::watermark).max().orElseThrow();
+  }
+
+  /** Identifies the shards' history up to {@code stamp}, once their watermarks have reached it. */
+  public static long computeEpochDigest(List<FeedState> states, long stamp) {
+    return states.stream().mapToLong(state -> state.epochs.findId(stamp)).sum();
   }
 
   /** Returns the feed that has started on all of the shards, or {@link Catalog#NO_FEED}. */
@@ -32,6 +39,6 @@ public record FeedState(long feedId, long floor, long watermark) implements Mess
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeLong(feedId).writeLong(floor).writeLong(watermark);
+    epochs.encode(writer.writeLong(feedId).writeLong(floor).writeLong(watermark));
   }
 }

@@ -48,6 +48,10 @@ public final class Gateway implements TransactionService {
               + Limits.MAX_RESULT_OVERHEAD_BYTES
               + " bytes");
 
+  private static final int PENDING_CHANGE_POLL_INTERVAL_MS = 5;
+  private static final int PENDING_CHANGE_TIMEOUT_MS = 1_000;
+
+  private final EventLoop timerLoop;
   private final ClusterContext context;
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
   private final OperationCodec codec;
@@ -64,6 +68,7 @@ public final class Gateway implements TransactionService {
       ClusterContext context,
       OperationCodec codec,
       Supplier<CompletableFuture<Catalog>> catalogFetcher) {
+    this.timerLoop = loops.getFirst();
     this.catalogFetcher = catalogFetcher;
     this.context = context;
     this.codec = codec;
@@ -155,6 +160,7 @@ public final class Gateway implements TransactionService {
     private final CompletableFuture<Reply> future = new CompletableFuture<>();
     private Catalog catalog = context.catalog().get();
     private boolean isCatalogFetched;
+    private int pendingChangeWaitMs;
 
     Submission(Request request, boolean isBatched) {
       this.request = request;
@@ -169,7 +175,10 @@ public final class Gateway implements TransactionService {
         onUnbound(e.getStatus(), e.getError());
         return future;
       }
-      if (bound.id() != null && bound.request().id() == null) {
+      if (catalog.hasPendingChangeFor(bound.operations())) {
+        int timeoutMs = Math.min(bound.request().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS);
+        timerLoop.execute(() -> restartWithNextCatalog(timeoutMs));
+      } else if (bound.id() != null && bound.request().id() == null) {
         // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
         checkId(() -> run(bound), UnaryOperator.identity());
       } else {
@@ -272,6 +281,28 @@ public final class Gateway implements TransactionService {
           });
     }
 
+    /** Waits until the feed may have the schema change that the request's writes must follow. */
+    private void restartWithNextCatalog(int timeoutMs) {
+      Catalog local = context.catalog().get();
+      if (local.version() > catalog.version()) {
+        catalog = local;
+        start();
+      } else if (pendingChangeWaitMs >= timeoutMs) {
+        refuseAsUnavailable("a schema change that the request depends on is not in the feed yet");
+      } else {
+        pendingChangeWaitMs += PENDING_CHANGE_POLL_INTERVAL_MS;
+        timerLoop.schedule(
+            PENDING_CHANGE_POLL_INTERVAL_MS, () -> restartWithNextCatalog(timeoutMs));
+      }
+    }
+
+    private void refuseAsUnavailable(String message) {
+      // To a commit, RETRY would say that no earlier copy of it has applied (R14).
+      refuse(
+          request instanceof Request.Commit ? Status.UNKNOWN : Status.RETRY,
+          new TransactionError(ErrorCode.UNAVAILABLE, message));
+    }
+
     private void restartWithNewestCatalog() {
       catalogFetcher
           .get()
@@ -283,13 +314,9 @@ public final class Gateway implements TransactionService {
               })
           .exceptionally(
               failure -> {
-                // To a commit, RETRY would say that no earlier copy of it has applied (R14).
-                refuse(
-                    request instanceof Request.Commit ? Status.UNKNOWN : Status.RETRY,
-                    new TransactionError(
-                        ErrorCode.UNAVAILABLE,
-                        "cannot read the current schemas: "
-                            + requireNonNull(failure.getCause()).getMessage()));
+                refuseAsUnavailable(
+                    "cannot read the current schemas: "
+                        + requireNonNull(failure.getCause()).getMessage());
                 return null;
               });
     }

@@ -86,6 +86,6 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
 
   private static long getStoreKey(Operation operation, Catalog catalog) {
     return OutcomeImport.getStoreKey(
-        RequestBinder.getStoreId(operation, catalog), operation instanceof Operation.RowOperation);
+        catalog.getStoreId(operation), operation instanceof Operation.RowOperation);
   }
 }

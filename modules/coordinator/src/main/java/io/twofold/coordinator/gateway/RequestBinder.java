@@ -200,15 +200,7 @@ final class RequestBinder {
   }
 
   private static List<Integer> listStoreIds(List<Operation> operations, Catalog catalog) {
-    return operations.stream().map(operation -> getStoreId(operation, catalog)).distinct().toList();
-  }
-
-  static int getStoreId(Operation operation, Catalog catalog) {
-    return switch (operation) {
-      case Operation.RowOperation row -> catalog.getTable(row.table()).id();
-      case Operation.DocumentOperation document ->
-          catalog.getCollection(document.collection()).id();
-    };
+    return operations.stream().map(catalog::getStoreId).distinct().toList();
   }
 
   private static BoundRequest bindQuery(Kind kind, String id) {

@@ -1,6 +1,7 @@
 package io.twofold.server.access;
 
 import io.netty.buffer.ByteBufUtil;
+import io.twofold.api.SchemaProtos;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -62,6 +63,9 @@ public final class ResultSizes {
 
   private static long estimateByteCount(FeedTransaction transaction) {
     long byteCount = 3L * FRAMING_BYTES_PER_COLUMN + transaction.id().length();
+    if (transaction.schemaChange() != null) {
+      byteCount += SchemaProtos.toProto(transaction.schemaChange()).getSerializedSize();
+    }
     for (Operation write : transaction.operations()) {
       byteCount += FRAMING_BYTES_PER_COLUMN + estimateKeyBytes(write) + estimateValueBytes(write);
     }

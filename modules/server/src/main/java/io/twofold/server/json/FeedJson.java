@@ -58,6 +58,10 @@ public final class FeedJson {
           json.writeNumberField("catalog_version", transaction.catalogVersion());
           JsonOutput.writeArrayField(
               json, "operations", transaction.operations(), FeedJson::encodeWrite);
+          if (transaction.schemaChange() != null) {
+            json.writeFieldName("schema_change");
+            SchemaJson.encodeChange(transaction.schemaChange()).writeTo(json);
+          }
           if (cursor != null) {
             json.writeStringField("cursor", cursor);
           }

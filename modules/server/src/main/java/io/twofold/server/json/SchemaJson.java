@@ -1,5 +1,6 @@
 package io.twofold.server.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
@@ -7,6 +8,7 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -118,6 +120,61 @@ public final class SchemaJson {
           JsonOutput.writeStringsField(json, "clustering_key", schema.clusteringKey());
           JsonOutput.writeArrayField(json, "columns", schema.columns(), SchemaJson::encodeColumn);
         });
+  }
+
+  /** Encodes a change for the feed. A bound that is null was removed; an absent one was kept. */
+  public static JsonOutput encodeChange(SchemaChange change) {
+    return JsonOutput.ofObject(
+        json -> {
+          switch (change) {
+            case SchemaChange.CreateTable create -> {
+              writeTableChange(json, "table.create", create.schema().name());
+              json.writeFieldName("schema");
+              encodeTable(create.schema()).writeTo(json);
+            }
+            case SchemaChange.AddColumn add -> {
+              writeTableChange(json, "table.add_column", add.table());
+              json.writeFieldName("definition");
+              encodeColumn(add.column()).writeTo(json);
+            }
+            case SchemaChange.RenameColumn rename -> {
+              writeTableChange(json, "table.rename_column", rename.table());
+              json.writeStringField("column", rename.column());
+              json.writeStringField("new_name", rename.newName());
+            }
+            case SchemaChange.DropColumn drop -> {
+              writeTableChange(json, "table.drop_column", drop.table());
+              json.writeStringField("column", drop.column());
+            }
+            case SchemaChange.SetBounds bounds -> {
+              writeTableChange(json, "table.set_bounds", bounds.table());
+              json.writeStringField("column", bounds.column());
+              ReplyJson.writeValueField(json, "min", bounds.min());
+              ReplyJson.writeValueField(json, "max", bounds.max());
+            }
+            case SchemaChange.AttachTable attach ->
+                writeTableChange(json, "table.attach", attach.name());
+            case SchemaChange.DropTable drop -> writeTableChange(json, "table.drop", drop.name());
+            case SchemaChange.CreateCollection create ->
+                writeCollectionChange(json, "collection.create", create.name());
+            case SchemaChange.AttachCollection attach ->
+                writeCollectionChange(json, "collection.attach", attach.name());
+            case SchemaChange.DropCollection drop ->
+                writeCollectionChange(json, "collection.drop", drop.name());
+          }
+        });
+  }
+
+  private static void writeTableChange(JsonGenerator json, String op, String table)
+      throws IOException {
+    json.writeStringField("op", op);
+    json.writeStringField("table", table);
+  }
+
+  private static void writeCollectionChange(JsonGenerator json, String op, String collection)
+      throws IOException {
+    json.writeStringField("op", op);
+    json.writeStringField("collection", collection);
   }
 
   private static JsonOutput encodeColumn(Column column) {

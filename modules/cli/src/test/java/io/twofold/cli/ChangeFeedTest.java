@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.twofold.client.ChangeFeed;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.nio.file.Path;
@@ -144,6 +146,51 @@ class ChangeFeedTest {
     assertThat(runFeed("tail", "--cursor", next, "--no-follow").output()).isEmpty();
     assertThat(runFeed("tail", "--cursor", cursor, "--no-follow").output().lines()).hasSize(2);
     assertThat(runFeed("disable").exitStatus()).isZero();
+  }
+
+  @Test
+  void everyInterfaceShowsSchemaChanges() throws Exception {
+    String cursor = feed.enable();
+    List<SchemaChange> changes =
+        List.of(
+            new SchemaChange.CreateTable(
+                new TableSchema(
+                    "t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)))),
+            new SchemaChange.AddColumn("t", Column.of("a", ColumnType.INT64).withNullable()),
+            new SchemaChange.RenameColumn("t", "a", "b"),
+            new SchemaChange.SetBounds("t", "b", Value.of(0), Value.NULL),
+            new SchemaChange.DropColumn("t", "b"),
+            new SchemaChange.DropTable("t"),
+            new SchemaChange.CreateCollection("c"),
+            new SchemaChange.DropCollection("c"));
+    changes.forEach(change -> cluster.client.changeSchema(change).join());
+    String expected =
+        """
+        [{'op':'table.create','table':'t','schema':{'name':'t','partition_key':['id'],
+          'clustering_key':[],'columns':[{'name':'id','type':'int64'}]}},
+         {'op':'table.add_column','table':'t','definition':{'name':'a','type':'int64','nullable':true}},
+         {'op':'table.rename_column','table':'t','column':'a','new_name':'b'},
+         {'op':'table.set_bounds','table':'t','column':'b','min':0,'max':null},
+         {'op':'table.drop_column','table':'t','column':'b'},
+         {'op':'table.drop','table':'t'},
+         {'op':'collection.create','collection':'c'},
+         {'op':'collection.drop','collection':'c'}]
+        """;
+
+    assertThat(feed.read(cursor, 0).transactions())
+        .map(FeedTransaction::schemaChange)
+        .isEqualTo(changes);
+    assertThat(
+            cluster
+                .post("/v1/feed/read", "{'cursor':'" + cursor + "'}")
+                .json()
+                .findValues("schema_change"))
+        .containsExactlyElementsOf(SingleNodeCluster.MAPPER.readTree(expected.replace('\'', '"')));
+    assertThat(runFeed("tail", "--cursor", cursor, "--no-follow").output().lines().toList())
+        .hasSameSizeAs(changes)
+        .last()
+        .asString()
+        .endsWith("{\"op\":\"collection.drop\",\"collection\":\"c\"}");
   }
 
   private static CommandRun runFeed(String... arguments) {

@@ -39,8 +39,7 @@ public record Catalog(
    * never changes, and is never reused.
    *
    * @param droppedIndexes the value indexes of dropped columns
-   * @param alteredVersion the version that last dropped a column, changed a bound or, with the feed
-   *     enabled, renamed a column; or 0
+   * @param alteredVersion the last version that ended the open transactions on the table, or 0
    * @param checkedColumns for each column whose narrower bounds are still being checked, its
    *     definition with the bounds that every row is known to satisfy
    */
@@ -171,12 +170,23 @@ public record Catalog(
     return feedId != NO_FEED;
   }
 
-  /** Returns the next version, or this one if it has that feed. */
+  /**
+   * Returns the next version, or this one if it has that feed. Ending a feed alters every table, so
+   * that the column names of open transactions cannot reach a later feed after a rename.
+   */
   public Catalog withFeedId(long newFeedId) {
-    return newFeedId == feedId
-        ? this
-        : new Catalog(
-            version + 1, nextId, tables, collections, importedCatalogs, newFeedId, List.of());
+    if (newFeedId == feedId) {
+      return this;
+    }
+    Map<String, Table> newTables = new LinkedHashMap<>(tables);
+    if (hasFeed()) {
+      newTables.replaceAll(
+          (name, table) ->
+              new Table(
+                  table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
+    }
+    return new Catalog(
+        version + 1, nextId, newTables, collections, importedCatalogs, newFeedId, List.of());
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */

@@ -30,14 +30,20 @@ final class FeedService implements TransactionService {
   private final EventLoop loop;
   private final Topology topology;
   private final FeedShards shards;
+  private final CatalogPublisher publisher;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
   FeedService(
-      TransactionService transactions, EventLoop loop, Topology topology, FeedShards shards) {
+      TransactionService transactions,
+      EventLoop loop,
+      Topology topology,
+      FeedShards shards,
+      CatalogPublisher publisher) {
     this.transactions = transactions;
     this.loop = loop;
     this.topology = topology;
     this.shards = shards;
+    this.publisher = publisher;
   }
 
   @Override
@@ -68,6 +74,8 @@ final class FeedService implements TransactionService {
     return switch (request) {
       case Request.EnableFeed(ChangeToken token) ->
           setEnabled(true, token)
+              // A change that was made without the feed may have left its fence unfinished.
+              .thenCompose(catalog -> publisher.publishCatalog(catalog).thenApply(_ -> catalog))
               .thenCompose(shards::startFeed)
               .thenApply(cursor -> List.of(new Result.Feed(List.of(), cursor.format())));
       case Request.DisableFeed(ChangeToken token) ->

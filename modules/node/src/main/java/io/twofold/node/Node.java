@@ -180,7 +180,8 @@ public final class Node implements AutoCloseable {
             FeedWire::decodeContent,
             runtime.createWorker("feed-reader", 2));
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
-    transactionService = new FeedService(snapshotService, firstLoop, topology, feedShards);
+    transactionService =
+        new FeedService(snapshotService, firstLoop, topology, feedShards, catalogPublisher);
     BackupDriver backupDriver =
         new BackupDriver(
             firstLoop,

@@ -64,7 +64,7 @@ final class SchemaChurn {
           world.schedule(
               world.random().nextInt(MAX_COPY_DELAY_MS),
               () -> {
-                var _ = callGateway(call);
+                var _ = cluster.callGateway(call);
               });
           callUntilAnswered(call, this::onApplied);
         });
@@ -85,7 +85,7 @@ final class SchemaChurn {
 
   private <T> void callUntilAnswered(
       Function<ClusterService, CompletableFuture<T>> call, Consumer<T> onSuccess) {
-    CompletableFuture<T> answer = callGateway(call);
+    CompletableFuture<T> answer = cluster.callGateway(call);
     world.schedule(
         RETRY_INTERVAL_MS,
         () -> {
@@ -102,13 +102,5 @@ final class SchemaChurn {
             callUntilAnswered(call, onSuccess);
           }
         });
-  }
-
-  private <T> CompletableFuture<T> callGateway(
-      Function<ClusterService, CompletableFuture<T>> call) {
-    List<Host> gateways = cluster.listGateways();
-    return gateways.isEmpty()
-        ? new CompletableFuture<>()
-        : call.apply(new Choices(world.random()).pick(gateways).node().cluster());
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.simulator;
 
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A cluster of production nodes in a {@link SimulatedWorld}. */
@@ -212,5 +214,13 @@ public final class SimulatedCluster {
 
   private static ClusterStatus getStatus(Host observer) {
     return observer.node().cluster().getStatus().join();
+  }
+
+  /** Calls a random gateway. Without one, the result never completes. */
+  <T> CompletableFuture<T> callGateway(Function<ClusterService, CompletableFuture<T>> call) {
+    List<Host> gateways = listGateways();
+    return gateways.isEmpty()
+        ? new CompletableFuture<>()
+        : call.apply(new Choices(world.random()).pick(gateways).node().cluster());
   }
 }

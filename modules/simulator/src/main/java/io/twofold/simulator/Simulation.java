@@ -6,6 +6,7 @@ import io.twofold.checker.History;
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.Violation;
 import io.twofold.checker.workload.Workload;
+import io.twofold.model.ClusterService;
 import io.twofold.model.Inspection;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -47,6 +48,7 @@ public final class Simulation {
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
   private final Workload workload;
+  private final ChangingSchemaWriter schemaWriter;
 
   private Simulation(SimulatedWorld world, Timeline timeline) {
     this.world = world;
@@ -57,6 +59,7 @@ public final class Simulation {
     this.cluster = new SimulatedCluster(world, scenario.config(), scenario.loopCount());
     this.client = new SimulatedClient(cluster, timeline);
     this.workload = new Workload(client, client, world.random().nextLong(), scenario.workload());
+    this.schemaWriter = new ChangingSchemaWriter(cluster, client, timeline);
     world.setHaltHandler(new Supervisor(cluster, timeline)::onHalt);
   }
 
@@ -91,7 +94,10 @@ public final class Simulation {
     if (world.random().nextBoolean()) {
       timeline.count("feed.enabled");
       Reply reply = cluster.waitFor("the feed starts", client.submit(new Request.EnableFeed(null)));
-      workload.followFeed(requireNonNull(reply.findFeedPage(), reply::toString).cursor());
+      workload.followFeed(
+          requireNonNull(reply.findFeedPage(), reply::toString).cursor(),
+          () -> cluster.callGateway(ClusterService::getCatalog));
+      schemaWriter.start();
     }
 
     FaultInjector faults = new FaultInjector(cluster, scenario, timeline);
@@ -107,6 +113,7 @@ public final class Simulation {
       faults.heal();
     }
 
+    schemaWriter.stop();
     checkHistory(finishWorkload());
     cluster.waitUntilSettled();
     checkProgress();

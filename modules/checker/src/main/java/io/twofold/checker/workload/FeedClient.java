@@ -4,18 +4,23 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.checker.OutcomeReport;
 import io.twofold.checker.Violation;
+import io.twofold.model.Catalog;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +31,20 @@ final class FeedClient {
   private static final int MAX_POLL_DELAY_MS = 100;
   private static final int MAX_SNAPSHOT_DELAY_MS = 2_000;
   private static final int MAX_REPLICA_COUNT = 3;
+  private static final int CATALOG_POLL_INTERVAL_MS = 10;
 
   private final Session session;
   private final List<FeedReplica> replicas = new ArrayList<>();
+  private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
 
-  FeedClient(Session session, String startCursor) {
+  FeedClient(
+      Session session, String startCursor, Supplier<CompletableFuture<Catalog>> catalogFetcher) {
+    this.catalogFetcher = catalogFetcher;
     this.session = session;
-    addReplica(new FeedReplica(startCursor));
+    addReplica(new FeedReplica(startCursor, Workload.SCHEMA));
   }
 
-  /** Compares the replicas with the data, which must no longer change. */
+  /** Compares the replicas with a snapshot of the data. */
   void checkReplicas(Runnable onChecked) {
     copySnapshot(
         live -> checkReplicas(replicas.iterator(), live, onChecked),
@@ -75,12 +84,21 @@ final class FeedClient {
       return;
     }
     FeedReplica replica = remaining.next();
-    readToEnd(
-        replica,
-        () -> {
-          replica.listDifferences(live).forEach(this::report);
-          checkReplicas(remaining, live, onChecked);
-        });
+    compareAtEnd(replica, live, () -> checkReplicas(remaining, live, onChecked));
+  }
+
+  /** Starts again if a delayed request has taken effect since {@code live} was at the end. */
+  private void compareAtEnd(FeedReplica replica, FeedReplica live, Runnable onCompared) {
+    Consumer<Result.Feed> onLivePage =
+        page -> {
+          if (page.transactions().isEmpty()) {
+            replica.listDifferences(live).forEach(this::report);
+            onCompared.run();
+          } else {
+            compareAtEnd(replica, live, onCompared);
+          }
+        };
+    readToEnd(replica, () -> readPage(live, Limits.MAX_FEED_PAGE_TRANSACTIONS, onLivePage));
   }
 
   private void checkIds(Set<String> feedIds) {
@@ -113,7 +131,7 @@ final class FeedClient {
           for (FeedTransaction transaction : page.transactions()) {
             try {
               replica.applyTransaction(transaction);
-            } catch (IllegalStateException e) {
+            } catch (IllegalStateException | TwofoldException e) {
               report("transaction " + transaction.id() + ": " + e.getMessage());
             }
           }
@@ -122,27 +140,58 @@ final class FeedClient {
         });
   }
 
+  /** A snapshot has the catalog that is current both before and after it is opened. */
   private void copySnapshot(Consumer<FeedReplica> onCopied, Runnable onFailed) {
-    session.send(
-        new Request.OpenSnapshot(session.timeoutMs()),
-        reply -> {
-          String snapshot = reply.handle();
-          if (snapshot == null) {
-            onFailed.run();
-            return;
-          }
-          FeedReplica replica = new FeedReplica(requireNonNull(reply.findFeedPage()).cursor());
-          List<Operation> scans = new ArrayList<>();
-          FeedReplica.TABLES.forEach(table -> scans.add(scanTable(table.name(), null)));
-          FeedReplica.COLLECTIONS.forEach(name -> scans.add(scanCollection(name, null)));
-          copyPages(
-              snapshot,
-              scans,
-              replica,
-              () ->
-                  session.send(new Request.CloseSnapshot(snapshot), _ -> onCopied.accept(replica)),
-              onFailed);
-        });
+    fetchCatalog(
+        before ->
+            session.send(
+                new Request.OpenSnapshot(session.timeoutMs()),
+                reply ->
+                    fetchCatalog(
+                        after -> {
+                          if (reply.handle() == null || !after.equals(before)) {
+                            onFailed.run();
+                          } else {
+                            String cursor = requireNonNull(reply.findFeedPage()).cursor();
+                            copyData(
+                                reply.handle(), new FeedReplica(cursor, after), onCopied, onFailed);
+                          }
+                        },
+                        onFailed)),
+        onFailed);
+  }
+
+  private void fetchCatalog(Consumer<Catalog> onFetched, Runnable onFailed) {
+    pollCatalog(catalogFetcher.get(), session.timeoutMs(), onFetched, onFailed);
+  }
+
+  private void pollCatalog(
+      CompletableFuture<Catalog> catalog,
+      int timeoutMs,
+      Consumer<Catalog> onFetched,
+      Runnable onFailed) {
+    if (catalog.state() == Future.State.SUCCESS) {
+      onFetched.accept(catalog.resultNow());
+    } else if (catalog.isDone() || timeoutMs <= 0) {
+      onFailed.run();
+    } else {
+      session.schedule(
+          CATALOG_POLL_INTERVAL_MS,
+          () -> pollCatalog(catalog, timeoutMs - CATALOG_POLL_INTERVAL_MS, onFetched, onFailed));
+    }
+  }
+
+  private void copyData(
+      String snapshot, FeedReplica replica, Consumer<FeedReplica> onCopied, Runnable onFailed) {
+    List<Operation> scans = new ArrayList<>();
+    replica.listTables().forEach(name -> scans.add(scanTable(name, null)));
+    replica.listCollections().forEach(name -> scans.add(scanCollection(name, null)));
+    copyPages(
+        snapshot,
+        scans,
+        replica,
+        () -> session.send(new Request.CloseSnapshot(snapshot), _ -> onCopied.accept(replica)),
+        onFailed);
   }
 
   private void copyPages(

@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.HashSet;
 import java.util.List;
@@ -19,22 +22,59 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** A copy of the workload's data, which a snapshot fills and the feed's writes change. */
+/** A copy of the workload's schemas and data, which a snapshot fills and the feed changes. */
 final class FeedReplica {
-  static final List<TableSchema> TABLES = List.of(RowRegister.SCHEMA, Counters.SCHEMA);
-  static final List<String> COLLECTIONS = List.of(DocumentRegister.COLLECTION, Lists.COLLECTION);
+  private static final Set<String> NAMES =
+      Set.copyOf(
+          List.of(
+              RowRegister.TABLE,
+              Counters.TABLE,
+              DocumentRegister.COLLECTION,
+              Lists.COLLECTION,
+              Workload.CHANGING_NAME));
 
-  private final Map<String, Map<String, Value>> rows = new TreeMap<>();
+  /** By table, and then by the values of the key. A row includes its key. */
+  private final Map<String, Map<String, Map<String, Value>>> rows = new TreeMap<>();
+
   private final Map<String, JsonNode> documents = new TreeMap<>();
+  private Catalog catalog = Catalog.EMPTY;
+  private String position = "";
   final Set<String> ids = new HashSet<>();
   String cursor;
 
-  FeedReplica(String cursor) {
+  FeedReplica(String cursor, List<SchemaChange> creations) {
     this.cursor = cursor;
+    creations.forEach(this::applyChange);
   }
 
-  /** Throws {@link IllegalStateException} if the transaction could not have committed here. */
+  FeedReplica(String cursor, Catalog source) {
+    this(
+        cursor,
+        Stream.<SchemaChange>concat(
+                source.tables().values().stream()
+                    .map(table -> new SchemaChange.CreateTable(table.schema())),
+                source.collections().keySet().stream().map(SchemaChange.CreateCollection::new))
+            .toList());
+  }
+
+  List<String> listTables() {
+    return catalog.tables().keySet().stream().filter(NAMES::contains).toList();
+  }
+
+  List<String> listCollections() {
+    return catalog.collections().keySet().stream().filter(NAMES::contains).toList();
+  }
+
+  /**
+   * Throws {@link IllegalStateException} or {@link TwofoldException} if the transaction could not
+   * have committed here.
+   */
   void applyTransaction(FeedTransaction transaction) {
+    require(transaction.position().compareTo(position) > 0, "is out of order", transaction);
+    position = transaction.position();
+    if (transaction.schemaChange() != null) {
+      applyChange(transaction.schemaChange());
+    }
     boolean isOfWorkload = false;
     for (Operation write : transaction.operations()) {
       isOfWorkload |= applyWrite(write);
@@ -45,68 +85,121 @@ final class FeedReplica {
   /** Returns false for a write to another table or collection. */
   boolean applyWrite(Operation write) {
     if (write instanceof Operation.DocumentOperation document
-        && COLLECTIONS.contains(document.collection())) {
+        && NAMES.contains(document.collection())) {
+      catalog.getCollection(document.collection());
       applyDocumentWrite(document);
       return true;
     }
-    for (TableSchema schema : TABLES) {
-      if (write instanceof Operation.RowOperation row && row.table().equals(schema.name())) {
-        applyRowWrite(schema, row);
-        return true;
-      }
+    if (write instanceof Operation.RowOperation row && NAMES.contains(row.table())) {
+      applyRowWrite(catalog.getTable(row.table()).schema(), row);
+      return true;
     }
     return false;
   }
 
-  /** Describes the keys whose values are not those of {@code expected}. */
+  /** Describes the schemas and values that are not those of {@code expected}. */
   List<String> listDifferences(FeedReplica expected) {
-    return Stream.concat(
-            compareMaps(rows, expected.rows), compareMaps(documents, expected.documents))
+    Map<String, Object> actualValues = mapValues();
+    Map<String, Object> expectedValues = expected.mapValues();
+    return Stream.concat(actualValues.keySet().stream(), expectedValues.keySet().stream())
+        .distinct()
+        .filter(key -> !Objects.equals(actualValues.get(key), expectedValues.get(key)))
+        .map(
+            key ->
+                key
+                    + " replays to "
+                    + actualValues.get(key)
+                    + ", expected "
+                    + expectedValues.get(key))
         .toList();
   }
 
-  private static Stream<String> compareMaps(Map<String, ?> actual, Map<String, ?> expected) {
-    return Stream.concat(actual.keySet().stream(), expected.keySet().stream())
-        .distinct()
-        .filter(key -> !Objects.equals(actual.get(key), expected.get(key)))
-        .map(key -> key + " replays to " + actual.get(key) + ", expected " + expected.get(key));
+  private Map<String, Object> mapValues() {
+    Map<String, Object> values = new TreeMap<>(documents);
+    listCollections().forEach(name -> values.put("collection " + name, "present"));
+    for (String table : listTables()) {
+      values.put("table " + table, catalog.getTable(table).schema());
+      getRows(table).forEach((key, row) -> values.put(table + key, row));
+    }
+    return values;
   }
 
-  /** Ignores the columns that were added to {@code schema}, which no transaction writes. */
+  private void applyChange(SchemaChange change) {
+    Catalog changed = catalog.apply(change);
+    require(!changed.equals(catalog), "changes nothing", change);
+    catalog = changed;
+    switch (change) {
+      case SchemaChange.AddColumn add ->
+          getRows(add.table())
+              .values()
+              .forEach(row -> row.put(add.column().name(), getDefault(add.column())));
+      case SchemaChange.RenameColumn rename ->
+          getRows(rename.table())
+              .values()
+              .forEach(
+                  row -> row.put(rename.newName(), requireNonNull(row.remove(rename.column()))));
+      case SchemaChange.DropColumn drop ->
+          getRows(drop.table()).values().forEach(row -> row.remove(drop.column()));
+      // The feed does not say when the check of the rows ends, and has any undo as another change.
+      case SchemaChange.SetBounds bounds ->
+          catalog = catalog.withCheckedBounds(bounds.table(), bounds.column());
+      case SchemaChange.DropTable drop -> rows.remove(drop.name());
+      case SchemaChange.DropCollection drop ->
+          documents.keySet().removeIf(key -> key.startsWith(drop.name() + "/"));
+      default -> {}
+    }
+  }
+
+  private Map<String, Map<String, Value>> getRows(String table) {
+    return rows.computeIfAbsent(table, _ -> new TreeMap<>());
+  }
+
   private void applyRowWrite(TableSchema schema, Operation.RowOperation write) {
-    Map<String, Value> keyColumns = new TreeMap<>(write.key());
-    keyColumns.keySet().removeIf(name -> !schema.isKeyColumn(name));
-    String key = schema.name() + keyColumns;
+    Map<String, Map<String, Value>> table = getRows(schema.name());
+    String key =
+        Stream.concat(schema.partitionKey().stream(), schema.clusteringKey().stream())
+            .map(name -> getPresent(write.key(), name))
+            .toList()
+            .toString();
     switch (write) {
       case Operation.RowInsert insert ->
-          require(rows.put(key, createRow(schema, insert.values())) == null, "finds a row", write);
-      case Operation.RowPut put -> rows.put(key, createRow(schema, put.values()));
-      case Operation.RowUpdate update -> getPresent(rows, key).putAll(update.values());
+          require(
+              table.put(key, createRow(schema, write.key(), insert.values())) == null,
+              "finds a row",
+              write);
+      case Operation.RowPut put -> table.put(key, createRow(schema, write.key(), put.values()));
+      case Operation.RowUpdate update ->
+          setColumns(schema, getPresent(table, key), update.values());
       case Operation.RowAdd add ->
           add.deltas()
               .forEach(
                   (name, delta) -> {
-                    Map<String, Value> row = getPresent(rows, key);
+                    Map<String, Value> row = getPresent(table, key);
                     Value sum = Value.of(getPresent(row, name).asLong() + delta.asLong());
                     require(schema.getColumn(name).isWithinBounds(sum), "violates a bound", write);
                     row.put(name, sum);
                   });
-      case Operation.RowDelete _ -> rows.remove(key);
+      case Operation.RowDelete _ -> table.remove(key);
       default -> require(false, "is not a write", write);
     }
   }
 
-  private static Map<String, Value> createRow(TableSchema schema, Map<String, Value> values) {
+  private static Map<String, Value> createRow(
+      TableSchema schema, Map<String, Value> key, Map<String, Value> values) {
     Map<String, Value> row = new TreeMap<>();
-    for (Column column : schema.columns()) {
-      if (!schema.isKeyColumn(column.name())) {
-        row.put(
-            column.name(),
-            values.getOrDefault(
-                column.name(), Objects.requireNonNullElse(column.defaultValue(), Value.NULL)));
-      }
-    }
+    schema.columns().forEach(column -> row.put(column.name(), getDefault(column)));
+    setColumns(schema, row, key);
+    setColumns(schema, row, values);
     return row;
+  }
+
+  private static void setColumns(
+      TableSchema schema, Map<String, Value> row, Map<String, Value> values) {
+    values.forEach((name, value) -> row.put(schema.getColumn(name).name(), value));
+  }
+
+  private static Value getDefault(Column column) {
+    return Objects.requireNonNullElse(column.defaultValue(), Value.NULL);
   }
 
   private void applyDocumentWrite(Operation.DocumentOperation write) {

@@ -1,6 +1,7 @@
 package io.twofold.checker.workload;
 
 import io.twofold.checker.History;
+import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +37,9 @@ public final class Workload {
           new SchemaChange.CreateTable(Counters.SCHEMA),
           new SchemaChange.CreateCollection(DocumentRegister.COLLECTION),
           new SchemaChange.CreateCollection(Lists.COLLECTION));
+
+  /** A table and a collection that others may change freely, and that the feed's check covers. */
+  public static final String CHANGING_NAME = "checker_changing";
 
   private static final int SNAPSHOT_CLIENT_COUNT = 2;
   private static final int FINAL_READ_BATCH_SIZE = 50;
@@ -68,8 +73,8 @@ public final class Workload {
   }
 
   /** Checks the feed too, from a cursor that precedes {@link #start}. */
-  public void followFeed(String cursor) {
-    scheduler.schedule(0, () -> feedClient = new FeedClient(session, cursor));
+  public void followFeed(String cursor, Supplier<CompletableFuture<Catalog>> catalogFetcher) {
+    scheduler.schedule(0, () -> feedClient = new FeedClient(session, cursor, catalogFetcher));
   }
 
   /** Starts the clients. May be called from any thread. */

@@ -76,7 +76,7 @@ public record Verification(
             progress);
     checkIns.loadFleet();
     if (seed % 2 != 0) {
-      workload.followFeed(client.getFeed().enable());
+      workload.followFeed(client.getFeed().enable(), client::getCatalog);
     }
     workload.start();
     FleetTransactions transactions = checkIns.getTransactions();

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -10,14 +11,19 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,6 +36,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 final class FeedTest extends ScriptedCluster {
   private static final ShardId AHEAD = new ShardId(Role.COORDINATOR, 1);
   private static final ShardId BEHIND = new ShardId(Role.COORDINATOR, 2);
+  private static final SchemaChange RENAME =
+      new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total");
 
   private String start;
 
@@ -220,6 +228,103 @@ final class FeedTest extends ScriptedCluster {
     String id = commitOn(BEHIND, second.increment());
     assertThat(call(new Request.ReadFeed(start, 0)).status()).isEqualTo(Status.EXPIRED);
     assertThat(readIds(restart)).containsExactly(id);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void dropAndCreationSeparateTheOldWritesFromTheNew(StoreKind kind) {
+    startFeed(kind);
+    commitOn(AHEAD, first.increment());
+    cluster.changeSchema(kind.getDrop());
+    cluster.changeSchema(kind.getCreation());
+    commitOn(BEHIND, first.insert());
+
+    assertThat(readContents())
+        .containsExactly(first.increment(), kind.getDrop(), kind.getCreation(), first.insert());
+  }
+
+  @Test
+  void openWriterIsNotFedUnderTheOldNameOfAColumn() {
+    startFeed(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    cluster.changeSchema(RENAME);
+
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readContents()).containsExactly(RENAME);
+  }
+
+  @Test
+  void openWriterDoesNotCarryAnOldNameIntoTheNextFeed() {
+    startFeed(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    call(new Request.DisableFeed(waitFor(getGateway().node().cluster().issueChangeToken())));
+    cluster.changeSchema(RENAME);
+    start = readPage(new Request.EnableFeed(null)).cursor();
+
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
+    assertThat(readContents()).isEmpty();
+  }
+
+  @Test
+  void changeWhoseNodeCrashesStillPrecedesTheWritesThatUseIt() {
+    startFeed(StoreKind.ROWS);
+    Host changer = getLeader(AHEAD);
+    var service = changer.node().cluster();
+    var _ = service.changeSchema(RENAME, waitFor(service.issueChangeToken()));
+    Catalog pending = Catalog.EMPTY;
+    while (pending.pendingChanges().isEmpty()) {
+      pending = waitFor(getLeader(COORDINATOR).node().cluster().getCatalog());
+    }
+    changer.machine().crash(CrashMode.PROCESS_KILL);
+    Operation write =
+        new Operation.RowAdd(
+            StoreKind.TABLE, Map.of("key", Value.of(first.key())), Map.of("total", Value.of(1)));
+    String id = createIdOn(BEHIND);
+
+    cluster.waitUntil("the write commits", 10_000, () -> waitFor(submit(id, write)).isCommitted());
+
+    assertThat(readContents()).containsExactly(RENAME, write);
+  }
+
+  @Test
+  void cursorThatIsAheadOfARolledBackClusterExpires() {
+    startFeed(StoreKind.ROWS);
+    String kept = commitOn(AHEAD, first.increment());
+    List<Host.Image> images = cluster.hosts().stream().map(Host::takeImage).toList();
+    commitOn(AHEAD, first.increment());
+    List<String> lostCursors =
+        List.of(
+            readPage(new Request.ReadFeed(start, 0)).cursor(),
+            readPage(new Request.ReadFeed(start, 0, 1, 2)).cursor(),
+            readPage(new Request.OpenSnapshot(0)).cursor());
+
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    cluster.hosts().forEach(host -> host.restoreImage(images.get(host.id())));
+    cluster.hosts().forEach(host -> host.machine().start());
+    cluster.waitUntilSettled();
+
+    assertExpired(lostCursors);
+    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(120_000));
+    world.runFor(2_000);
+    String later = commitOn(AHEAD, second.increment());
+    assertThat(readIds(start)).containsExactly(kept, later);
+    assertExpired(lostCursors);
+  }
+
+  private void assertExpired(List<String> cursors) {
+    assertThat(cursors)
+        .map(cursor -> call(new Request.ReadFeed(cursor, 0)).status())
+        .containsOnly(Status.EXPIRED);
+  }
+
+  /** Returns the feed's schema changes and writes. */
+  private List<Object> readContents() {
+    return readAll(start, 0, 0).stream()
+        .flatMap(
+            entry ->
+                Stream.<Object>concat(
+                    Stream.ofNullable(entry.schemaChange()), entry.operations().stream()))
+        .toList();
   }
 
   private void startFeed(StoreKind kind, String... overrides) {

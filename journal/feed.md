@@ -30,9 +30,32 @@ A read takes two rounds, but an idle cluster logs nothing, and an empty page pro
 
 Bound commands are smaller than requests, but decoding them needs every past catalog. So the gateway encodes the writes with their names and
 converted values, and an entry stands alone. The catalog says whether to do so, which lets the existing rebinding of stale requests fence the start of the feed.
-The price is that the feed has no record of a schema change.
+The price is that an entry must lie on the right side of each schema change.
 
 Disabled, the feed adds one zero byte to each vote, commit message and forwarded request, and nothing to any log.
+
+## Schema changes
+
+Release 0.2.0 left them out. A replay kept the rows of a dropped table, and a writer that was open during a rename was fed under the old name.
+The hard part is the time between the metadata's commit and the last shard's fence, when one shard commits old names and another new ones.
+
+| Option | Verdict |
+|---|---|
+| Each shard admits only the version that it has logged | One shard without a leader stops all writes. |
+| Readers translate old entries through a history of changes | No write waits. But the history and the cursor need versions and their own retention, and partitions disagree on a change's position. |
+| **The change is pending in the catalog, and gateways hold back writes to its table** | Chosen. One record, no translation, and the commit path is unchanged. |
+
+Only the last was built. It costs a second metadata update, and a pause of that table's writes. A failure in those few rounds prolongs the pause,
+so a change first checks that all shards answer.
+
+With the feed enabled, a rename ends the table's open transactions, as a dropped column does. That alone missed the sequence write, disable, rename, enable, commit.
+So disabling ends them too, and enabling raises the fence.
+
+## Rolled-back clusters
+
+Refusing a cursor above the highest watermark is not enough: stamps follow the clock, so the first commit after the rollback passes the cursor.
+Raft terms repeat too. So each leadership draws a random id, and the cursor has the sum of the ids under which the shards reached its stamp.
+That is a function of the history alone, so cursors stay equal across failovers. Stamps of 0.2.0 have the id 0, which keeps its cursors valid.
 
 ## Measured
 

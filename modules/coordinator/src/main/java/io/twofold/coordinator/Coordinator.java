@@ -80,7 +80,7 @@ public final class Coordinator {
       Retention.Policy feedPolicy) {
     this.store = store;
     loop = store.loop();
-    table = new TransactionTable(store.shard().index(), store.term());
+    table = new TransactionTable(loop, store.shard().index(), store.term());
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     catalogFence = new CatalogFence(store, context.catalog());

@@ -10,6 +10,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -24,8 +25,10 @@ final class InteractiveTransaction extends Transaction {
   private static final TransactionError ABANDONED =
       new TransactionError(ErrorCode.ROLLED_BACK, "the client abandoned the attempt");
 
-  private static final int MAX_RETAINED_STEPS = 1_000;
-  private static final int MAX_STEP_DIGESTS = 64;
+  private static final InternalLimit MAX_RETAINED_STEPS =
+      new InternalLimit("retained_step_count", 1_000, 1);
+  private static final InternalLimit MAX_STEP_DIGESTS =
+      new InternalLimit("step_digest_count", 64, 1);
 
   /** How long a reply with large results can be repeated, however long the lease is. */
   private static final int LARGE_RESULT_RETENTION_MS = 10_000;
@@ -139,7 +142,7 @@ final class InteractiveTransaction extends Transaction {
   @Override
   List<Integer> listStepDigests() {
     return completedSteps.reversed().stream()
-        .limit(MAX_STEP_DIGESTS)
+        .limit(coordinator.loop.getLimit(MAX_STEP_DIGESTS))
         .map(step -> Outcome.computeStepDigest(step.number, step.workFingerprint))
         .toList();
   }
@@ -250,7 +253,7 @@ final class InteractiveTransaction extends Transaction {
 
   /** Keeps a reply for repetition. The newest one is always kept. */
   private void retainStep(CompletedStep step) {
-    while (completedSteps.size() >= MAX_RETAINED_STEPS
+    while (completedSteps.size() >= coordinator.loop.getLimit(MAX_RETAINED_STEPS)
         || retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES) {
       retainedResultBytes -= ShardResult.countBytes(completedSteps.removeFirst().results);
     }

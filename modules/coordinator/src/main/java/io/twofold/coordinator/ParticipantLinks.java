@@ -7,6 +7,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.util.Arrays;
 import java.util.List;
@@ -17,7 +18,8 @@ final class ParticipantLinks {
   /**
    * Bounds the resends that only a timeout justifies, which an overload would otherwise multiply.
    */
-  private static final int TIMEOUT_RESENDS_PER_TICK = 24;
+  private static final InternalLimit TIMEOUT_RESENDS_PER_TICK =
+      new InternalLimit("resends_per_tick", 24, 2);
 
   private final EventLoop loop;
   private final ShardRouter router;
@@ -79,7 +81,7 @@ final class ParticipantLinks {
   }
 
   void refillResendBudget() {
-    resendBudget = TIMEOUT_RESENDS_PER_TICK;
+    resendBudget = loop.getLimit(TIMEOUT_RESENDS_PER_TICK);
   }
 
   void onTick() {

@@ -10,6 +10,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.TransientLog;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Preloading;
 import java.util.ArrayList;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** A running transaction: it holds its id, runs attempts and makes the decision. */
 abstract sealed class Transaction implements Attempt.Listener
     permits OneShotTransaction, InteractiveTransaction {
-  private static final int MAX_WAITING_CALLS = 64;
+  private static final InternalLimit MAX_WAITING_CALLS =
+      new InternalLimit("waiting_call_count", 64, 1);
 
   final Coordinator coordinator;
   final @Nullable TransactionKey key;
@@ -139,11 +141,13 @@ abstract sealed class Transaction implements Attempt.Listener
 
   /** Holds a call back until the running step has ended, and then handles it anew. */
   final void defer(Call call) {
-    if (waitingCalls.size() >= MAX_WAITING_CALLS) {
+    if (waitingCalls.size() >= coordinator.loop.getLimit(MAX_WAITING_CALLS)) {
       call.replyWithError(
           Status.UNKNOWN,
           ErrorCode.OVERLOADED,
-          "more than " + MAX_WAITING_CALLS + " requests wait for this transaction");
+          "more than "
+              + coordinator.loop.getLimit(MAX_WAITING_CALLS)
+              + " requests wait for this transaction");
       return;
     }
     if (waitingCalls.isEmpty()) {

@@ -2,6 +2,8 @@ package io.twofold.coordinator;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.AttemptId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -17,14 +19,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The undecided transactions of a coordinator shard, and what it keeps of refused ones. */
 final class TransactionTable {
-  private static final int MAX_SAVED_REFUSALS = 10_000;
-  private static final int MAX_VISITS_PER_TICK = 1_000;
+  private static final InternalLimit MAX_SAVED_REFUSALS =
+      new InternalLimit("saved_refusal_count", 10_000, 1);
+  private static final InternalLimit MAX_VISITS_PER_TICK =
+      new InternalLimit("visits_per_tick", 1_000, 2);
 
   private final Map<String, Transaction> byId = new HashMap<>();
   private final Long2ObjectLinkedOpenHashMap<Transaction> bySequence =
       new Long2ObjectLinkedOpenHashMap<>();
   private final SequencedMap<String, Long> startTimesOfRefusedIds = new LinkedHashMap<>();
   private final SequencedMap<AttemptId, TransactionError> refusals = new LinkedHashMap<>();
+  private final EventLoop loop;
   private final int shardIndex;
   private final long term;
   private long lastSequence;
@@ -32,7 +37,8 @@ final class TransactionTable {
   /** The rest of the present round of {@link #listForTick}, some of which may have ended. */
   private final ArrayDeque<Transaction> unvisited = new ArrayDeque<>();
 
-  TransactionTable(int shardIndex, long term) {
+  TransactionTable(EventLoop loop, int shardIndex, long term) {
+    this.loop = loop;
     this.shardIndex = shardIndex;
     this.term = term;
   }
@@ -60,7 +66,7 @@ final class TransactionTable {
       }
     }
     List<Transaction> transactions = new ArrayList<>();
-    while (transactions.size() < MAX_VISITS_PER_TICK && !unvisited.isEmpty()) {
+    while (transactions.size() < loop.getLimit(MAX_VISITS_PER_TICK) && !unvisited.isEmpty()) {
       transactions.add(unvisited.remove());
     }
     return transactions;
@@ -117,9 +123,9 @@ final class TransactionTable {
             "attempt " + attempt + " no longer runs; begin again with the same id");
   }
 
-  private static <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {
+  private <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {
     map.put(key, value);
-    if (map.size() > MAX_SAVED_REFUSALS) {
+    if (map.size() > loop.getLimit(MAX_SAVED_REFUSALS)) {
       map.pollFirstEntry();
     }
   }

@@ -4,6 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -20,8 +21,10 @@ import java.util.TreeMap;
  * write. Only a commit is shared: after anything else the members run again (journal/documents.md).
  */
 final class WriteGroups {
-  private static final int MAX_MEMBER_BYTES = 4 << 10;
-  private static final int MAX_MEMBER_COUNT = 256;
+  private static final InternalLimit MAX_MEMBER_BYTES =
+      new InternalLimit("group_member_bytes", 4 << 10, 64);
+  private static final InternalLimit MAX_MEMBER_COUNT =
+      new InternalLimit("group_member_count", 256, 1);
 
   /** The earlier transaction may be waiting for a shard or key that the later ones do not need. */
   private static final int MAX_WAIT_MS = 100;
@@ -45,7 +48,8 @@ final class WriteGroups {
   /** Runs a new transaction now, or later in a group. */
   void start(OneShotTransaction transaction) {
     int key = transaction.getWork().groupKey();
-    if (key == Work.NO_GROUP || transaction.getWork().parts().length > MAX_MEMBER_BYTES) {
+    if (key == Work.NO_GROUP
+        || transaction.getWork().parts().length > loop.getLimit(MAX_MEMBER_BYTES)) {
       transaction.run();
     } else if (leaderCountsByKey.putIfAbsent(key, 1) == 0) {
       transaction.isGroupLeader = true;
@@ -105,7 +109,8 @@ final class WriteGroups {
       waitingGroupsByKey.put(key, group);
     }
     group.members.add(transaction);
-    if (group.members.size() == MAX_MEMBER_COUNT || latestStartMs < group.latestStartMs) {
+    if (group.members.size() == loop.getLimit(MAX_MEMBER_COUNT)
+        || latestStartMs < group.latestStartMs) {
       startWaiters(key);
     }
   }

@@ -34,6 +34,7 @@ import io.twofold.rowstore.RowStore;
 import io.twofold.rowstore.external.ExternalRows;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.system.RuntimeSettings;
@@ -56,6 +57,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +123,7 @@ public final class Node implements AutoCloseable {
     ShardCounts shardCounts = config.shardCounts();
     topology = new Topology(runtime, config, SHARED_SETTINGS, getParticipantHosts(config));
     shardCreations = new ShardCreations(topology);
+    ToIntFunction<InternalLimit> limits = runtime.loops().getFirst()::getLimit;
     context =
         new ClusterContext(
             shardCounts,
@@ -147,8 +150,10 @@ public final class Node implements AutoCloseable {
       storesByRole.put(Role.DOCUMENT, externalDocuments);
     }
     externalStores = new ExternalStores(storesByRole);
-    RowBinder rowBinder = new RowBinder(shardCounts);
-    DocumentBinder documentBinder = new DocumentBinder(shardCounts, externalDocuments == null);
+    RowBinder rowBinder = new RowBinder(shardCounts, limits.applyAsInt(RowBinder.MAX_PAGE_BYTES));
+    int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
+    DocumentBinder documentBinder =
+        new DocumentBinder(shardCounts, externalDocuments == null, documentPageBytes);
     Supplier<CompletableFuture<Catalog>> catalogFetcher =
         () -> topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
     gateway =
@@ -170,7 +175,9 @@ public final class Node implements AutoCloseable {
             viewClient,
             cutScheduler,
             new OperationCodec(
-                rowBinder, new DocumentBinder(shardCounts), FeedWire::encodeOperations),
+                rowBinder,
+                new DocumentBinder(shardCounts, true, documentPageBytes),
+                FeedWire::encodeOperations),
             snapshotWorker);
     FeedShards feedShards =
         new FeedShards(

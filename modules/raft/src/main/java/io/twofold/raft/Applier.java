@@ -1,16 +1,20 @@
 package io.twofold.raft;
 
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayDeque;
 
 /** Feeds committed entries to the state machine, in order and in bounded slices. */
 final class Applier {
   /** Takes about a millisecond to apply. */
-  private static final int SLICE_BYTES = 128 << 10;
+  private static final InternalLimit SLICE_BYTES =
+      new InternalLimit("apply_slice_bytes", 128 << 10, 256);
 
-  private static final int READ_BYTES = 1 << 20;
-  private static final int MAX_BACKLOG_ENTRIES = 256;
+  private static final InternalLimit READ_BYTES =
+      new InternalLimit("apply_read_bytes", 1 << 20, 256);
+  private static final InternalLimit MAX_BACKLOG_ENTRIES =
+      new InternalLimit("apply_backlog_entry_count", 256, 8);
   private static final long BACKPRESSURE_POLL_MS = 2;
 
   private final ReplicaState state;
@@ -39,7 +43,7 @@ final class Applier {
 
   /** Returns whether a backlog of committed entries would delay this replica's service. */
   boolean isBehind() {
-    return state.getCommitIndex() - appliedIndex > MAX_BACKLOG_ENTRIES;
+    return state.getCommitIndex() - appliedIndex > state.loop.getLimit(MAX_BACKLOG_ENTRIES);
   }
 
   void pause() {
@@ -66,7 +70,7 @@ final class Applier {
   private void applySlice() {
     int byteCount = 0;
     while (appliedIndex < state.getCommitIndex() && !state.isClosed()) {
-      if (byteCount >= SLICE_BYTES) {
+      if (byteCount >= state.loop.getLimit(SLICE_BYTES)) {
         waiting = true;
         state.loop.execute(this::resume);
         return;
@@ -95,7 +99,7 @@ final class Applier {
     long commitIndex = state.getCommitIndex();
     state.log.read(
         appliedIndex + 1,
-        READ_BYTES,
+        state.loop.getLimit(READ_BYTES),
         entries -> {
           for (LogEntry entry : entries) {
             // A later entry may still be overwritten, and a snapshot may have covered an earlier.

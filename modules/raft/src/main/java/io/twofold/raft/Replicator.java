@@ -5,6 +5,7 @@ import io.twofold.raft.RaftMessage.AppendReply;
 import io.twofold.raft.RaftMessage.Rejection;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.log.LogEntry;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -13,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The leader's replication to one peer, from the peer's start until it restarts. */
 final class Replicator {
-  private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  private static final int MAX_IN_FLIGHT_BYTES = 8 << 20;
+  private static final InternalLimit MAX_MESSAGE_BYTES =
+      new InternalLimit("raft_message_bytes", 1 << 20, 256);
+  private static final InternalLimit MAX_IN_FLIGHT_BYTES =
+      new InternalLimit("raft_in_flight_bytes", 8 << 20, 16 << 10);
 
   private enum Mode {
     /** Empty appends search for the last common entry. */
@@ -237,16 +240,19 @@ final class Replicator {
     while (mode == Mode.PIPELINING
         && !readingLog
         && nextIndex <= state.log.getLastIndex()
-        && inFlightBytes < MAX_IN_FLIGHT_BYTES) {
+        && inFlightBytes < state.loop.getLimit(MAX_IN_FLIGHT_BYTES)) {
       if (nextIndex <= state.log.getBaseIndex()) {
         search(nextIndex);
         return;
       }
-      long maxBytes = isLagging() ? throttle.requestBytes(inFlightBytes) : MAX_MESSAGE_BYTES;
+      long maxBytes =
+          isLagging()
+              ? throttle.requestBytes(inFlightBytes)
+              : state.loop.getLimit(MAX_MESSAGE_BYTES);
       if (maxBytes <= 0) {
         return;
       }
-      int messageBytes = (int) Math.min(maxBytes, MAX_MESSAGE_BYTES);
+      int messageBytes = (int) Math.min(maxBytes, state.loop.getLimit(MAX_MESSAGE_BYTES));
       List<LogEntry> entries = collectCachedEntries(messageBytes);
       if (entries.isEmpty()) {
         readLog(messageBytes);

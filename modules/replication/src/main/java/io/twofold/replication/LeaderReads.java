@@ -1,6 +1,7 @@
 package io.twofold.replication;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.state.DiskRead;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class LeaderReads {
   /** Larger batches would leave reader threads idle while one of them waits for the disk. */
-  private static final int MAX_BATCH_KEY_COUNT = 32;
+  private static final InternalLimit MAX_BATCH_KEY_COUNT =
+      new InternalLimit("disk_read_key_count", 32, 1);
 
   private final EventLoop loop;
   private final LocalStore localStore;
@@ -79,8 +81,9 @@ final class LeaderReads {
   private void readMisses() {
     List<Miss> all = misses;
     misses = new ArrayList<>();
-    for (int start = 0; start < all.size(); start += MAX_BATCH_KEY_COUNT) {
-      List<Miss> batch = all.subList(start, Math.min(all.size(), start + MAX_BATCH_KEY_COUNT));
+    int batchKeyCount = loop.getLimit(MAX_BATCH_KEY_COUNT);
+    for (int start = 0; start < all.size(); start += batchKeyCount) {
+      List<Miss> batch = all.subList(start, Math.min(all.size(), start + batchKeyCount));
       List<byte[]> keys = new ArrayList<>(batch.size());
       batch.forEach(miss -> keys.add(miss.key().array()));
       localStore.readFromDisk(keys, result -> completeMisses(batch, result));

@@ -5,6 +5,7 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -27,12 +28,14 @@ import org.jspecify.annotations.Nullable;
  * becomes one Raft entry at the iteration's end. Batches are numbered from 1 and apply in order.
  */
 final class LeaderStore implements ReplicatedStore {
-  private static final long MAX_UNAPPLIED_BYTES = 16 << 20;
+  private static final InternalLimit MAX_UNAPPLIED_BYTES =
+      new InternalLimit("unapplied_bytes", 16 << 20, 1 << 10);
 
   /** So few batches are no backlog, although one large document can exceed the byte limit. */
   private static final int MAX_UNCOUNTED_BATCHES = 2;
 
-  private static final int MAX_PENDING_READ_COUNT = 8192;
+  private static final InternalLimit MAX_PENDING_READ_COUNT =
+      new InternalLimit("pending_read_count", 8192, 2);
 
   private final ShardId shard;
   private final long term;
@@ -262,9 +265,9 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public boolean isCongested() {
     boolean hasBacklog = lastBatchNumber - appliedBatchNumber > MAX_UNCOUNTED_BATCHES;
-    return (hasBacklog && unappliedBytes > MAX_UNAPPLIED_BYTES)
+    return (hasBacklog && unappliedBytes > loop.getLimit(MAX_UNAPPLIED_BYTES))
         || batch.getByteCount() > Limits.MAX_REQUEST_BYTES
-        || reads.getPendingCount() > MAX_PENDING_READ_COUNT
+        || reads.getPendingCount() > loop.getLimit(MAX_PENDING_READ_COUNT)
         || localStore.isCongested()
         || isLogCongested.getAsBoolean();
   }

@@ -2,6 +2,7 @@ package io.twofold.replication;
 
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
 import java.util.Collections;
@@ -76,6 +77,11 @@ final class TermEventLoop implements EventLoop {
     Cancellable registration = loop.register(address, handler);
     registrations.put(address, registration);
     return registration;
+  }
+
+  @Override
+  public int getLimit(InternalLimit limit) {
+    return loop.getLimit(limit);
   }
 
   private Runnable limitToTerm(Runnable task) {

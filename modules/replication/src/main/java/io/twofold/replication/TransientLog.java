@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.SequenceRing;
@@ -27,8 +28,10 @@ public final class TransientLog {
   /** A value that is no record's handle. */
   public static final long NO_RECORD = 0;
 
-  private static final int MAX_SEGMENT_COUNT = 256;
-  private static final int MAX_SHARED_RECORD_BYTES = 1 << 10;
+  private static final InternalLimit MAX_SEGMENT_COUNT =
+      new InternalLimit("transient_segment_count", 256, 1);
+  private static final InternalLimit MAX_SHARED_RECORD_BYTES =
+      new InternalLimit("shared_record_bytes", 1 << 10, 32);
   private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
 
   /** A handle is a segment's number followed by this many bits of index, or else negative. */
@@ -94,7 +97,7 @@ public final class TransientLog {
     value.encode(buffer);
     byte[] bytes = buffer.array();
     int valueEnd = buffer.size();
-    if (valueEnd > MAX_SHARED_RECORD_BYTES) {
+    if (valueEnd > store.loop().getLimit(MAX_SHARED_RECORD_BYTES)) {
       buffer = valueEnd > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter() : buffer;
       storeAlone(
           new Entry(Arrays.copyOf(bytes, keyEnd), Arrays.copyOfRange(bytes, keyEnd, valueEnd)),
@@ -158,7 +161,7 @@ public final class TransientLog {
   /** Deletes the segments that are no longer needed, and writes the open one if it is needed. */
   private void writeSegment() {
     long openNumber = segments.getNextNumber() - 1;
-    if (openNumber - segments.getFirstNumber() >= MAX_SEGMENT_COUNT) {
+    if (openNumber - segments.getFirstNumber() >= store.loop().getLimit(MAX_SEGMENT_COUNT)) {
       long number = segments.getFirstNumber();
       segments
           .getFirst()

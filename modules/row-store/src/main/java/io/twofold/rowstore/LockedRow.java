@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockedRow {
 
-  private static final int MAX_RETAINED_BYTES = 2 << 10;
-
   private boolean isLoaded;
   private byte @Nullable [] encodedRow;
 
@@ -46,11 +44,9 @@ final class LockedRow {
     }
   }
 
-  /** Drops a large row that no add depends on, and returns the bytes freed. */
-  int unloadIfLarge() {
-    if (encodedRow == null
-        || encodedRow.length <= MAX_RETAINED_BYTES
-        || firstEscrowColumn != null) {
+  /** Drops a row above {@code maxBytes} that no add depends on, and returns the bytes freed. */
+  int unloadIfLarger(int maxBytes) {
+    if (encodedRow == null || encodedRow.length <= maxBytes || firstEscrowColumn != null) {
       return 0;
     }
     int byteCount = encodedRow.length;

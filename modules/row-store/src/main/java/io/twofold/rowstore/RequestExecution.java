@@ -7,6 +7,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
@@ -36,6 +37,8 @@ final class RequestExecution implements Runnable {
   static final byte[] NO_RESULT = CommandResults.EMPTY;
 
   private static final long MAX_LOCKED_BYTES = 256 << 20;
+  private static final InternalLimit MAX_RETAINED_ROW_BYTES =
+      new InternalLimit("retained_row_bytes", 2 << 10, 1);
   private static final int BYTES_PER_LOCK = 256;
 
   private final RowParticipant participant;
@@ -171,7 +174,8 @@ final class RequestExecution implements Runnable {
         nextIndex < commands.length
             && Arrays.equals(commands[nextIndex].key(), hold.getLock().getKey().bytes());
     if (hold.getStoreState() == null && !isUsedNext) {
-      branch.lockedBytes -= LockedRow.getOrCreate(hold).unloadIfLarge();
+      branch.lockedBytes -=
+          LockedRow.getOrCreate(hold).unloadIfLarger(store.loop().getLimit(MAX_RETAINED_ROW_BYTES));
     }
   }
 

@@ -12,21 +12,30 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.OperationBinder;
+import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.StaleCatalogException;
 import java.util.List;
 import java.util.Map;
 
 /** Translates row operations to commands, and the shards' results back. Thread-safe. */
 public final class RowBinder implements OperationBinder<Operation.RowOperation> {
+  public static final InternalLimit MAX_PAGE_BYTES =
+      new InternalLimit("row_scan_page_bytes", ScanPage.MAX_BYTES, 64);
+
   private final ShardCounts shardCounts;
   private final ScanBinder scanBinder;
   private final TableLayouts layouts = new TableLayouts();
 
   public RowBinder(ShardCounts shardCounts) {
+    this(shardCounts, MAX_PAGE_BYTES.defaultValue());
+  }
+
+  public RowBinder(ShardCounts shardCounts, int maxPageBytes) {
     this.shardCounts = shardCounts;
-    this.scanBinder = new ScanBinder(shardCounts);
+    this.scanBinder = new ScanBinder(shardCounts, maxPageBytes);
   }
 
   /** Returns the shard of a partition key or whole row key, or throws if it is INVALID. */

@@ -69,7 +69,8 @@ final class RowParticipant implements Participant<RowBranch> {
             context,
             new ParticipantStamp(store, store.shard(), false),
             this);
-    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getBranches());
+    this.scannedRanges =
+        new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
 
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =

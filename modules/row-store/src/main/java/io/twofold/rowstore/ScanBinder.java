@@ -24,8 +24,10 @@ final class ScanBinder {
 
   private final ShardCounts shardCounts;
   private final List<ShardId> allShards;
+  private final int maxPageBytes;
 
-  ScanBinder(ShardCounts shardCounts) {
+  ScanBinder(ShardCounts shardCounts, int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
     this.shardCounts = shardCounts;
     this.allShards = shardCounts.listShards(Role.ROW);
   }
@@ -64,7 +66,7 @@ final class ScanBinder {
             fromKey,
             toKey,
             shardLimit,
-            ScanPage.MAX_BYTES / shards.size(),
+            maxPageBytes / shards.size(),
             layout.getColumnCount(),
             scan.reverse());
     RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());

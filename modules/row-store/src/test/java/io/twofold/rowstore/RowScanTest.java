@@ -208,7 +208,7 @@ class RowScanTest {
   }
 
   private void fillScannedRanges() {
-    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT; i++) {
+    for (int i = 0; i < ScannedRanges.MAX_RANGE_COUNT.defaultValue(); i++) {
       shard.begin().execute(scanTable("events", 0, null));
     }
   }

@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 /**
  * One thread that runs messages, timers and tasks in iterations.
  *
- * <p>Only {@link #execute} and {@link #register} may be called from other threads. A callback that
- * throws stops the node.
+ * <p>Only {@link #execute}, {@link #register} and {@link #getLimit} may be called from other
+ * threads. A callback that throws stops the node.
  */
 public interface EventLoop extends Executor {
   /** Returns the id of the node that this loop belongs to. */
@@ -47,6 +47,11 @@ public interface EventLoop extends Executor {
    * @param address at least 0 and below 2^20
    */
   Cancellable register(int address, MessageHandler handler);
+
+  /** Returns the value of a limit, which never changes. Only the simulator lowers it. */
+  default int getLimit(InternalLimit limit) {
+    return limit.defaultValue();
+  }
 
   /** Runs a task every {@code intervalMs} until it is cancelled. */
   default Cancellable scheduleRepeating(long intervalMs, Runnable task) {

@@ -5,6 +5,8 @@ import io.twofold.checker.workload.Workload;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedNode;
@@ -20,6 +22,7 @@ import java.util.random.RandomGenerator;
 /** Injects overlapping faults at random times, each of which ends by itself or at {@link #heal}. */
 final class FaultInjector {
   private static final int MAX_FAULT_DURATION_MS = 3_000;
+  private static final int MAX_FREE_BUFFER_BYTES = 48 << 10;
 
   private final SimulatedCluster cluster;
   private final SimulatedWorld world;
@@ -145,6 +148,7 @@ final class FaultInjector {
       case FAILING_DOCUMENT_DATABASE ->
           cluster.getDocumentDatabase().failCalls(choices.pick(5, 30, 100));
       case OLD_DOCUMENT_DATABASE -> cluster.getDocumentDatabase().rollBack();
+      case FULL_BUFFERS -> fillBuffers(host);
       case ADD_NODES -> () -> operator.addNodes(host);
       case DRAIN_NODE -> operator.drainNode(host);
       case REMOVE_NODE -> () -> operator.removeNode(host);
@@ -155,6 +159,22 @@ final class FaultInjector {
           callGateway(
               service -> service.exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()));
     };
+  }
+
+  /** Leaves room in one of a node's budgets for none or a few of its shards. */
+  private Runnable fillBuffers(Host host) {
+    if (!host.machine().isRunning()) {
+      return () -> {};
+    }
+    BufferBudgets budgets = host.node().budgets();
+    ByteBudget budget =
+        choices.pick(List.of(budgets.requests(), budgets.participants(), budgets.replies()));
+    // The limit of a priority is a whole percentage of the capacity.
+    long freeBytes = budget.getCapacityBytes() / 100 * 100 - budget.getUsedBytes();
+    long byteCount = Math.max(0, freeBytes - random.nextInt(MAX_FREE_BUFFER_BYTES));
+    return budget.tryReserve(byteCount, ByteBudget.Priority.HIGH)
+        ? () -> budget.release(byteCount)
+        : () -> {};
   }
 
   private Host pickCoordinatorLeader(Host observer) {

@@ -1,5 +1,6 @@
 package io.twofold.simulator;
 
+import io.twofold.backup.cut.BackupSettings;
 import io.twofold.checker.workload.WorkloadOptions;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.document.participant.DocumentSettings;
@@ -9,6 +10,7 @@ import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Setting;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.system.RuntimeSettings;
 import io.twofold.storage.StorageSettings;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.TopologySettings;
@@ -119,6 +121,12 @@ record Scenario(
     choose.accept(TransactionSettings.LOCK_QUEUE_LIMIT, List.of("3", "100", "100"));
     choose.accept(
         TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT, List.of("6", "100", "100", "100", "100"));
+    choose.accept(BackupSettings.SNAPSHOT_MEMORY, List.of("16KiB", "1GiB", "1GiB"));
+    choose.accept(BackupSettings.SNAPSHOT_WRITE_LIMIT, List.of("4KiB", "4GiB", "4GiB"));
+    choose.accept(
+        CoordinatorSettings.ADMISSION_WINDOW,
+        List.of("2", CoordinatorSettings.ADMISSION_WINDOW.defaultValue()));
+    choose.accept(RuntimeSettings.BUFFER_BUDGET, List.of("96MiB"));
     choose.accept(TopologySettings.DEAD_NODE_TIMEOUT, List.of("600ms", "5m"));
     choose.accept(TopologySettings.ROW_STORE_SERVERS, List.of("0", "0", "0", "0", "1", "2"));
     if ("store".equals(overrides.get(DocumentSettings.PLACEMENT.key()))) {

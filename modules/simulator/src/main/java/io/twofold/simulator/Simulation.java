@@ -67,6 +67,7 @@ public final class Simulation {
   public static Report run(long seed, @Nullable Consumer<String> listener) {
     SimulatedWorld world = new SimulatedWorld(seed);
     Timeline timeline = new Timeline(world, listener);
+    world.setLimits(new SmallLimits(seed, timeline));
     Throwable failure = null;
     try {
       new Simulation(world, timeline).runAndLogFinalState();

@@ -38,6 +38,7 @@ class SimulationTest {
         .contains(
             "disk.replaced",
             "halt.corruption",
+            "limit.scanned_range_count",
             "reply.ABORTED.BOUND_VIOLATED",
             "reply.EXPIRED.EXPIRED",
             "reply.ID_CONFLICT.ID_CONFLICT",

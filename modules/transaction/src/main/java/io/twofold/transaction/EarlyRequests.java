@@ -2,6 +2,7 @@ package io.twofold.transaction;
 
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.GroupingHandler.Receiver;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,8 @@ final class EarlyRequests implements Receiver<ParticipantRequest> {
 
   private static final int POLL_INTERVAL_MS = 5;
   private static final int MAX_WAIT_MS = 500;
-  private static final int MAX_BYTES = 4 << 20;
+  private static final InternalLimit MAX_BYTES =
+      new InternalLimit("early_request_bytes", 4 << 20, 256);
   private static final int REQUEST_OVERHEAD_BYTES = 128;
 
   private final EventLoop loop;
@@ -60,7 +62,7 @@ final class EarlyRequests implements Receiver<ParticipantRequest> {
             + (held.request instanceof Execute execute
                 ? Command.countBytes(execute.commands())
                 : 0L);
-    if (heldBytes + byteCount > MAX_BYTES) {
+    if (heldBytes + byteCount > loop.getLimit(MAX_BYTES)) {
       return;
     }
     if (heldRequests.isEmpty()) {

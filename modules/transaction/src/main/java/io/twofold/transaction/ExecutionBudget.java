@@ -1,13 +1,15 @@
 package io.twofold.transaction;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 
 /**
  * Keeps one request from occupying the event loop. A small request can examine a large row or
  * document thousands of times, and a loop that sends no heartbeat meanwhile loses its leaderships.
  */
 public final class ExecutionBudget {
-  private static final long BYTES_PER_ITERATION = 1 << 20;
+  private static final InternalLimit BYTES_PER_ITERATION =
+      new InternalLimit("examined_bytes_per_iteration", 1 << 20, 16);
 
   private long examinedBytes;
 
@@ -19,7 +21,7 @@ public final class ExecutionBudget {
    * Returns whether the budget is used up. If so, {@code continuation} runs later with a new one.
    */
   public boolean deferIfExhausted(EventLoop loop, Runnable continuation) {
-    if (examinedBytes < BYTES_PER_ITERATION) {
+    if (examinedBytes < loop.getLimit(BYTES_PER_ITERATION)) {
       return false;
     }
     examinedBytes = 0;

@@ -6,6 +6,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
@@ -17,7 +18,8 @@ import java.util.SequencedSet;
  * grow with the number of waiting attempts. A sweep repeats a few, and more only as answers arrive.
  */
 final class Inquirer {
-  private static final int INQUIRIES_PER_SWEEP = 16;
+  private static final InternalLimit INQUIRIES_PER_SWEEP =
+      new InternalLimit("inquiries_per_sweep", 16, 1);
   private static final int INQUIRIES_PER_ANSWER = 2;
 
   private final EventLoop loop;
@@ -47,14 +49,20 @@ final class Inquirer {
     int previousCount = inDoubtAttempts.size();
     inDoubtAttempts.removeIf(branch -> !branch.isActive());
     int budget =
-        INQUIRIES_PER_SWEEP + INQUIRIES_PER_ANSWER * (previousCount - inDoubtAttempts.size());
+        loop.getLimit(INQUIRIES_PER_SWEEP)
+            + INQUIRIES_PER_ANSWER * (previousCount - inDoubtAttempts.size());
     for (int count = Math.min(budget, inDoubtAttempts.size()); count > 0; count--) {
       inDoubtAttempts.addLast(inDoubtAttempts.getFirst());
       inquire(inDoubtAttempts.getLast());
     }
     int lingeringCount = lingeringAttempts.size();
-    int offset = lingeringCount > INQUIRIES_PER_SWEEP ? loop.random().nextInt(lingeringCount) : 0;
-    for (int index = 0; index < Math.min(lingeringCount, INQUIRIES_PER_SWEEP); index++) {
+    int offset =
+        lingeringCount > loop.getLimit(INQUIRIES_PER_SWEEP)
+            ? loop.random().nextInt(lingeringCount)
+            : 0;
+    for (int index = 0;
+        index < Math.min(lingeringCount, loop.getLimit(INQUIRIES_PER_SWEEP));
+        index++) {
       inquire(lingeringAttempts.get((offset + index) % lingeringCount));
     }
   }

@@ -11,6 +11,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.GroupingHandler;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.RpcServer;
@@ -38,9 +39,11 @@ public final class ParticipantServer<A extends Branch> {
   /**
    * The largest results that are sent unasked by one of several participants, and by the only one.
    */
-  private static final int MAX_UNASKED_RESULT_BYTES = 256 << 10;
+  private static final InternalLimit MAX_UNASKED_RESULT_BYTES =
+      new InternalLimit("unasked_result_bytes", 256 << 10, 16);
 
-  private static final int MAX_UNASKED_SOLE_RESULT_BYTES = 2 << 20;
+  private static final InternalLimit MAX_UNASKED_SOLE_RESULT_BYTES =
+      new InternalLimit("unasked_sole_result_bytes", 2 << 20, 16);
 
   final BranchMemory memory;
 
@@ -351,7 +354,8 @@ public final class ParticipantServer<A extends Branch> {
   private void replyExecuted(
       A branch, Participant.Execution execution, byte[] voteToken, boolean needsConfirmation) {
     int maxUnaskedBytes =
-        branch.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES;
+        loop.getLimit(
+            branch.isDistributed ? MAX_UNASKED_RESULT_BYTES : MAX_UNASKED_SOLE_RESULT_BYTES);
     boolean isWithheld = branch.hasDiscardedResults() || branch.resultBytes > maxUnaskedBytes;
     long withheldBytes = isWithheld ? branch.resultBytes : 0;
     if (branch.hasDiscardedResults() || execution.rejection() != null) {

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.ArrayList;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScannedRanges {
   /** Every write searches the ranges. */
-  public static final int MAX_RANGE_COUNT = 256;
+  public static final InternalLimit MAX_RANGE_COUNT =
+      new InternalLimit("scanned_range_count", 256, 1);
 
   /** The keys from {@code fromKey} up to but excluding {@code toKey}, and the key of their lock. */
   public record Range(byte[] fromKey, byte[] toKey, ByteKey lockKey) {
@@ -39,12 +42,14 @@ public final class ScannedRanges {
    */
   private record Entry(@Nullable Branch scanner, Range range) {}
 
+  private final int maxRangeCount;
   private final LockTable lockTable;
   private final Collection<? extends Branch> branches;
   private final List<Entry> entries = new ArrayList<>();
 
   /** {@code branches} is a view of all attempts on the shard. */
-  public ScannedRanges(LockTable lockTable, Collection<? extends Branch> branches) {
+  public ScannedRanges(EventLoop loop, LockTable lockTable, Collection<? extends Branch> branches) {
+    this.maxRangeCount = loop.getLimit(MAX_RANGE_COUNT);
     this.lockTable = lockTable;
     this.branches = branches;
   }
@@ -66,7 +71,7 @@ public final class ScannedRanges {
       // The scanner has read this range before.
       return range.lockKey;
     }
-    if (entries.size() >= MAX_RANGE_COUNT) {
+    if (entries.size() >= maxRangeCount) {
       if (!lockTable.isLocked(coarseRange.lockKey)) {
         addCoarse(coarseRange);
       }

@@ -3,6 +3,7 @@ package io.twofold.simulation;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
 import java.util.ArrayDeque;
@@ -49,6 +50,11 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public RandomGenerator random() {
     return random;
+  }
+
+  @Override
+  public int getLimit(InternalLimit limit) {
+    return process.getLimit(limit);
   }
 
   @Override

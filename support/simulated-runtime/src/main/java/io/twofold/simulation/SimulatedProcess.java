@@ -8,6 +8,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.NodeRuntime;
@@ -249,5 +250,9 @@ final class SimulatedProcess implements NodeRuntime {
             totals.merge(counter.getId().getName(), (long) counter.count(), Long::sum);
           }
         });
+  }
+
+  int getLimit(InternalLimit limit) {
+    return world.getLimit(limit);
   }
 }

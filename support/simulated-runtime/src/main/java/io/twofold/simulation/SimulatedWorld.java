@@ -3,6 +3,7 @@ package io.twofold.simulation;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.Cancellable;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
 import java.util.HashMap;
@@ -14,6 +15,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,7 @@ public final class SimulatedWorld {
   private final NavigableMap<Integer, SimulatedNode> nodes = new TreeMap<>();
   private final Map<PeerIdentity, PeerIdentity> identities = new HashMap<>();
   private BiConsumer<SimulatedNode, Throwable> haltHandler = this::failOnHalt;
+  private ToIntFunction<InternalLimit> limits = InternalLimit::defaultValue;
   private @Nullable AssertionError failure;
 
   public SimulatedWorld(long seed) {
@@ -65,6 +68,15 @@ public final class SimulatedWorld {
     nodes.put(nodeId, node);
     node.start();
     return node;
+  }
+
+  /** Sets the value of each internal limit. It must precede the start of the first node. */
+  public void setLimits(ToIntFunction<InternalLimit> limits) {
+    this.limits = limits;
+  }
+
+  int getLimit(InternalLimit limit) {
+    return limits.applyAsInt(limit);
   }
 
   public SimulatedNode getNode(int nodeId) {

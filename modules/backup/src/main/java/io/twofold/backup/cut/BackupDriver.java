@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,7 @@ import java.util.function.Function;
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
 public final class BackupDriver {
   private static final long CALL_TIMEOUT_MS = 10_000;
-  private static final int LEASE_MS = 60_000;
+  public static final InternalLimit LEASE_MS = new InternalLimit("backup_lease_ms", 60_000, 2_000);
 
   private final EventLoop loop;
   private final ViewClient client;
@@ -49,7 +50,7 @@ public final class BackupDriver {
     return switch (request) {
       case DriverRequest.TakeCut _ ->
           scheduler
-              .requestCut(new Lease(loop.random().nextLong(), LEASE_MS, true))
+              .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
               .thenApply(Message::toBytes);
       case DriverRequest.Call call ->
           client

@@ -13,6 +13,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import java.time.Duration;
@@ -41,7 +42,8 @@ public final class CutScheduler {
 
   private static final long MIN_PAUSE_MS = 250;
   private static final long FORWARD_TIMEOUT_MS = 5_000;
-  private static final int MAX_WAITING_COUNT = 1_024;
+  private static final InternalLimit MAX_WAITING_COUNT =
+      new InternalLimit("waiting_snapshot_count", 1_024, 1);
 
   private final EventLoop loop;
   private final ClusterContext context;
@@ -80,12 +82,13 @@ public final class CutScheduler {
 
   /** Returns a cut that begins after this call. Called on the loop. */
   CompletableFuture<Cut> requestCut(Lease lease) {
-    if (waiting.size() >= MAX_WAITING_COUNT && !lease.isForBackup()) {
+    if (waiting.size() >= loop.getLimit(MAX_WAITING_COUNT) && !lease.isForBackup()) {
       return CompletableFuture.failedFuture(
           new TwofoldException(
               Status.RETRY,
               new TransactionError(
-                  ErrorCode.OVERLOADED, MAX_WAITING_COUNT + " snapshots wait to be opened")));
+                  ErrorCode.OVERLOADED,
+                  loop.getLimit(MAX_WAITING_COUNT) + " snapshots wait to be opened")));
     }
     CompletableFuture<Cut> cut = waiting.computeIfAbsent(lease, _ -> new CompletableFuture<>());
     if (!isBusy) {

@@ -31,10 +31,19 @@ public sealed interface DriverRequest extends Message {
     int type = reader.readByte();
     return switch (type) {
       case 0 -> new TakeCut();
-      case 1 -> new Call(ViewAddress.decode(reader), ShardRequest.decode(reader));
-      case 2 -> new Broadcast(reader.readList(ViewAddress::decode), ShardRequest.decode(reader));
+      case 1 -> new Call(ViewAddress.decode(reader), decodeLeasedRequest(reader));
+      case 2 -> new Broadcast(reader.readList(ViewAddress::decode), decodeLeasedRequest(reader));
       case 3 -> new ImportOutcomes(OutcomeBatch.decode(reader));
       default -> throw new DecodingException("unknown request type " + type);
+    };
+  }
+
+  /** Refuses the steps of a cut, which hold decisions back and raise the feed's watermark. */
+  private static ShardRequest decodeLeasedRequest(ByteReader reader) {
+    ShardRequest request = ShardRequest.decode(reader);
+    return switch (request.kind()) {
+      case GET_CATALOG, READ, RENEW, CLOSE -> request;
+      default -> throw new DecodingException("a backup sends no request of kind " + request.kind());
     };
   }
 

@@ -27,6 +27,7 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.topology.CatalogCodec;
 import java.util.Base64;
 import java.util.HashSet;
@@ -46,7 +47,8 @@ public final class SnapshotService implements TransactionService {
   private static final int DEFAULT_LEASE_MS = 60_000;
   private static final long OPEN_RETRY_MS = 1_000;
   private static final long OPEN_RETRY_DELAY_MS = 100;
-  private static final int MAX_TRACKED_LEASES = 1_024;
+  private static final InternalLimit MAX_TRACKED_LEASES =
+      new InternalLimit("tracked_lease_count", 1_024, 0);
 
   private final TransactionService transactions;
   private final EventLoop loop;
@@ -190,7 +192,7 @@ public final class SnapshotService implements TransactionService {
       return;
     }
     var _ = client.broadcastRequest(cut.views(), cut.createRequest(Kind.RENEW));
-    if (renewedLeases.size() < MAX_TRACKED_LEASES) {
+    if (renewedLeases.size() < loop.getLimit(MAX_TRACKED_LEASES)) {
       renewedLeases.add(lease);
       loop.schedule(lease.getRenewalIntervalMs(), () -> renewedLeases.remove(lease));
     }

@@ -17,6 +17,7 @@ import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import io.twofold.storage.KeyRange;
 import io.twofold.transaction.AttemptId;
@@ -35,12 +36,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the committed values of one view. */
 final class ViewReader {
-  private static final int PAGE_BYTES = 512 << 10;
+  private static final InternalLimit PAGE_BYTES =
+      new InternalLimit("view_page_bytes", 512 << 10, 16);
 
   /** Further requests wait, so that readers cannot fill the node's memory with pages. */
-  private static final int MAX_RUNNING_COUNT = 4;
+  private static final InternalLimit MAX_RUNNING_COUNT =
+      new InternalLimit("running_view_read_count", 4, 1);
 
-  private static final int MAX_WAITING_COUNT = 1_024;
+  private static final InternalLimit MAX_WAITING_COUNT =
+      new InternalLimit("waiting_view_read_count", 1_024, 1);
 
   private final EventLoop loop;
   private final ShardId shard;
@@ -105,7 +109,7 @@ final class ViewReader {
   /** Returns the first {@link ScanPage} of a range. */
   CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey) {
     ShardView.Query query =
-        new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, PAGE_BYTES);
+        new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES));
     return scanView(query)
         .thenApplyAsync(
             page ->
@@ -117,8 +121,9 @@ final class ViewReader {
 
   /** Returns a result for each command, or none if they exceed the request's limit. */
   CompletableFuture<List<byte[]>> executeReads(Reads reads) {
-    if (waiting.size() >= MAX_WAITING_COUNT) {
-      throw createError(ErrorCode.OVERLOADED, MAX_WAITING_COUNT + " reads wait for its view");
+    if (waiting.size() >= loop.getLimit(MAX_WAITING_COUNT)) {
+      throw createError(
+          ErrorCode.OVERLOADED, loop.getLimit(MAX_WAITING_COUNT) + " reads wait for its view");
     }
     Execution execution = new Execution(reads);
     execution.reserveMemory(Command.countBytes(reads.commands()));
@@ -134,7 +139,7 @@ final class ViewReader {
   }
 
   private void startWaiting() {
-    if (runningCount < MAX_RUNNING_COUNT && !waiting.isEmpty()) {
+    if (runningCount < loop.getLimit(MAX_RUNNING_COUNT) && !waiting.isEmpty()) {
       runningCount++;
       waiting.remove().runNextCommand();
     }
@@ -208,7 +213,8 @@ final class ViewReader {
   private CompletableFuture<List<ReplicatedStore.Entry>> readAll(
       KeyRange range, List<ReplicatedStore.Entry> records) {
     return scanView(
-            new ShardView.Query(range.from(), range.to(), false, Integer.MAX_VALUE, PAGE_BYTES))
+            new ShardView.Query(
+                range.from(), range.to(), false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES)))
         .thenCompose(
             page -> {
               records.addAll(page.entries());

@@ -17,6 +17,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.Participant;
@@ -39,10 +40,12 @@ final class CommandExecution {
   private static final byte[] NO_RESULT = {};
 
   /** Above this, drafts release their bodies before another is loaded. */
-  private static final long MAX_LOADED_BYTES = 4 << 20;
+  private static final InternalLimit MAX_LOADED_BYTES =
+      new InternalLimit("loaded_body_bytes", 4 << 20, 1);
 
   /** Above this, drafts release their bodies at the end of a request. */
-  private static final long MAX_RETAINED_BYTES = 16 << 10;
+  private static final InternalLimit MAX_RETAINED_BYTES =
+      new InternalLimit("retained_body_bytes", 16 << 10, 1);
 
   /** A wait for an inherited intent is invisible to the deadlock policy, so it is kept short. */
   private static final long MAX_INTENT_WAIT_MS = 500;
@@ -241,7 +244,7 @@ final class CommandExecution {
   }
 
   private void loadBody(Access access) {
-    if (branch.loadedBytes > MAX_LOADED_BYTES) {
+    if (branch.loadedBytes > participant.loop().getLimit(MAX_LOADED_BYTES)) {
       branch.unloadBodies();
     }
     rereadDocument(
@@ -397,7 +400,7 @@ final class CommandExecution {
   }
 
   private void finish(Participant.Execution execution) {
-    if (branch.loadedBytes > MAX_RETAINED_BYTES) {
+    if (branch.loadedBytes > participant.loop().getLimit(MAX_RETAINED_BYTES)) {
       branch.unloadBodies();
     }
     onExecuted.accept(execution);

@@ -19,12 +19,17 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.OperationBinder;
 import java.util.List;
 
 /** Validates document operations and translates them to {@link DocumentCommand}s. */
 public final class DocumentBinder implements OperationBinder<Operation.DocumentOperation> {
+  /** With one document of the largest size on top, a page still fits a reply. */
+  public static final InternalLimit MAX_PAGE_BYTES =
+      new InternalLimit("document_scan_page_bytes", 15 << 20, 64);
+
   /** Starts every meaning, so that none equals the meaning of a row operation. */
   private static final int MEANING_TAG = 0xD0;
 
@@ -33,13 +38,15 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
   private final ShardCounts shardCounts;
 
   private final boolean allowsScans;
+  private final int maxPageBytes;
 
   public DocumentBinder(ShardCounts shardCounts) {
-    this(shardCounts, true);
+    this(shardCounts, true, MAX_PAGE_BYTES.defaultValue());
   }
 
   /** Creates a binder that refuses scans unless {@code allowsScans}; see {@link RangeLister}. */
-  public DocumentBinder(ShardCounts shardCounts, boolean allowsScans) {
+  public DocumentBinder(ShardCounts shardCounts, boolean allowsScans, int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
     this.allowsScans = allowsScans;
     this.shardCounts = shardCounts;
   }
@@ -58,7 +65,7 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
             ErrorCode.MALFORMED,
             "with an external document store, document.scan runs only on a snapshot");
       }
-      return ScanBinder.bind(scan, catalog, shardCounts.listShards(Role.DOCUMENT));
+      return ScanBinder.bind(scan, catalog, shardCounts.listShards(Role.DOCUMENT), maxPageBytes);
     }
     ByteKey key = encodeKey(operation.collection(), operation.key(), catalog);
     ParsedJson value = validateAndParseValue(operation);

@@ -62,7 +62,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
     this.server = new ParticipantServer<>(loop, shard, hostTerm, context, stamp, this);
-    this.scannedRanges = new ScannedRanges(server.getLockTable(), server.getBranches());
+    this.scannedRanges = new ScannedRanges(loop, server.getLockTable(), server.getBranches());
   }
 
   /**

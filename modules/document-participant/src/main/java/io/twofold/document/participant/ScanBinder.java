@@ -21,12 +21,11 @@ import java.util.List;
 
 /** Sends a scan to all document shards, and merges their pages in key order. */
 final class ScanBinder {
-  /** With one document of the largest size on top, a page still fits a reply. */
-  private static final int MAX_PAGE_BYTES = 15 << 20;
 
   private ScanBinder() {}
 
-  static BoundOperation bind(Operation.DocumentScan scan, Catalog catalog, List<ShardId> shards) {
+  static BoundOperation bind(
+      Operation.DocumentScan scan, Catalog catalog, List<ShardId> shards, int maxPageBytes) {
     int collectionId = catalog.getCollection(scan.collection()).id();
     int limit = ScanPage.bindLimit(scan.limit(), ScanBinder::createError);
     JsonPointers.validate(scan.path());
@@ -54,7 +53,7 @@ final class ScanBinder {
         shards,
         false,
         new DocumentCommand.Scan(
-                fromKey, toKey, scan.path(), shardLimit, MAX_PAGE_BYTES / shards.size())
+                fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shards.size())
             .toBytes(),
         new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0).toBytes());
   }

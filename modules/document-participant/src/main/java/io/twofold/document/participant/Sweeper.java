@@ -9,6 +9,7 @@ import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.util.List;
 
 /**
@@ -26,7 +27,7 @@ final class Sweeper {
   private static final long COLLECTION_RECHECK_INTERVAL_MS = 600_000;
 
   private static final long PAGE_INTERVAL_MS = 10;
-  private static final int PAGE_SIZE = 256;
+  private static final InternalLimit PAGE_SIZE = new InternalLimit("sweep_page_key_count", 256, 1);
 
   private final DocumentParticipant participant;
   private final EventLoop loop;
@@ -52,7 +53,7 @@ final class Sweeper {
     store.scanKeys(
         fromKey,
         KeyFilter.WITH_ATTACHMENT,
-        PAGE_SIZE,
+        loop.getLimit(PAGE_SIZE),
         keys -> {
           if (keys.isEmpty()) {
             loop.schedule(INTENT_SWEEP_INTERVAL_MS, () -> sweepIntents(DocumentKeys.MIN_KEY));
@@ -119,7 +120,7 @@ final class Sweeper {
     store.scanKeys(
         fromKey,
         KeyFilter.WITH_BODY,
-        PAGE_SIZE,
+        loop.getLimit(PAGE_SIZE),
         keys -> {
           ByteKey nextKey = DocumentKeys.getSuccessor(keys.isEmpty() ? fromKey : keys.getLast());
           Countdown.runAll(

@@ -68,7 +68,7 @@ public final class ExternalDocumentStore
     this.collections = new CollectionDirectory(catalog);
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
     this.session = new DatabaseSession(log, database, collections, health);
-    this.absentVersions = new AbsentVersions(session.issueVersion());
+    this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log);
     this.flusher = new ChangeFlusher(this, changes);
   }

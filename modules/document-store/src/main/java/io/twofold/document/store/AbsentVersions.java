@@ -1,6 +1,8 @@
 package io.twofold.document.store;
 
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 
 /**
@@ -11,13 +13,16 @@ import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
  * When they are too many, the version of all absent keys rises past them.
  */
 public final class AbsentVersions {
-  private static final int MAX_REMEMBERED_DELETIONS = 48_000;
+  private static final InternalLimit MAX_REMEMBERED_DELETIONS =
+      new InternalLimit("absent_version_count", 48_000, 1);
 
   private final Int2LongOpenHashMap versionsByKeyHash = new Int2LongOpenHashMap();
+  private final int maxDeletionCount;
   private long floorVersion;
   private long highestVersion;
 
-  public AbsentVersions(long firstVersion) {
+  public AbsentVersions(EventLoop loop, long firstVersion) {
+    maxDeletionCount = loop.getLimit(MAX_REMEMBERED_DELETIONS);
     floorVersion = firstVersion;
     highestVersion = firstVersion;
   }
@@ -29,7 +34,7 @@ public final class AbsentVersions {
   public void raise(ByteKey key, long version) {
     highestVersion = Math.max(highestVersion, version);
     versionsByKeyHash.mergeLong(key.hashCode(), version, Math::max);
-    if (versionsByKeyHash.size() > MAX_REMEMBERED_DELETIONS) {
+    if (versionsByKeyHash.size() > maxDeletionCount) {
       versionsByKeyHash.clear();
       floorVersion = highestVersion;
     }

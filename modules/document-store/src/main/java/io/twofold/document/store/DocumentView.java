@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Shows a shard as if each body and each attachment were one record under its document's key, in
- * {@link DocumentFormat#BODY_KEYSPACE} and {@link DocumentFormat#ATTACHMENT_KEYSPACE}. A scan must
- * stay within one keyspace.
+ * {@link DocumentFormat#BODY_KEYSPACE} and {@link DocumentFormat#ATTACHMENT_KEYSPACE}. A scan fails
+ * unless it stays within one keyspace.
  */
 public final class DocumentView implements ShardView {
   private final ShardView stored;
@@ -34,7 +34,13 @@ public final class DocumentView implements ShardView {
 
   @Override
   public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
-    switch (query.fromKey()[0]) {
+    byte keyspace = query.fromKey()[0];
+    if (Arrays.compareUnsigned(query.fromKey(), query.toKey()) > 0
+        || Arrays.compareUnsigned(query.toKey(), new byte[] {(byte) (keyspace + 1)}) > 0) {
+      onFailure.accept("fromKey and toKey must ascend within one keyspace");
+      return;
+    }
+    switch (keyspace) {
       case ATTACHMENT_KEYSPACE ->
           loadAttachments(all -> onPage.accept(toPage(all, query)), onFailure);
       case BODY_KEYSPACE ->

@@ -3,11 +3,13 @@ package io.twofold.document.store;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 
 /** Joins the numbered calls or results of one loop iteration into one message. */
 final class MessageBatch {
-  private static final int MAX_BATCH_BYTES = 64 << 10;
+  private static final InternalLimit MAX_BATCH_BYTES =
+      new InternalLimit("store_message_bytes", 64 << 10, 32);
 
   private final EventLoop loop;
   private final int address;
@@ -39,7 +41,7 @@ final class MessageBatch {
     int start = items.writeVarint(number).writeInt(0).size();
     item.encode(items);
     items.setInt(start - Integer.BYTES, items.size() - start);
-    if (items.size() > MAX_BATCH_BYTES) {
+    if (items.size() > loop.getLimit(MAX_BATCH_BYTES)) {
       flush();
       items = new ByteWriter();
     }

@@ -1,19 +1,24 @@
 package io.twofold.document.store;
 
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys whose bodies one store instance has deleted last, each under a consecutive version. */
 final class RecentDeletions {
-  private static final int MAX_KEY_COUNT = 4_096;
+  private static final InternalLimit MAX_KEY_COUNT =
+      new InternalLimit("recent_deletion_count", 4_096, 1);
 
   private final ArrayDeque<ByteKey> keys = new ArrayDeque<>();
+  private final int maxKeyCount;
   private long version;
 
   /** {@code firstVersion} is above every version of an earlier instance. */
-  RecentDeletions(long firstVersion) {
+  RecentDeletions(EventLoop loop, long firstVersion) {
+    maxKeyCount = loop.getLimit(MAX_KEY_COUNT);
     version = firstVersion;
   }
 
@@ -22,7 +27,7 @@ final class RecentDeletions {
   }
 
   void add(ByteKey key) {
-    if (keys.size() == MAX_KEY_COUNT) {
+    if (keys.size() == maxKeyCount) {
       keys.removeLast();
     }
     keys.addFirst(key);

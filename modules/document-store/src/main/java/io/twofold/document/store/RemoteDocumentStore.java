@@ -8,6 +8,7 @@ import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.List;
@@ -24,7 +25,8 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   private static final int FIRST_RESEND_DELAY_MS = 200;
   private static final int MAX_RESEND_DELAY_MS = 3_200;
   private static final int MIN_WRITE_BYTES_PER_MS = 2_000;
-  private static final int MAX_PENDING_CALLS = 1 << 12;
+  private static final InternalLimit MAX_PENDING_CALLS =
+      new InternalLimit("pending_store_call_count", 1 << 12, 16);
   private static final long CONGESTION_REPORT_LIFETIME_MS = 100;
   private static final int MAX_QUICK_BYTES = 64 << 10;
   private static final long NOT_SENT = -1;
@@ -139,7 +141,8 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
 
   @Override
   public boolean isCongested() {
-    return pendingCalls.size() >= MAX_PENDING_CALLS || loop.nowMs() < congestedUntilMs;
+    return pendingCalls.size() >= loop.getLimit(MAX_PENDING_CALLS)
+        || loop.nowMs() < congestedUntilMs;
   }
 
   private void call(StoreRequest request, Consumer<ByteReader> callback) {

@@ -12,6 +12,7 @@ import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Preloading;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -28,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A deleted document leaves no record. Its version is one of the {@link AbsentVersions}.
  */
 public final class ReplicatedDocumentStore implements DocumentStore, RangeLister {
-  private static final int SCAN_PAGE_BYTES = 4 << 20;
+  private static final InternalLimit SCAN_PAGE_BYTES =
+      new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
   private final ReplicatedStore records;
   private final BodyWorker worker;
@@ -90,8 +92,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
             update -> update.callback.accept(update.version));
     this.writtenUpdates = new DurabilityQueue<>(records, callbacks::handleAll);
     this.firstVersion = Versions.getFirstVersion(epoch);
-    this.absentVersions = new AbsentVersions(firstVersion);
-    this.deletions = new RecentDeletions(firstVersion);
+    this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
+    this.deletions = new RecentDeletions(records.loop(), firstVersion);
   }
 
   /** Claims a new epoch and loads the attachments, then passes the store to {@code callback}. */
@@ -325,7 +327,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
         toRecordKey(HEAD_KEYSPACE, fromKey),
         new byte[] {HEAD_KEYSPACE + 1},
         limit,
-        SCAN_PAGE_BYTES,
+        records.loop().getLimit(SCAN_PAGE_BYTES),
         page ->
             callback.accept(
                 page.stream().map(entry -> DocumentFormat.toDocumentKey(entry.key())).toList()));

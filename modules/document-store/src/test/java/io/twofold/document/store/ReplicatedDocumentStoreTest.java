@@ -108,7 +108,7 @@ final class ReplicatedDocumentStoreTest extends DocumentStoreContract {
 
   @Test
   void absentVersionsNeverFallWhenOldDeletionsAreForgotten() {
-    AbsentVersions versions = new AbsentVersions(0);
+    AbsentVersions versions = new AbsentVersions(storeLoop, 0);
     versions.raise(KEY, 7);
 
     for (int index = 0; index < 100_000; index++) {

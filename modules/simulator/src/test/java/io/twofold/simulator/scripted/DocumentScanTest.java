@@ -175,7 +175,7 @@ final class DocumentScanTest extends ScriptedCluster {
   private void fillScannedRanges() {
     beginWith(
         createId(),
-        IntStream.range(0, ScannedRanges.MAX_RANGE_COUNT)
+        IntStream.range(0, ScannedRanges.MAX_RANGE_COUNT.defaultValue())
             .mapToObj(index -> scan("other/" + index))
             .toArray(Operation[]::new));
   }

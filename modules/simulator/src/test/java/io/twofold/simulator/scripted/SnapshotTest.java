@@ -3,13 +3,21 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.backup.cut.Cut;
+import io.twofold.backup.cut.DriverRequest;
+import io.twofold.backup.cut.ShardRequest;
+import io.twofold.backup.cut.ShardResponse;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.model.ClusterService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
@@ -166,6 +174,34 @@ final class SnapshotTest extends ScriptedCluster {
         .filteredOn(reply -> !reply.isCommitted())
         .isNotEmpty()
         .allMatch(reply -> reply.error().code() == ErrorCode.SNAPSHOT_LOST);
+  }
+
+  @Test
+  void malformedBackupRequestsAreRefused() {
+    startCluster(StoreKind.DOCUMENTS);
+    ClusterService service = getGateway().node().cluster();
+    Cut cut =
+        Cut.decode(
+            new ByteReader(
+                waitFor(service.exchangeBackupMessage(new DriverRequest.TakeCut().toBytes()))));
+    byte[] fromKey = {DocumentFormat.ATTACHMENT_KEYSPACE, 1};
+    ShardRequest read =
+        cut.createRequest(
+            ShardRequest.Kind.READ,
+            writer -> writer.writeBytes(fromKey).writeBytes(new byte[] {0}));
+
+    byte[] response =
+        waitFor(
+            service.exchangeBackupMessage(
+                new DriverRequest.Call(cut.views().getLast(), read).toBytes()));
+
+    assertThatThrownBy(() -> ShardResponse.decodeBody(new ByteReader(response)))
+        .hasMessageContaining("one keyspace");
+    assertThat(
+            service.exchangeBackupMessage(
+                new DriverRequest.Broadcast(cut.views(), cut.createRequest(ShardRequest.Kind.OPEN))
+                    .toBytes()))
+        .isCompletedExceptionally();
   }
 
   private String openSnapshot(int leaseMs) {

@@ -1,6 +1,7 @@
 package io.twofold.storage.state;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
 import io.twofold.storage.Page;
@@ -18,7 +19,8 @@ import java.util.function.BiConsumer;
  */
 final class CacheWarmer {
   private static final int MAX_VALUE_BYTES = 256;
-  private static final int PAGE_ENTRY_COUNT = 512;
+  private static final InternalLimit PAGE_ENTRY_COUNT =
+      new InternalLimit("warming_page_entry_count", 512, 1);
   private static final int PAGE_BYTES = 64 << 10;
   private static final long PAUSE_MS = 1;
 
@@ -66,7 +68,7 @@ final class CacheWarmer {
     }
     reader.read(
         range,
-        PAGE_ENTRY_COUNT,
+        loop.getLimit(PAGE_ENTRY_COUNT),
         PAGE_BYTES,
         (page, laterWrites) -> {
           long pageBytes = closed ? 0 : cachePage(page, laterWrites);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElseGet;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
@@ -33,7 +34,8 @@ final class KeyFilters {
   /** Above this load about a fifth of absent keys pass, and a filter is no longer worth a scan. */
   private static final int MAX_KEYS_PER_WORD = 16;
 
-  private static final int SCAN_PAGE_BYTES = 256 << 10;
+  private static final InternalLimit SCAN_PAGE_BYTES =
+      new InternalLimit("filter_scan_page_bytes", 256 << 10, 64);
   private static final long SCAN_PAUSE_MS = 2;
 
   private final Database database;
@@ -201,7 +203,7 @@ final class KeyFilters {
     }
     Page page;
     try (Checkpoint newest = database.openCheckpoint()) {
-      page = newest.scan(build.remaining, Integer.MAX_VALUE, SCAN_PAGE_BYTES);
+      page = newest.scan(build.remaining, Integer.MAX_VALUE, loop.getLimit(SCAN_PAGE_BYTES));
     }
     for (KeyValue entry : page.getEntries()) {
       filter.add(Key.of(entry.key()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.DamagedDataException;
@@ -30,10 +31,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalStore {
   /** Each deleted range slows every lookup until a checkpoint takes it to the disk. */
-  private static final int MAX_DELETED_RANGE_COUNT = 64;
+  private static final InternalLimit MAX_DELETED_RANGE_COUNT =
+      new InternalLimit("deleted_range_count", 64, 1);
 
   /** Each view freezes a memtable, and each of those slows lookups until the next checkpoint. */
-  private static final int MAX_FROZEN_COUNT = 8;
+  private static final InternalLimit MAX_FROZEN_COUNT =
+      new InternalLimit("frozen_memtable_count", 8, 1);
 
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
@@ -110,7 +113,7 @@ public final class LocalStore {
   public void apply(byte[] batch) {
     pendingBatches.add(batch);
     pendingBytes += BatchCodec.getMutationBytes(batch);
-    if (pendingBytes >= MutationApplier.MAX_PENDING_BYTES) {
+    if (pendingBytes >= loop.getLimit(MutationApplier.MAX_PENDING_BYTES)) {
       flushBatches();
     }
   }
@@ -145,8 +148,9 @@ public final class LocalStore {
   public boolean needsCheckpoint() {
     flushBatches();
     return reportedBytes > resources.getMemtableShare() * checkpointFraction
-        || (!memtables.equals(active) && memtables.listFrozen().size() > MAX_FROZEN_COUNT)
-        || active.getMemtable().getDeletedRanges().size() > MAX_DELETED_RANGE_COUNT;
+        || (!memtables.equals(active)
+            && memtables.listFrozen().size() > loop.getLimit(MAX_FROZEN_COUNT))
+        || active.getMemtable().getDeletedRanges().size() > loop.getLimit(MAX_DELETED_RANGE_COUNT);
   }
 
   /** Returns whether checkpoints are behind or the disk is full, so new work should be refused. */
@@ -220,7 +224,7 @@ public final class LocalStore {
   /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
   public void scan(
       KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
-    RangeScan scan = new RangeScan(range, order, maxCount, maxBytes);
+    RangeScan scan = new RangeScan(range, order, maxCount, maxBytes, loop::getLimit);
     flushBatches();
     if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
       transients.spillTo(active.getMemtable());
@@ -268,6 +272,7 @@ public final class LocalStore {
     openViewCount++;
     long startBytes = appliedBytes;
     return new StoreView(
+        loop,
         checkpoint.retain(),
         memtables.listFrozen(),
         diskTasks,

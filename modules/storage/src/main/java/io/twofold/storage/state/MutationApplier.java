@@ -1,6 +1,7 @@
 package io.twofold.storage.state;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.Preloader;
@@ -20,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class MutationApplier {
   /** Bounds the time for which one flush occupies the loop. */
-  static final int MAX_PENDING_BYTES = 32 << 10;
+  static final InternalLimit MAX_PENDING_BYTES =
+      new InternalLimit("pending_batch_bytes", 32 << 10, 128);
 
   private static final int GROUP_SIZE = 64;
 
@@ -28,7 +30,8 @@ final class MutationApplier {
   private static final ThreadLocal<MutationApplier> INSTANCE =
       ThreadLocal.withInitial(MutationApplier::new);
 
-  private final byte[] decompressed = new byte[MAX_PENDING_BYTES + BatchCodec.MAX_COMPRESSED_BYTES];
+  private final byte[] decompressed =
+      new byte[MAX_PENDING_BYTES.defaultValue() + BatchCodec.MAX_COMPRESSED_BYTES];
   private final Mutation[] group =
       Stream.generate(Mutation::new).limit(GROUP_SIZE).toArray(Mutation[]::new);
   private final Key readKey = Key.of(new byte[0]);
@@ -68,7 +71,7 @@ final class MutationApplier {
       }
     }
     applyGroup(count, memtable, transients, cache);
-    if (byteCount > 2 * MAX_PENDING_BYTES) {
+    if (byteCount > 2 * MAX_PENDING_BYTES.defaultValue()) {
       Arrays.stream(group).forEach(Mutation::clear);
     }
   }

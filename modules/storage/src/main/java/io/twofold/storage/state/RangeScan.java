@@ -1,5 +1,6 @@
 package io.twofold.storage.state;
 
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
@@ -14,6 +15,7 @@ import io.twofold.storage.memory.Preloader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,8 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class RangeScan {
   private static final int MIN_STEP_KEY_COUNT = 16;
-  private static final int MAX_STEP_KEY_COUNT = 1024;
-  private static final int MAX_STEP_BYTES = 1 << 20;
+  private static final InternalLimit MAX_STEP_KEY_COUNT =
+      new InternalLimit("scan_step_key_count", 1024, 1);
+  private static final InternalLimit MAX_STEP_BYTES =
+      new InternalLimit("scan_step_bytes", 1 << 20, 16);
   private static final int PRELOAD_COUNT = 32;
 
   /** A key that is stored or changed, with its value in the checkpoint. */
@@ -35,6 +39,8 @@ final class RangeScan {
    */
   record Step(List<Candidate> candidates, boolean isLast) {}
 
+  private final int maxStepKeyCount;
+  private final int maxStepBytes;
   private final ScanOrder order;
   private final Page page;
   private final Preloader preloader = new Preloader(PRELOAD_COUNT);
@@ -45,12 +51,19 @@ final class RangeScan {
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
 
-  RangeScan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) {
+  RangeScan(
+      KeyRange range,
+      ScanOrder order,
+      int maxCount,
+      int maxBytes,
+      ToIntFunction<InternalLimit> limits) {
+    this.maxStepKeyCount = limits.applyAsInt(MAX_STEP_KEY_COUNT);
+    this.maxStepBytes = limits.applyAsInt(MAX_STEP_BYTES);
     this.order = order;
     this.page = new Page(maxCount, maxBytes);
     this.remaining = range.intersect(KeyRange.USER_KEYS);
-    this.stepKeyCount = Math.clamp(maxCount, MIN_STEP_KEY_COUNT, MAX_STEP_KEY_COUNT);
-    this.stepBytes = Math.clamp(maxBytes, 1, MAX_STEP_BYTES);
+    this.stepKeyCount = Math.min(Math.max(maxCount, MIN_STEP_KEY_COUNT), maxStepKeyCount);
+    this.stepBytes = Math.clamp(maxBytes, 1, maxStepBytes);
   }
 
   KeyRange getRemainingRange() {
@@ -95,9 +108,7 @@ final class RangeScan {
   boolean finishStep(Step step, List<Memtable> memtables) {
     long byteCount = 0;
     int count = 0;
-    for (;
-        count < step.candidates.size() && !page.isFull() && byteCount <= MAX_STEP_BYTES;
-        count++) {
+    for (; count < step.candidates.size() && !page.isFull() && byteCount <= maxStepBytes; count++) {
       if (count % PRELOAD_COUNT == 0) {
         preloadKeys(step.candidates, count, memtables);
       }
@@ -117,8 +128,8 @@ final class RangeScan {
       return true;
     }
     remaining = order.getRangeAfter(remaining, step.candidates.get(count - 1).key.array());
-    stepKeyCount = Math.min(4 * stepKeyCount, MAX_STEP_KEY_COUNT);
-    stepBytes = MAX_STEP_BYTES;
+    stepKeyCount = Math.min(4 * stepKeyCount, maxStepKeyCount);
+    stepBytes = maxStepBytes;
     return false;
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.storage.state;
 
+import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
 
 /** The applied state of a store at one moment. It is read on workers while writes go on. */
 public final class StoreView {
+  private final EventLoop loop;
   private final SharedCheckpoint checkpoint;
   private final List<Memtable> frozenMemtables;
   private final DiskTasks diskTasks;
@@ -26,11 +28,13 @@ public final class StoreView {
   private boolean closed;
 
   StoreView(
+      EventLoop loop,
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
       LongSupplier writtenBytes,
       Runnable onClosed) {
+    this.loop = loop;
     this.writtenBytes = writtenBytes;
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
@@ -69,7 +73,7 @@ public final class StoreView {
         checkpoint,
         () -> {
           try {
-            return readPage(new RangeScan(range, order, maxCount, maxBytes));
+            return readPage(new RangeScan(range, order, maxCount, maxBytes, loop::getLimit));
           } finally {
             releaseReference();
           }

@@ -3,6 +3,7 @@ package io.twofold.storage.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
@@ -41,7 +42,8 @@ class RangeScanTest {
     for (int i = 0; i < KEY_COUNT; i++) {
       memtable.delete(Key.of(createKey(i)));
     }
-    RangeScan scan = new RangeScan(KeyRange.USER_KEYS, ScanOrder.ASCENDING, 1, 1);
+    RangeScan scan =
+        new RangeScan(KeyRange.USER_KEYS, ScanOrder.ASCENDING, 1, 1, InternalLimit::defaultValue);
 
     assertThat(listStepSizes(scan)).hasSizeLessThan(60).allMatch(size -> size <= 1024);
     assertThat(scan.getPage().getLastKey()).isEqualTo(createKey(KEY_COUNT));
@@ -51,7 +53,9 @@ class RangeScanTest {
   void scanWithinADeletedRangeVisitsNoKey() throws IOException {
     Memtable newer = new Memtable(new SlabPool(Runnable::run), 1);
     newer.deleteRange(KeyRange.ofKeyspace(1));
-    RangeScan scan = new RangeScan(KeyRange.ofKeyspace(1), ScanOrder.DESCENDING, 1, 1);
+    RangeScan scan =
+        new RangeScan(
+            KeyRange.ofKeyspace(1), ScanOrder.DESCENDING, 1, 1, InternalLimit::defaultValue);
 
     assertThat(listStepSizes(scan, newer)).containsExactly(0);
   }

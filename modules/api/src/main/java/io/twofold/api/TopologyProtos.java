@@ -38,7 +38,8 @@ public final class TopologyProtos {
             .setReachable(node.reachable())
             .setId(node.id())
             .setStateValue(node.state().ordinal())
-            .addAllWarnings(node.warnings());
+            .addAllWarnings(node.warnings())
+            .setFull(node.full());
     return (node.version() == null ? proto : proto.setVersion(node.version())).build();
   }
 
@@ -134,7 +135,8 @@ public final class TopologyProtos {
         proto.getId(),
         NodeState.values()[proto.getStateValue()],
         proto.hasVersion() ? proto.getVersion() : null,
-        List.copyOf(proto.getWarningsList()));
+        List.copyOf(proto.getWarningsList()),
+        proto.getFull());
   }
 
   public static ClusterStatus.ShardStatus fromProto(Proto.ShardStatus proto) {

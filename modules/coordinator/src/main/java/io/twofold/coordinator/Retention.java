@@ -126,9 +126,6 @@ public final class Retention {
   private void advance() {
     long elapsedMs = store.loop().nowMs() - advancedAtMs;
     advancedAtMs += elapsedMs;
-    if (store.isCongested() && elapsedMs > 0) {
-      return;
-    }
     if (state.clockMs == NOT_STARTED) {
       provisionalWatermarkMs = policy.getTimeMs() - policy.getRetentionMs();
     } else {

@@ -161,7 +161,7 @@ public final class EmbeddedTwofold implements AutoCloseable {
 
   private static void awaitLeaders(Node node) throws IOException {
     long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(START_TIMEOUT_SECONDS);
-    while (!node.cluster().getStatus().join().isHealthy()) {
+    while (!node.cluster().getStatus().join().isServing()) {
       if (System.nanoTime() - deadlineNanos > 0) {
         throw new IOException("a shard has no leader after " + START_TIMEOUT_SECONDS + " s");
       }

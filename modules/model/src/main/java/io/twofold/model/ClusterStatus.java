@@ -3,6 +3,8 @@ package io.twofold.model;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,7 @@ public record ClusterStatus(
    *
    * @param version the release that the node last ran, or null if it has not been heard from
    * @param warnings what is wrong with its data directory, settings or credentials
+   * @param full whether its disk has no space for new data
    */
   public record NodeStatus(
       String name,
@@ -35,7 +38,8 @@ public record ClusterStatus(
       int id,
       NodeState state,
       @Nullable String version,
-      List<String> warnings) {}
+      List<String> warnings,
+      boolean full) {}
 
   /**
    * A shard, with its nodes by name.
@@ -116,8 +120,36 @@ public record ClusterStatus(
     return shards.stream().allMatch(ShardStatus::isSettled);
   }
 
-  /** Returns whether every shard serves. */
-  public boolean isHealthy() {
+  /** Returns the names of the nodes whose disks have no space for new data. */
+  public List<String> listFullNodes() {
+    return nodes.stream().filter(NodeStatus::full).map(NodeStatus::name).toList();
+  }
+
+  /** Returns the shards that refuse new data, because every quorum includes a full node. */
+  public List<ShardId> listFullShards() {
+    Set<String> fullNames = Set.copyOf(listFullNodes());
+    Set<String> writableNames =
+        nodes.stream()
+            .filter(node -> node.reachable && !node.full)
+            .map(NodeStatus::name)
+            .collect(Collectors.toSet());
+    return shards.stream()
+        .filter(shard -> shard.replicas.stream().anyMatch(fullNames::contains))
+        .filter(
+            shard ->
+                shard.replicas.stream().filter(writableNames::contains).count()
+                    <= shard.replicas.size() / 2)
+        .map(ShardStatus::shard)
+        .toList();
+  }
+
+  /** Returns whether every shard serves, if only reads and deletions. */
+  public boolean isServing() {
     return shards.stream().allMatch(ShardStatus::isServing);
+  }
+
+  /** Returns whether every shard serves and accepts new data. */
+  public boolean isHealthy() {
+    return isServing() && listFullShards().isEmpty();
   }
 }

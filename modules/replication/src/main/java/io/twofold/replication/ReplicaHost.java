@@ -5,6 +5,7 @@ import io.twofold.raft.CatchUpBandwidth;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftOptions;
 import io.twofold.raft.RaftReplica;
+import io.twofold.raft.log.DiskLevel;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
@@ -33,21 +34,28 @@ public final class ReplicaHost implements AutoCloseable {
   private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
 
-  private ReplicaHost(NodeRuntime runtime, StorageEngine engine, Settings settings, SharedLog log) {
+  private ReplicaHost(
+      NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
+      throws IOException {
     this.runtime = runtime;
     this.workers =
         runtime.loops().stream().map(loop -> new DatabaseWorker(runtime, engine, loop)).toList();
     this.settings = settings;
-    this.log = log;
-    this.resources = new StorageResources(runtime, settings);
+    StorageResources storage = new StorageResources(runtime, settings);
+    this.resources = storage;
+    this.log =
+        SharedLog.open(
+            runtime,
+            settings,
+            Redundancy.fromReplicaCount(replicaCount),
+            () -> storage.getMemtableBytes() + engine.getCompactionWorkspaceBytes());
   }
 
   /** Recovers the node's log, blocking until it is ready. The caller still owns {@code engine}. */
   public static ReplicaHost open(
       NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
       throws IOException {
-    SharedLog log = SharedLog.open(runtime, settings, Redundancy.fromReplicaCount(replicaCount));
-    return new ReplicaHost(runtime, engine, settings, log);
+    return new ReplicaHost(runtime, engine, settings, replicaCount);
   }
 
   /**
@@ -100,9 +108,9 @@ public final class ReplicaHost implements AutoCloseable {
     getWorker(loop).delete(shard.toString(), () -> log.removeGroup(shard.code()));
   }
 
-  /** Returns whether the replicas refuse new work until disk space is freed. Thread-safe. */
+  /** Returns whether the disk is {@link DiskLevel#FULL}. Thread-safe. */
   public boolean isShortOfSpace() {
-    return log.isShortOfSpace();
+    return log.hasReached(DiskLevel.FULL);
   }
 
   /** Closes the log. The loops must have stopped. Closing the engine closes the databases. */
@@ -119,6 +127,7 @@ public final class ReplicaHost implements AutoCloseable {
       BooleanSupplier mayBeNew,
       LeaderService service) {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
+    store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
         new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
     RaftOptions options =

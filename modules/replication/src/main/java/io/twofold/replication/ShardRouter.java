@@ -26,6 +26,11 @@ public interface ShardRouter {
 
   Availability getAvailability(ShardId shard);
 
+  /** Returns whether a shard has no disk space for new data. */
+  default boolean isFull(ShardId shard) {
+    return false;
+  }
+
   /** Sends a message to the known leader, if there is one. A node that does not lead drops it. */
   default void send(EventLoop loop, Endpoint endpoint, ShardId shard, Message message) {
     int nodeId = getLeaderNodeId(endpoint, shard);

@@ -294,6 +294,12 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
+  public boolean addsData(Command command) {
+    RowCommand decoded = RowCommand.decode(new ByteReader(command.bytes()));
+    return decoded.isWrite() && !(decoded instanceof RowCommand.Delete);
+  }
+
+  @Override
   public boolean isCongested() {
     return store.isCongested();
   }

@@ -154,7 +154,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
                         i,
                         NodeState.ACTIVE,
                         null,
-                        List.of()))
+                        List.of(),
+                        false))
             .toList();
     return CompletableFuture.completedFuture(
         new ClusterStatus(

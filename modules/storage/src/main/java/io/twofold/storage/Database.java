@@ -29,6 +29,12 @@ public interface Database extends AutoCloseable {
   /** Returns whether updates should wait, because each would make reads slower still. */
   boolean isCompactionBehind() throws IOException;
 
+  /**
+   * Frees the disk space of deleted records, unless an open checkpoint may need them. May run
+   * beside a writer, and may take as long as rewriting the database.
+   */
+  void reclaimSpace() throws IOException;
+
   /** Waits for calls in progress. Later calls, on checkpoints and writers too, fail. */
   @Override
   void close();

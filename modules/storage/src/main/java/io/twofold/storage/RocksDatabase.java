@@ -29,7 +29,7 @@ final class RocksDatabase implements Database {
   /** Includes replaced generations for as long as a checkpoint reads them. */
   private final List<RocksInstance> instances = new ArrayList<>();
 
-  private RocksInstance current;
+  private volatile RocksInstance current;
   private long nextGeneration = 1;
   private boolean closed;
 
@@ -133,6 +133,16 @@ final class RocksDatabase implements Database {
   @Override
   public boolean isCompactionBehind() throws IOException {
     return getCurrent().countLevel0Files() > RocksOptions.LEVEL0_MAX_FILE_COUNT;
+  }
+
+  @Override
+  public void reclaimSpace() throws IOException {
+    getCurrent().compactDeletions();
+  }
+
+  /** Does not block. */
+  long getSizeBytes() {
+    return current.getSizeBytes();
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.CompactRangeOptions;
+import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
@@ -39,7 +41,14 @@ final class RocksInstance {
   private final Set<RocksCheckpoint> checkpoints = ConcurrentHashMap.newKeySet();
   private volatile boolean hasRecentReads;
   private volatile boolean retired;
+  private volatile boolean closing;
   private volatile boolean closed;
+
+  /** The size of the files after the last ingestion or manual compaction. */
+  private volatile long sizeBytes;
+
+  /** The sequence number up to which {@link #compactDeletions} has nothing left to do. */
+  private volatile long compactedSequence = -1;
 
   /** A use of native objects. */
   interface NativeCall<T> {
@@ -51,6 +60,7 @@ final class RocksInstance {
     this.options = options;
     try (Options instanceOptions = options.createInstanceOptions(directory)) {
       this.rocksDb = RocksDB.open(instanceOptions, directory.toString());
+      measureSize();
     } catch (RocksDBException e) {
       throw translateException(e);
     }
@@ -145,8 +155,55 @@ final class RocksInstance {
           try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
             rocksDb.ingestExternalFile(files, ingestOptions.setMoveFiles(true));
           }
+          measureSize();
           return true;
         });
+  }
+
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  private void measureSize() throws RocksDBException {
+    sizeBytes = rocksDb.getLongProperty("rocksdb.live-sst-files-size");
+  }
+
+  /**
+   * Compacts all files if any has a tombstone. Tombstones are small, so they alone never start a
+   * universal compaction. The files record their counts, so a restart forgets nothing.
+   */
+  void compactDeletions() throws IOException {
+    try {
+      callNative(
+          () -> {
+            long sequence = rocksDb.getLatestSequenceNumber();
+            if (sequence != compactedSequence
+                && checkpoints.stream().allMatch(checkpoint -> checkpoint.sequence >= sequence)) {
+              if (hasTombstones()) {
+                compactAllFiles();
+              }
+              compactedSequence = sequence;
+            }
+            return true;
+          });
+    } catch (IOException e) {
+      if (!closing) {
+        throw e;
+      }
+    }
+  }
+
+  private boolean hasTombstones() throws RocksDBException {
+    return rocksDb.getPropertiesOfAllTables().values().stream()
+        .anyMatch(file -> file.getNumDeletions() + file.getNumRangeDeletions() > 0);
+  }
+
+  private void compactAllFiles() throws RocksDBException {
+    try (CompactRangeOptions compactOptions = new CompactRangeOptions()) {
+      compactOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
+      rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), null, null, compactOptions);
+    }
+    measureSize();
   }
 
   /**
@@ -175,6 +232,7 @@ final class RocksInstance {
 
   /** Returns false if the instance was closed already. */
   boolean close() {
+    cancelCompactions();
     closeLock.writeLock().lock();
     try {
       if (closed) {
@@ -186,6 +244,19 @@ final class RocksInstance {
       return true;
     } finally {
       closeLock.writeLock().unlock();
+    }
+  }
+
+  /** A manual compaction would otherwise hold the lock for minutes. */
+  private void cancelCompactions() {
+    closeLock.readLock().lock();
+    try {
+      closing = true;
+      if (!closed) {
+        rocksDb.cancelAllBackgroundWork(false);
+      }
+    } finally {
+      closeLock.readLock().unlock();
     }
   }
 
@@ -232,10 +303,12 @@ final class RocksInstance {
 
   private final class RocksCheckpoint implements Checkpoint {
     private final Snapshot snapshot;
+    private final long sequence;
     private final ReadOptions pointReadOptions;
 
     RocksCheckpoint(Snapshot snapshot) {
       this.snapshot = snapshot;
+      this.sequence = snapshot.getSequenceNumber();
       this.pointReadOptions = new ReadOptions().setSnapshot(snapshot);
     }
 

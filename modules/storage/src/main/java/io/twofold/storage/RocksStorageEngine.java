@@ -88,6 +88,11 @@ public final class RocksStorageEngine implements StorageEngine {
   }
 
   @Override
+  public long getCompactionWorkspaceBytes() {
+    return databases.values().stream().mapToLong(RocksDatabase::getSizeBytes).max().orElse(0);
+  }
+
+  @Override
   public void close() {
     databases.values().forEach(RocksDatabase::close);
     options.close();

@@ -19,6 +19,9 @@ public interface StorageEngine extends AutoCloseable {
   /** Deletes the quarantined database of this name, if there is one. */
   void deleteQuarantinedDatabase(String name) throws IOException;
 
+  /** Returns the temporary disk space that compacting any one database needs. Does not block. */
+  long getCompactionWorkspaceBytes();
+
   /** Closes the engine and every database that is still open. */
   @Override
   void close();

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,41 @@ class RocksStorageEngineTest {
 
     assertThat(file).doesNotExist();
     assertThat(readValue()).isEqualTo("b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reclamationFreesDeletedRecordsAfterARestartOnceNoCheckpointReadsThem(boolean deletesRange)
+      throws IOException {
+    byte[] deletedKey = {1, 1};
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+      writer.put(deletedKey, value);
+      writer.put(KEY, "a".getBytes(UTF_8));
+      writer.commit();
+    }
+    List<KeyRange> ranges = deletesRange ? List.of(new KeyRange(deletedKey, KEY)) : List.of();
+    try (Checkpoint reader = database.openCheckpoint();
+        CheckpointWriter writer = database.beginUpdate(ranges, false)) {
+      if (!deletesRange) {
+        writer.delete(deletedKey);
+      }
+      writer.append(KEY, "b".getBytes(UTF_8));
+      writer.commit();
+      database.reclaimSpace();
+      assertThat(reader.getAll(List.of(deletedKey))).containsExactly(value);
+    }
+    engine.close();
+    openDatabase();
+    assertThat(engine.getCompactionWorkspaceBytes()).isGreaterThan(value.length);
+
+    try (Checkpoint _ = database.openCheckpoint()) {
+      database.reclaimSpace();
+    }
+
+    assertThat(engine.getCompactionWorkspaceBytes()).isLessThan(value.length / 100);
+    assertThat(readValue()).isEqualTo("ab");
   }
 
   @Test

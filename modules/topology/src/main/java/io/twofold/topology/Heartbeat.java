@@ -11,6 +11,7 @@ import java.util.List;
  *
  * @param incarnation drawn at random at each start of the node
  * @param declinesLeadership whether the node is stopping or is short of disk space
+ * @param isFull whether the node's disk has no space for new data
  * @param isWarmingUp whether the node's JIT compiler is busy, so that it runs new work slowly
  * @param warnings empty unless a replica of the node, or a follower of one, is not in service
  * @param nodeWarnings problems of the node itself, such as its settings or its certificate
@@ -20,6 +21,7 @@ record Heartbeat(
     long wallClockMs,
     long metadataVersion,
     boolean declinesLeadership,
+    boolean isFull,
     boolean isWarmingUp,
     List<Leadership> leaderships,
     List<Warning> warnings,
@@ -39,6 +41,7 @@ record Heartbeat(
         reader.readVarint(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readBoolean(),
         reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
@@ -56,6 +59,7 @@ record Heartbeat(
         .writeLong(wallClockMs)
         .writeVarint(metadataVersion)
         .writeBoolean(declinesLeadership)
+        .writeBoolean(isFull)
         .writeBoolean(isWarmingUp)
         .writeList(
             leaderships,

@@ -5,6 +5,7 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
 
@@ -24,6 +25,7 @@ final class LeaderDirectory implements ShardRouter {
   private final UnaryOperator<ShardId> participantHosts;
   private final AtomicReferenceArray<Leader> leaders;
   private final int[] silentIntervals;
+  private volatile Set<ShardId> fullShards = Set.of();
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   LeaderDirectory(ShardCounts shardCounts, UnaryOperator<ShardId> participantHosts) {
@@ -84,6 +86,15 @@ final class LeaderDirectory implements ShardRouter {
     Availability ofShard = leaders.get(shard.code()).availability;
     Availability ofParticipant = getServer(Endpoint.PARTICIPANT, shard).availability;
     return ofShard.compareTo(ofParticipant) > 0 ? ofShard : ofParticipant;
+  }
+
+  @Override
+  public boolean isFull(ShardId shard) {
+    return fullShards.contains(shard);
+  }
+
+  void setFullShards(List<ShardId> shards) {
+    fullShards = Set.copyOf(shards);
   }
 
   private Leader getServer(Endpoint endpoint, ShardId shard) {

@@ -75,6 +75,15 @@ final class PeerDirectory {
         .sum();
   }
 
+  boolean isFull(int nodeId) {
+    Heartbeat heartbeat = findHeartbeat(nodeId);
+    return heartbeat != null && heartbeat.isFull();
+  }
+
+  boolean hasFullNode() {
+    return peers.keySet().stream().anyMatch(this::isFull);
+  }
+
   boolean isWarmingUp(int nodeId) {
     Heartbeat heartbeat = findHeartbeat(nodeId);
     return heartbeat != null && heartbeat.isWarmingUp();

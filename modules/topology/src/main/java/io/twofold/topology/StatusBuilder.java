@@ -109,7 +109,8 @@ final class StatusBuilder {
         node.id(),
         member.state(),
         identity.findRelease(node.id()),
-        warnings);
+        warnings,
+        peers.isFull(node.id()));
   }
 
   private void addWarning(Member reporter, Heartbeat.Warning warning) {

@@ -300,6 +300,9 @@ public final class Topology {
 
   private List<String> listNodeWarnings() {
     List<String> warnings = new ArrayList<>(credentialWarnings);
+    if (isShortOfSpace) {
+      warnings.add("its disk is full: delete or drop data, or add space");
+    }
     if (getMetadata().state().hasFoundingId()) {
       warnings.addAll(sharedSettings.listContradictions(config.settings(), getMetadata().state()));
     }
@@ -342,6 +345,7 @@ public final class Topology {
     peers.onHeartbeatInterval();
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
+    directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     links.onHeartbeatInterval();
     databaseReachability.onHeartbeatInterval(
         loop.nowMs(),
@@ -368,6 +372,7 @@ public final class Topology {
             loop.wallClockMs(),
             getMetadata().version(),
             isStopping || isUnfitToLead(),
+            isShortOfSpace,
             isWarmingUp,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()),

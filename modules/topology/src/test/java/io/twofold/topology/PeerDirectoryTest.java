@@ -25,6 +25,7 @@ final class PeerDirectoryTest {
   private void reportClock(int nodeId, long wallClockMs) {
     peers.onHeartbeat(
         nodeId,
-        new Heartbeat(1, wallClockMs, 0, false, false, List.of(), List.of(), List.of(), List.of()));
+        new Heartbeat(
+            1, wallClockMs, 0, false, false, false, List.of(), List.of(), List.of(), List.of()));
   }
 }

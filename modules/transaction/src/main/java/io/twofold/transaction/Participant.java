@@ -94,6 +94,9 @@ public interface Participant<A extends Branch> {
   /** Returns whether new prepares should be refused because the store lags. */
   boolean isCongested();
 
+  /** Returns whether a command writes anything but a deletion, which a full shard refuses. */
+  boolean addsData(Command command);
+
   /** Names a key of the lock table in error messages. */
   String describeKey(ByteKey key);
 

@@ -319,7 +319,21 @@ public final class ParticipantServer<A extends Branch> {
       return new TransactionError(
           ErrorCode.OVERLOADED, "the log or storage of shard " + shard + " is congested");
     }
-    return null;
+    TransactionError spaceError = checkDiskSpace(shard, request);
+    return spaceError != null
+        ? spaceError
+        : checkDiskSpace(request.attempt().getCoordinator(), request);
+  }
+
+  /** The coordinator cannot check its own shard, because it does not interpret commands. */
+  private @Nullable TransactionError checkDiskSpace(ShardId writtenShard, Execute request) {
+    if (!context.router().isFull(writtenShard)
+        || request.commands().stream().noneMatch(participant::addsData)) {
+      return null;
+    }
+    return new TransactionError(
+        ErrorCode.OVERLOADED,
+        "the disks of shard " + writtenShard + " are full: delete or drop data, or add space");
   }
 
   private A addBranch(AttemptId id) {

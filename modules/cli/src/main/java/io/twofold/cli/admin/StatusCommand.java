@@ -98,6 +98,7 @@ public final class StatusCommand implements Callable<Integer> {
           node.name(),
           node.id(),
           (node.reachable() ? "up" : "UNREACHABLE")
+              + (node.full() ? ", FULL" : "")
               + (node.state() == NodeState.ACTIVE ? "" : ", " + node.state().getLabel()),
           node.version(),
           node.roles().stream().map(Role::getLabel).collect(Collectors.joining(",")),

@@ -204,7 +204,7 @@ public final class LocalCluster implements NodeProcesses {
       BooleanSupplier isReady =
           () -> {
             nodes.forEach(LocalCluster::requireRunning);
-            return nodes.stream().allMatch(node -> isHealthy(http, node.config()));
+            return nodes.stream().allMatch(node -> isServing(http, node.config()));
           };
       StartDiagnosis diagnosis = new StartDiagnosis(listGrpcAddresses().getFirst());
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
@@ -333,14 +333,16 @@ public final class LocalCluster implements NodeProcesses {
     }
   }
 
-  private static boolean isHealthy(HttpClient http, NodeConfig node) {
+  /** A full cluster is unhealthy, but must start so that its data can be deleted. */
+  private static boolean isServing(HttpClient http, NodeConfig node) {
     HttpRequest request =
         HttpRequest.newBuilder(
                 URI.create("http://" + node.host() + ":" + node.httpPort() + "/health"))
             .timeout(Duration.ofSeconds(2))
             .build();
-    return http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
-        .handle((response, failure) -> failure == null && response.statusCode() == 200)
+    return http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+        .handle(
+            (response, failure) -> failure == null && response.body().contains("\"serving\":true"))
         .join();
   }
 }

@@ -271,6 +271,12 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
+  public boolean addsData(Command command) {
+    return DocumentCommand.decode(command.bytes(), paths) instanceof DocumentCommand.Write write
+        && !(write.edit() instanceof Edit.Delete);
+  }
+
+  @Override
   public boolean isCongested() {
     return store.isCongested();
   }

@@ -62,7 +62,7 @@ public interface GroupLog {
   /** Returns whether the shared log is so far over its size that checkpoints must not wait. */
   boolean isReclamationOverdue();
 
-  /** Returns whether the disk is nearly full or too many bytes await a sync. */
+  /** Returns whether the disk is {@link DiskLevel#EXHAUSTED} or too many bytes await a sync. */
   boolean isCongested();
 
   /**

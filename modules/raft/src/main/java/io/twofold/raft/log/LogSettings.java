@@ -14,7 +14,9 @@ public final class LogSettings {
       Setting.ofSize("log_cache_size", "128MiB", "Memory for recent log entries in each node.");
   public static final Setting<Long> DISK_RESERVE =
       Setting.ofSize(
-          "disk_reserve", "512MiB", "Free disk space below which a node refuses new work.");
+          "disk_reserve",
+          "512MiB",
+          "Free disk space, beyond the needs of checkpoints and compactions, below which a node is full.");
 
   public static final List<Setting<?>> ALL = List.of(RETENTION_SIZE, CACHE_SIZE, DISK_RESERVE);
 

@@ -87,8 +87,8 @@ final class LogWriter {
     worker.execute(() -> runStep(true));
   }
 
-  boolean isShortOfSpace() {
-    return awaitingSpace || space.isDiskLow();
+  boolean hasReached(DiskLevel level) {
+    return awaitingSpace || space.hasReached(level);
   }
 
   boolean isCongested() {
@@ -117,6 +117,7 @@ final class LogWriter {
     try {
       if (polling) {
         space.poll();
+        allocator.limitSpares(space.hasReached(DiskLevel.RECLAIMING));
         busy = framesSincePoll >= BUSY_FRAMES_PER_POLL;
         framesSincePoll = 0;
       }
@@ -215,7 +216,7 @@ final class LogWriter {
       return true;
     } catch (IOException e) {
       space.poll();
-      if (space.isDiskLow() || runtime.disk().getUsableBytes() < bytes.limit()) {
+      if (space.hasReached(DiskLevel.FULL) || runtime.disk().getUsableBytes() < bytes.limit()) {
         return false;
       }
       throw e;
@@ -258,7 +259,8 @@ final class LogWriter {
       allocator.recycle(old);
     }
     space.updateThresholds();
-    if (!space.isDiskLow() && chain.getActiveOffset() >= chain.getActive().capacity() / 2) {
+    if (!space.hasReached(DiskLevel.EXHAUSTED)
+        && chain.getActiveOffset() >= chain.getActive().capacity() / 2) {
       allocator.requestSpare(chain.getSize());
     }
   }

@@ -6,9 +6,9 @@ import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.Deque;
 import java.util.List;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +36,9 @@ final class SegmentAllocator {
   private final Disk disk;
   private final Executor worker;
   private final long fullCapacity;
-  private final Queue<Segment> spares;
+  private final Deque<Segment> spares;
   private final AtomicInteger pendingTaskCount = new AtomicInteger();
+  private volatile int maxSpareCount = MAX_SPARE_COUNT;
   private long nextSequence;
   private boolean closed;
 
@@ -45,7 +46,7 @@ final class SegmentAllocator {
     this.disk = runtime.disk();
     this.worker = runtime.createWorker("log-allocator", 1);
     this.fullCapacity = fullCapacity;
-    this.spares = new ConcurrentLinkedQueue<>(spares);
+    this.spares = new ConcurrentLinkedDeque<>(spares);
     this.nextSequence = (spares.isEmpty() ? active : spares.getLast()).sequence() + 1;
   }
 
@@ -67,7 +68,7 @@ final class SegmentAllocator {
         () -> {
           long size = segment.file().size();
           segment.file().close();
-          if (spares.size() < MAX_SPARE_COUNT && size >= fullCapacity && size < 2 * fullCapacity) {
+          if (spares.size() < maxSpareCount && size >= fullCapacity && size < 2 * fullCapacity) {
             disk.rename(segment.path(), Segment.formatPath(nextSequence));
             disk.syncDirectory(Segment.DIRECTORY);
             spares.add(Segment.open(disk, nextSequence++));
@@ -76,6 +77,24 @@ final class SegmentAllocator {
             disk.syncDirectory(Segment.DIRECTORY);
           }
         });
+  }
+
+  /** Keeps a single spare while {@code isSpaceScarce}. */
+  void limitSpares(boolean isSpaceScarce) {
+    maxSpareCount = isSpaceScarce ? 1 : MAX_SPARE_COUNT;
+    if (pendingTaskCount.get() == 0 && spares.size() > maxSpareCount) {
+      submit(this::deleteExcessSpares);
+    }
+  }
+
+  /** Deletes from the end, so that the sequence numbers have no gap at any time. */
+  private void deleteExcessSpares() throws IOException {
+    while (spares.size() > maxSpareCount && spares.pollLast() instanceof Segment spare) {
+      spare.file().close();
+      disk.delete(spare.path());
+      disk.syncDirectory(Segment.DIRECTORY);
+      nextSequence = spare.sequence();
+    }
   }
 
   private void createSpare(long capacity) throws IOException {

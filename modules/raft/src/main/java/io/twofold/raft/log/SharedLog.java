@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongSupplier;
 
 /**
  * The write-ahead log of a node. Thread-safe.
@@ -32,9 +33,15 @@ public final class SharedLog implements AutoCloseable {
   private final long cacheSize;
   private volatile long cacheSizePerGroup;
 
-  private SharedLog(NodeRuntime runtime, Settings settings, LogRecovery.Result log, long runId) {
+  private SharedLog(
+      NodeRuntime runtime,
+      Settings settings,
+      LogRecovery.Result log,
+      long runId,
+      LongSupplier workspaceBytes) {
     this.unopenedGroups = log.groups();
-    this.space = new SpaceManager(runtime.disk(), settings, log, this::requestReclaim);
+    this.space =
+        new SpaceManager(runtime.disk(), settings, log, workspaceBytes, this::requestReclaim);
     this.writer = new LogWriter(runtime, log, space, runId);
     this.reader = new EntryReader(runtime, log.chain());
     this.relocationCounter = runtime.meters().counter("twofold.log.relocations");
@@ -45,14 +52,17 @@ public final class SharedLog implements AutoCloseable {
   /**
    * Recovers or creates the log in the node's data directory, blocking until it is ready.
    *
+   * @param workspaceBytes the disk space that checkpoints and compactions need; must not block
    * @throws LogDamagedException if synced data is unreadable
    */
-  public static SharedLog open(NodeRuntime runtime, Settings settings, Redundancy redundancy)
+  public static SharedLog open(
+      NodeRuntime runtime, Settings settings, Redundancy redundancy, LongSupplier workspaceBytes)
       throws IOException {
     EventLoop loop = runtime.loops().getFirst();
     LogRecovery.Result recovered =
         LogRecovery.recover(runtime, loop.random().nextLong(), redundancy);
-    SharedLog log = new SharedLog(runtime, settings, recovered, loop.random().nextLong());
+    SharedLog log =
+        new SharedLog(runtime, settings, recovered, loop.random().nextLong(), workspaceBytes);
     log.writer.start(recovered.provenIntact());
     loop.execute(() -> loop.scheduleRepeating(SPACE_POLL_INTERVAL_MS, log.writer::schedulePoll));
     return log;
@@ -142,9 +152,9 @@ public final class SharedLog implements AutoCloseable {
     return space.getCheckpointPosition();
   }
 
-  /** Returns whether new work is refused until disk space is freed. Thread-safe. */
-  public boolean isShortOfSpace() {
-    return writer.isShortOfSpace();
+  /** Returns whether the disk is at {@code level} or a later one. Thread-safe. */
+  public boolean hasReached(DiskLevel level) {
+    return writer.hasReached(level);
   }
 
   boolean isReclamationOverdue() {
@@ -156,7 +166,7 @@ public final class SharedLog implements AutoCloseable {
   }
 
   boolean tryExtendRetention() {
-    if (isShortOfSpace()) {
+    if (hasReached(DiskLevel.FULL)) {
       return false;
     }
     space.extendRetention();

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,6 +14,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Bounds the log's size. It asks the groups to give up the oldest segments, and recycles a segment
  * once every group has durably done so. Runs on the writer's thread, except for the getters.
+ *
+ * <p>It also rates the disk's free space. See {@link DiskLevel}.
  */
 final class SpaceManager {
   private static final Logger LOG = LoggerFactory.getLogger(SpaceManager.class);
@@ -22,6 +25,12 @@ final class SpaceManager {
 
   /** For how many polls after an extension the size is unlimited, so that the log can shrink. */
   private static final int EXTENSION_GRACE_POLLS = 40;
+
+  /** For how many polls reclamation outlasts its cause, so that it reaches every shard. */
+  private static final int RECLAMATION_GRACE_POLLS = 240;
+
+  /** The factor by which the log shrinks while the node reclaims space. */
+  private static final int RETENTION_DIVISOR = 8;
 
   /** Receives requests to need nothing before a position. */
   interface ReclaimListener {
@@ -38,6 +47,7 @@ final class SpaceManager {
   private final ReclaimListener listener;
   private final long retentionSize;
   private final long diskReserve;
+  private final LongSupplier workspaceBytes;
   private final Map<Integer, Long> retainedPositions = new TreeMap<>();
   private final AtomicInteger pollsSinceExtension = new AtomicInteger(EXTENSION_GRACE_POLLS);
   private long reclaimPosition;
@@ -45,9 +55,16 @@ final class SpaceManager {
   private boolean mayRequestCopies = true;
   private volatile long checkpointPosition;
   private volatile long logSize;
-  private volatile boolean diskLow;
+  private int remainingGracePolls;
+  private volatile DiskLevel diskLevel = DiskLevel.AMPLE;
 
-  SpaceManager(Disk disk, Settings settings, LogRecovery.Result log, ReclaimListener listener) {
+  SpaceManager(
+      Disk disk,
+      Settings settings,
+      LogRecovery.Result log,
+      LongSupplier workspaceBytes,
+      ReclaimListener listener) {
+    this.workspaceBytes = workspaceBytes;
     this.disk = disk;
     this.chain = log.chain();
     this.listener = listener;
@@ -69,8 +86,8 @@ final class SpaceManager {
     return logSize;
   }
 
-  boolean isDiskLow() {
-    return diskLow;
+  boolean hasReached(DiskLevel level) {
+    return diskLevel.compareTo(level) >= 0;
   }
 
   /** Returns whether reclamation is so far behind that it takes priority over retention. */
@@ -79,7 +96,7 @@ final class SpaceManager {
   }
 
   boolean isExhausted() {
-    return diskLow
+    return hasReached(DiskLevel.EXHAUSTED)
         || (logSize > 4 * retentionSize && pollsSinceExtension.get() >= EXTENSION_GRACE_POLLS);
   }
 
@@ -107,15 +124,16 @@ final class SpaceManager {
   /** Moves the thresholds after the log has grown or shrunk. */
   void updateThresholds() {
     logSize = chain.getSize();
-    long retainedStart = chain.getEndPosition() - retentionSize;
+    boolean isReclaiming = hasReached(DiskLevel.RECLAIMING);
+    long targetSize = isReclaiming ? retentionSize / RETENTION_DIVISOR : retentionSize;
+    long retainedStart = chain.getEndPosition() - targetSize;
     // An oversized segment must go before its end is old, because a full log stops growing.
     long position =
         isOverdue()
             ? chain.findNextSegmentStart(retainedStart)
             : chain.findSegmentStart(retainedStart);
     checkpointPosition =
-        Math.max(
-            chain.getEndPosition() - retentionSize * 3 / 4, Math.max(position, reclaimPosition));
+        Math.max(chain.getEndPosition() - targetSize * 3 / 4, Math.max(position, reclaimPosition));
     if (position > reclaimPosition) {
       reclaimPosition = position;
       requestReclaim();
@@ -124,23 +142,41 @@ final class SpaceManager {
 
   /** Samples the free disk space, and repeats a request that some group has not met. */
   void poll() throws IOException {
-    long usableBytes = disk.getUsableBytes();
-    boolean low = usableBytes < diskReserve;
-    if (low != diskLow) {
-      diskLow = low;
-      LOG.warn(
-          "{} new work: {} bytes are free on the disk, and {} is {}",
-          low ? "Refusing" : "Accepting",
-          usableBytes,
-          LogSettings.DISK_RESERVE.key(),
-          diskReserve);
-    }
+    updateDiskLevel();
     // Copying what a group holds back would only make the log grow faster.
     mayRequestCopies =
         pollsSinceExtension.updateAndGet(count -> Math.min(count + 1, EXTENSION_GRACE_POLLS))
             > EXTENSION_POLLS;
     if (reclaimablePosition < reclaimPosition) {
       requestReclaim();
+    }
+  }
+
+  private void updateDiskLevel() throws IOException {
+    long usableBytes = disk.getUsableBytes();
+    long requiredBytes = diskReserve + workspaceBytes.getAsLong();
+    remainingGracePolls =
+        usableBytes < requiredBytes + diskReserve
+            ? RECLAMATION_GRACE_POLLS
+            : Math.max(0, remainingGracePolls - 1);
+    DiskLevel level;
+    if (usableBytes < diskReserve / 2) {
+      level = DiskLevel.EXHAUSTED;
+    } else if (usableBytes < requiredBytes) {
+      level = DiskLevel.FULL;
+    } else {
+      level = remainingGracePolls > 0 ? DiskLevel.RECLAIMING : DiskLevel.AMPLE;
+    }
+    if (level != diskLevel) {
+      diskLevel = level;
+      LOG.warn(
+          "Disk space is {}: {} bytes are free, and new data needs {} ({} is {})",
+          level,
+          usableBytes,
+          requiredBytes,
+          LogSettings.DISK_RESERVE.key(),
+          diskReserve);
+      updateThresholds();
     }
   }
 

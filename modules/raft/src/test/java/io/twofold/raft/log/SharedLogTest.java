@@ -134,8 +134,29 @@ class SharedLogTest {
   }
 
   @Test
+  void shrinksWithoutNewWritesOnceTheDiskIsNearlyFull() {
+    writeAndRelease(1, 400);
+    world.runFor(1_000);
+    long usedBytes = node.disk().getUsedBytes();
+
+    node.disk().setCapacityBytes(usedBytes + (12 << 10));
+    world.runFor(2_000);
+
+    assertThat(node.disk().getUsedBytes()).isLessThan(usedBytes - LogFixture.RETENTION_SIZE / 2);
+    assertThat(fixture.log.hasReached(DiskLevel.FULL)).isFalse();
+    writeAndRelease(1, 400);
+    node.restart(CrashMode.POWER_LOSS);
+    assertThat(fixture.getGroup(1).getLastIndex()).isEqualTo(800);
+  }
+
+  @Test
   void isCongestedBeforeTheDiskIsFull() {
     node.disk().setCapacityBytes(node.disk().getUsedBytes() + (12 << 10));
+    world.runFor(500);
+    assertThat(fixture.log.hasReached(DiskLevel.FULL)).isTrue();
+    assertThat(fixture.getGroup(1).isCongested()).isFalse();
+
+    node.disk().setCapacityBytes(node.disk().getUsedBytes() + (6 << 10));
     world.runFor(500);
 
     assertThat(fixture.getGroup(1).isCongested()).isTrue();

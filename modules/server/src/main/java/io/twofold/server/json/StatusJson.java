@@ -32,8 +32,12 @@ public final class StatusJson {
     return JsonOutput.ofObject(
         json -> {
           json.writeBooleanField("healthy", status.isHealthy());
+          json.writeBooleanField("serving", status.isServing());
           JsonOutput.writeStringsField(
               json, "shards_without_leader", listShards(status, shard -> shard.leader() == null));
+          JsonOutput.writeStringsField(json, "full_nodes", status.listFullNodes());
+          JsonOutput.writeStringsField(
+              json, "full_shards", status.listFullShards().stream().map(String::valueOf).toList());
           if (!status.listDatabases().isEmpty()) {
             JsonOutput.writeStringsField(
                 json,
@@ -88,6 +92,7 @@ public final class StatusJson {
           json.writeStringField("state", node.state().getLabel());
           json.writeStringField("version", node.version());
           JsonOutput.writeStringsField(json, "warnings", node.warnings());
+          json.writeBooleanField("full", node.full());
         });
   }
 }

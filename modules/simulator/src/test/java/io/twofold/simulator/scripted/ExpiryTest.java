@@ -33,6 +33,18 @@ final class ExpiryTest extends ScriptedCluster {
     assertThat(waitFor(submit(createTimedId(), first.increment())).isCommitted()).isTrue();
   }
 
+  @Test
+  void idsExpireWhileTheCoordinatorsRefuseEveryWriteForLackOfSpace() {
+    startCluster(StoreKind.ROWS, "outcome_retention=4s", "disk_reserve=64MiB");
+    String id = createTimedId();
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+
+    cluster.hosts().forEach(host -> host.machine().disk().setCapacityBytes(16 << 20));
+    world.runFor(8_000);
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.EXPIRED);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {YEAR_MS, -YEAR_MS})
   void expiryWorksOnceClocksThatWereAllWrongAtTheFirstStartAreSet(long offsetMs) {

@@ -2,8 +2,16 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Reply;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
 import io.twofold.simulator.Host;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard accepts writes for as long as a quorum of its replicas has disk space. */
 final class FullDiskTest extends ScriptedCluster {
@@ -24,5 +32,43 @@ final class FullDiskTest extends ScriptedCluster {
     world.runFor(2 * REACTION_MS);
     assertThat(getLeader(first.shard())).isEqualTo(leader);
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROWS,ROW", "DOCUMENTS,DOCUMENT", "ROWS,COORDINATOR"})
+  void shardWithAFullQuorumIsReportedAndAcceptsOnlyDeletions(StoreKind kind, Role fullRole) {
+    startCluster(kind, "disk_reserve=64MiB");
+    List<Host> fullHosts =
+        cluster.hosts().stream()
+            .filter(host -> host.config().roles().contains(fullRole))
+            .limit(2)
+            .toList();
+
+    setFreeBytes(fullHosts.getFirst(), 48 << 20);
+    assertThat(getStatus().listFullNodes()).containsExactly(fullHosts.getFirst().config().name());
+    assertThat(getStatus().isHealthy()).isTrue();
+    commit(first.increment());
+
+    setFreeBytes(fullHosts.getLast(), 48 << 20);
+    assertThat(getStatus().isHealthy()).isFalse();
+    assertThat(getStatus().listFullShards()).contains(new ShardId(fullRole, 0));
+    Reply refusal = waitFor(submit(createId(), first.increment(), second.delete()));
+    assertThat(refusal.status()).isEqualTo(Status.RETRY);
+    assertThat(refusal.toString()).contains("OVERLOADED", "are full");
+    commit(first.read(), second.delete());
+
+    setFreeBytes(fullHosts.getFirst(), 1 << 30);
+    assertThat(getStatus().isHealthy()).isTrue();
+    commit(first.increment(), second.insert());
+    assertThat(readCounts(first)).containsExactly(2L);
+  }
+
+  private void setFreeBytes(Host host, long byteCount) {
+    host.machine().disk().setCapacityBytes(host.machine().disk().getUsedBytes() + byteCount);
+    world.runFor(REACTION_MS);
+  }
+
+  private ClusterStatus getStatus() {
+    return waitFor(getGateway().node().cluster().getStatus());
   }
 }

@@ -67,11 +67,11 @@ abstract class ScriptedCluster {
   /** The first half of {@link #startCluster}, after which no shard has a leader yet. */
   final void bootCluster(StoreKind kind, String... overrides) {
     Settings settings = Settings.DEFAULTS.with(DocumentSettings.PLACEMENT.key(), kind.placement);
+    settings = settings.with(LogSettings.DISK_RESERVE.key(), "16KiB");
     for (String override : overrides) {
       settings = settings.with(override.split("=", 2)[0], override.split("=", 2)[1]);
     }
     settings = settings.with(LogSettings.RETENTION_SIZE.key(), "256KiB");
-    settings = settings.with(LogSettings.DISK_RESERVE.key(), "16KiB");
     List<List<Role>> nodeRoles =
         Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)
             .flatMap(role -> Collections.nCopies(3, List.of(role)).stream())

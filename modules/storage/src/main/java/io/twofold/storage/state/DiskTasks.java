@@ -3,6 +3,7 @@ package io.twofold.storage.state;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
+import io.twofold.storage.Database;
 import io.twofold.storage.DiskFullException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,6 +92,16 @@ final class DiskTasks {
     write(resources.getTransferWorkers(), task, callback, onDiskFull);
   }
 
+  /** Runs {@link Database#reclaimSpace}. {@code onEnded} also runs if the disk was too full. */
+  void reclaimSpace(Database database, Runnable onEnded) {
+    Task<Boolean> task =
+        () -> {
+          database.reclaimSpace();
+          return true;
+        };
+    write(resources.getCompactor(), task, _ -> onEnded.run(), onEnded);
+  }
+
   <T> void write(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
     write(resources.getWriters(), task, callback, onDiskFull);
   }
@@ -149,7 +160,7 @@ final class DiskTasks {
         });
   }
 
-  private void runIfOpen(Runnable task) {
+  void runIfOpen(Runnable task) {
     if (!closed) {
       task.run();
     }

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ public final class LocalStore {
   private final StorageResources resources;
   private final DiskTasks diskTasks;
   private final KeyFilters filters;
+  private final SpaceReclaimer reclaimer;
   private final Counter checkpointCounter;
   private final Counter diskReadCounter;
 
@@ -92,6 +94,7 @@ public final class LocalStore {
     this.resources = resources;
     this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
     this.filters = new KeyFilters(database, loop, resources, diskTasks);
+    this.reclaimer = new SpaceReclaimer(database, loop, diskTasks);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
@@ -144,10 +147,16 @@ public final class LocalStore {
     }
   }
 
+  /** Frees the disk space of deleted data whenever {@code isSpaceScarce}. Called once. */
+  public void startReclaimer(BooleanSupplier isSpaceScarce) {
+    reclaimer.start(isSpaceScarce);
+  }
+
   /** Returns whether a checkpoint is due, assuming that none is in progress. */
   public boolean needsCheckpoint() {
     flushBatches();
     return reportedBytes > resources.getMemtableShare() * checkpointFraction
+        || reclaimer.isCheckpointRequested()
         || (!memtables.equals(active)
             && memtables.listFrozen().size() > loop.getLimit(MAX_FROZEN_COUNT))
         || active.getMemtable().getDeletedRanges().size() > loop.getLimit(MAX_DELETED_RANGE_COUNT);
@@ -282,6 +291,7 @@ public final class LocalStore {
 
   /** Makes everything applied so far durable, atomically with {@code metadata}. One at a time. */
   public void writeCheckpoint(byte[] metadata, Runnable onDurable) {
+    reclaimer.onCheckpointStarted();
     freezeActiveMemtable();
     MemtableChain laterWrites = active;
     CheckpointTask task =

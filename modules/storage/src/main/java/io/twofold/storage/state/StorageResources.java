@@ -28,6 +28,7 @@ public final class StorageResources {
   private final Executor readers;
   private final Executor scanners;
   private final Executor writers;
+  private final Executor compactor;
   private final Executor transferWorkers;
   private final MeterRegistry meters;
   private final SlabPool pool;
@@ -43,6 +44,8 @@ public final class StorageResources {
     scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
     transferWorkers = runtime.createWorker("storage-transfer", TRANSFER_THREAD_COUNT);
+    // One thread, because the node reserves the workspace of one compaction.
+    compactor = runtime.createWorker("storage-compactor", 1);
     pool = new SlabPool(runtime.createWorker("storage-allocator", 1));
     meters = runtime.meters();
     memtableBudget = settings.get(StorageSettings.MEMTABLE_MEMORY);
@@ -96,6 +99,15 @@ public final class StorageResources {
 
   Executor getTransferWorkers() {
     return transferWorkers;
+  }
+
+  Executor getCompactor() {
+    return compactor;
+  }
+
+  /** Returns the size of the writes that await a checkpoint. */
+  public long getMemtableBytes() {
+    return memtableBytes.get();
   }
 
   MeterRegistry getMeters() {

@@ -86,6 +86,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   @Override
+  public long getCompactionWorkspaceBytes() {
+    return 0;
+  }
+
+  @Override
   public void close() {}
 
   private static NavigableMap<byte[], byte[]> createState() {
@@ -120,6 +125,9 @@ public final class MemoryStorageEngine implements StorageEngine {
     public CheckpointWriter beginReplacement() {
       return new MemoryWriter(this, createState());
     }
+
+    @Override
+    public void reclaimSpace() {}
 
     @Override
     public boolean isCompactionBehind() {

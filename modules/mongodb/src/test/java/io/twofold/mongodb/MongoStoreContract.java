@@ -20,6 +20,7 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreContract;
+import io.twofold.document.store.TreeModel;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -37,10 +38,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonString;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -126,6 +129,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         "{\"a\":{\"$id\":1},\"b\":{\"$oid\":\"x\"},\"c\":{\"$date\":[]},\"d\":{\"$binary\":[]}}",
         "{\"$date\":\"2027-01-02T03:04:05Z\"}",
         "{\"$timestamp\":{\"t\":0,\"i\":0}}",
+        "[{\"$code\":\"\\u0000\",\"$scope\":{\"$a.b\":1}},{\"$symbol\":\"\\u0000\"},{\"$undefined\":true}]",
         "[\"\\u0000😀é\"]"
       })
   void valueComesBackAsWritten(String json) {
@@ -161,6 +165,29 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     }
     awaitFlush();
     assertThat(read("")).isEqualTo(expected);
+    String fields = expected.startsWith("[") ? "{_twofold_value: " + expected + "}" : expected;
+    assertThat(findBodies())
+        .containsExactly(BsonDocument.parse(fields).append("_id", new BsonString("1234567/12")));
+  }
+
+  /** An append becomes a $push only if an earlier flush has appended to the same array. */
+  @ParameterizedTest
+  @ValueSource(strings = {"{}", "[{},[]]"})
+  void repeatedAndSeparatelyFlushedPatchesMatchATreeModel(String initialJson) {
+    TreeModel model = new TreeModel(new SplittableRandom(1));
+    for (int step = 0; step < 40; step++) {
+      Edit[] patch =
+          switch (step % 4) {
+            case 0 -> new Edit[] {replace(initialJson)};
+            case 1 -> model.generatePatch();
+            default -> new Edit[] {append("/" + step % 2 + model.generatePath(), "" + step)};
+          };
+      for (int repetition = 0; repetition < 2 && model.tryApply(patch); repetition++) {
+        assertThat(write(KEY, patch)).isPositive();
+        awaitFlush();
+        assertThat(read("")).as("step %d", step).isEqualTo(model.read(""));
+      }
+    }
   }
 
   @Test

@@ -73,8 +73,10 @@ final class DocumentSettlement implements ShardSettlement {
       return null;
     }
     JsonTree body = DocumentFormat.decodeBody(storedValue);
-    patches.getOrDefault(new ByteKey(key), List.of()).forEach(body::apply);
-    return body.read("");
+    List<Edit> patch = patches.getOrDefault(new ByteKey(key), List.of());
+    patch.forEach(body::apply);
+    byte[] text = body.read("");
+    return text == null || patch.isEmpty() ? text : mapping.normalize(text);
   }
 
   @Override

@@ -106,7 +106,7 @@ public final class TreeModel {
     return new Edit.Append(appendPath, value);
   }
 
-  String generatePath() {
+  public String generatePath() {
     return Stream.generate(this::generateToken)
         .limit(random.nextInt(4))
         .collect(Collectors.joining());

@@ -9,6 +9,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -181,7 +182,7 @@ final class ExtendedJson {
 
   private static long parseDate(String text) {
     Instant time = OffsetDateTime.parse(text, DATE_FORMAT).toInstant();
-    requireWellFormed(time.getNano() % 1_000_000 == 0);
+    requireWellFormed(time.equals(time.truncatedTo(ChronoUnit.MILLIS)));
     return time.toEpochMilli();
   }
 

@@ -185,7 +185,8 @@ public final class Node implements AutoCloseable {
             gateway::deliver,
             FeedWire::encodeSchemaChange,
             FeedWire::decodeContent,
-            runtime.createWorker("feed-reader", 2));
+            runtime.createWorker("feed-reader", 2),
+            limits.applyAsInt(FeedShards.MAX_PAGE_BYTES));
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
     transactionService =
         new FeedService(snapshotService, firstLoop, topology, feedShards, catalogPublisher);

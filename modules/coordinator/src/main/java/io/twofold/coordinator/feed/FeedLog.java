@@ -11,6 +11,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import java.util.function.Consumer;
@@ -33,7 +34,8 @@ public final class FeedLog {
   private static final byte[] STATE_KEY = {CoordinatorKeys.FEED_STATE};
   private static final int FORMAT_VERSION = 2;
   private static final int COUNTER_BITS = 16;
-  private static final int CHUNK_BYTES = 32 << 10;
+  private static final InternalLimit CHUNK_BYTES =
+      new InternalLimit("feed_chunk_bytes", 32 << 10, 64);
   private static final int TICK_MS = 250;
   private static final long MAX_DELETE_INTERVAL_MS = 600_000;
 
@@ -115,7 +117,7 @@ public final class FeedLog {
                 clusterTimeMs - MAX_CLOCK_OFFSET_MS,
                 clusterTimeMs + MAX_CLOCK_OFFSET_MS);
     watermark = Math.max(timeMs << COUNTER_BITS, Math.max(watermark, participantStamp) + 1);
-    if (chunk.size() + writes.length > CHUNK_BYTES) {
+    if (chunk.size() + writes.length > loop.getLimit(CHUNK_BYTES)) {
       writeChunk();
     }
     newestStamp = watermark;
@@ -250,7 +252,7 @@ public final class FeedLog {
   private void writeChunk() {
     if (chunk.size() > 0) {
       store.put(encodeKey(newestStamp), chunk.toByteArray());
-      if (chunk.size() > 2 * CHUNK_BYTES) {
+      if (chunk.size() > 2 * loop.getLimit(CHUNK_BYTES)) {
         chunk = new ByteWriter();
       }
       chunk.truncate(0);

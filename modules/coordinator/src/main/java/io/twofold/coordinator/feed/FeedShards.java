@@ -19,6 +19,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.InternalLimit;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class FeedShards {
   private static final int TIMEOUT_MS = 2_000;
   private static final int DEFAULT_LIMIT = 1_000;
-  private static final int MAX_PAGE_BYTES = 4 << 20;
+  public static final InternalLimit MAX_PAGE_BYTES =
+      new InternalLimit("feed_page_bytes", 4 << 20, 256);
 
   private final List<ShardId> allShards;
   private final BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>>
@@ -42,6 +44,7 @@ public final class FeedShards {
   private final Function<SchemaChange, byte[]> changeEncoder;
   private final Function<byte[], FeedTransaction> contentDecoder;
   private final Executor worker;
+  private final int maxPageBytes;
 
   private record ShardEntry(int shardIndex, FeedEntry entry) {}
 
@@ -50,7 +53,9 @@ public final class FeedShards {
       BiFunction<ShardId, CoordinatorRequest, CompletableFuture<CoordinatorReply>> transport,
       Function<SchemaChange, byte[]> changeEncoder,
       Function<byte[], FeedTransaction> contentDecoder,
-      Executor worker) {
+      Executor worker,
+      int maxPageBytes) {
+    this.maxPageBytes = maxPageBytes;
     this.allShards = shardCounts.listShards(Role.COORDINATOR);
     this.transport = transport;
     this.changeEncoder = changeEncoder;
@@ -144,7 +149,7 @@ public final class FeedShards {
       FeedCursor cursor, long lastStamp, List<ShardId> shards, int limit) {
     // Ids hash evenly, so a shard rarely has much more than its share of a page.
     int maxCount = Math.min(limit, 32 + limit / shards.size() * 5 / 4);
-    int maxBytes = MAX_PAGE_BYTES / shards.size();
+    int maxBytes = maxPageBytes / shards.size();
     return callShards(
             shards,
             shard -> new FeedCall.Read(cursor.getReadStamp(shard), lastStamp, maxCount, maxBytes),
@@ -215,10 +220,10 @@ public final class FeedShards {
   }
 
   /** A page ends with the entry that exceeds its bytes, so that it fits one reply. */
-  private static int countPageEntries(List<ShardEntry> entries, int limit) {
+  private int countPageEntries(List<ShardEntry> entries, int limit) {
     int count = 0;
     for (long byteCount = 0;
-        count < Math.min(limit, entries.size()) && byteCount <= MAX_PAGE_BYTES;
+        count < Math.min(limit, entries.size()) && byteCount <= maxPageBytes;
         count++) {
       byteCount += entries.get(count).entry.writes().length;
     }

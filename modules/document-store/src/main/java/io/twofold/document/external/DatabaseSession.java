@@ -12,6 +12,7 @@ import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -37,7 +38,8 @@ import java.util.function.Consumer;
  * </ul>
  */
 final class DatabaseSession {
-  private static final int MAX_BATCH_COUNT = 250;
+  private static final InternalLimit MAX_BATCH_COUNT =
+      new InternalLimit("document_database_batch_count", 250, 2);
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
 
@@ -141,7 +143,7 @@ final class DatabaseSession {
   }
 
   boolean hasReadBacklog() {
-    return reads.size() > MAX_BATCH_COUNT;
+    return reads.size() > loop.getLimit(MAX_BATCH_COUNT);
   }
 
   long getFence() {
@@ -184,7 +186,7 @@ final class DatabaseSession {
     lastRoundMs = loop.nowMs();
     hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
     Catalog catalog = collections.getCatalog();
-    List<ByteKey> keys = reads.keySet().stream().limit(MAX_BATCH_COUNT).toList();
+    List<ByteKey> keys = reads.keySet().stream().limit(loop.getLimit(MAX_BATCH_COUNT)).toList();
     if (keys.isEmpty()) {
       sendWrites();
     } else {
@@ -246,7 +248,7 @@ final class DatabaseSession {
   private List<QueuedWrite> takeBatch() {
     List<QueuedWrite> batch = new ArrayList<>();
     long byteCount = 0;
-    while (!writes.isEmpty() && batch.size() < MAX_BATCH_COUNT) {
+    while (!writes.isEmpty() && batch.size() < loop.getLimit(MAX_BATCH_COUNT)) {
       byteCount += writes.element().countBytes();
       if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
         break;

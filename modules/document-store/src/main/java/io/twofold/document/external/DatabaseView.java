@@ -15,6 +15,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,8 @@ record DatabaseView(
   /** The snapshot time of a leader that does not serve yet. */
   static final long NOT_READY = -1;
 
-  private static final int PAGE_KEYS = 1000;
+  private static final InternalLimit PAGE_KEYS =
+      new InternalLimit("database_view_key_count", 1000, 1);
 
   /** The range must lie within one keyspace. */
   @Override
@@ -73,7 +75,7 @@ record DatabaseView(
     boolean isSingleKey = Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
-            : listKeys(keyspace, fromKey, Math.min(PAGE_KEYS, query.maxCount())))
+            : listKeys(keyspace, fromKey, getPageKeyCount(query)))
         .thenCompose(
             keys ->
                 database
@@ -81,8 +83,7 @@ record DatabaseView(
                     .thenCompose(
                         result -> {
                           List<ReplicatedStore.Entry> entries = new ArrayList<>();
-                          ByteKey nextKey =
-                              addEntries(keyspace, keys, result, toKey, query.maxBytes(), entries);
+                          ByteKey nextKey = addEntries(query, keys, result, entries);
                           if (nextKey == null || isSingleKey || !entries.isEmpty()) {
                             return CompletableFuture.completedFuture(
                                 new Page(entries, nextKey != null && !isSingleKey));
@@ -110,23 +111,19 @@ record DatabaseView(
 
   /** Returns the key from which the range continues, or null at its end. */
   private @Nullable ByteKey addEntries(
-      byte keyspace,
-      List<ByteKey> keys,
-      ReadResult result,
-      byte[] toKey,
-      int maxBytes,
-      List<ReplicatedStore.Entry> entries) {
+      Query query, List<ByteKey> keys, ReadResult result, List<ReplicatedStore.Entry> entries) {
     if (result.fence() < fence) {
       throw TwofoldException.unavailable("it has lost acknowledged writes");
     }
+    byte keyspace = query.fromKey()[0];
     long byteCount = 0;
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
       byte[] recordKey = DocumentFormat.toRecordKey(keyspace, key);
-      if (Arrays.compareUnsigned(recordKey, toKey) >= 0) {
+      if (Arrays.compareUnsigned(recordKey, query.toKey()) >= 0) {
         return null;
       }
-      if (document == null || byteCount > maxBytes) {
+      if (document == null || byteCount > query.maxBytes()) {
         return key;
       }
       List<Change> changes = unflushed.getOrDefault(key, List.of());
@@ -139,7 +136,11 @@ record DatabaseView(
         byteCount += recordKey.length + value.length;
       }
     }
-    return keys.size() < PAGE_KEYS ? null : DocumentKeys.getSuccessor(keys.getLast());
+    return keys.size() < getPageKeyCount(query) ? null : DocumentKeys.getSuccessor(keys.getLast());
+  }
+
+  private int getPageKeyCount(Query query) {
+    return Math.min(loop.getLimit(PAGE_KEYS), query.maxCount());
   }
 
   private static byte @Nullable [] encodeBody(StoredDocument document, List<Change> changes) {

@@ -10,6 +10,7 @@ import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,7 +22,8 @@ import java.util.TreeMap;
 
 /** Each document's changes that its database may lack, in memory and in the shard's log. */
 final class UnflushedChanges {
-  private static final int MAX_CHANGE_COUNT = 4_000;
+  private static final InternalLimit MAX_CHANGE_COUNT =
+      new InternalLimit("unflushed_change_count", 4_000, 16);
   private static final long MAX_BYTES = 32 << 20;
 
   private record Entry(long handle, long addedAtMs, boolean hasPatch) {}
@@ -75,7 +77,7 @@ final class UnflushedChanges {
   }
 
   boolean isFull() {
-    return entriesByVersion.size() > MAX_CHANGE_COUNT || patchBytes > MAX_BYTES;
+    return entriesByVersion.size() > loop.getLimit(MAX_CHANGE_COUNT) || patchBytes > MAX_BYTES;
   }
 
   NavigableMap<ByteKey, List<Change>> copy() {

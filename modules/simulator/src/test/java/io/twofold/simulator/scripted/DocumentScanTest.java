@@ -171,6 +171,28 @@ final class DocumentScanTest extends ScriptedCluster {
     assertThat(waitFor(reply).error().message()).contains("a scanned range of collection");
   }
 
+  /** The database still lists the deleted keys, which fill each shard's first page. */
+  @Test
+  void snapshotScanOfExternalDocumentsContinuesPastUnflushedDeletions() {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    List<String> keys = IntStream.range(10, 30).mapToObj(index -> "v/" + index).toList();
+    commit(keys.stream().map(key -> put(key, "1")).toArray(Operation[]::new));
+    commit(put("v/99", "1"));
+    world.runFor(1_000);
+    Operation[] deletes =
+        keys.stream()
+            .map(key -> new Operation.DocumentDelete(COLLECTION, key))
+            .toArray(Operation[]::new);
+    assertThat(waitFor(submit(ID, deletes)).isCommitted()).isTrue();
+    world.runFor(5);
+    String snapshot = call(new Request.OpenSnapshot(0)).handle();
+
+    Operation scan = new Operation.DocumentScan(COLLECTION, "v/", "", "", "", 1, null);
+    assertThat(getPage(call(new Request.ReadSnapshot(snapshot, List.of(scan), 0))).documents())
+        .map(Result.ScannedDocument::key)
+        .containsExactly("v/99");
+  }
+
   /** Leaves a transaction open that holds as many ranges as a shard keeps. */
   private void fillScannedRanges() {
     beginWith(

@@ -42,3 +42,13 @@ Leaving defaults out of the export would not cover adds. The limit now counts on
 The test files were written by PostgreSQL's `COPY` and by `mongoexport`. They showed an offset with seconds (`+05:53:28`), and that CSV leaves the string `\N` unquoted.
 So `\N` cannot simply be refused or read as null in CSV. It is a string if the file writes null as an empty field somewhere, and otherwise the import stops and names both options.
 A `.tsv` file with a header may come from a spreadsheet, so there a backslash or a leading quote needs an explicit `--format`.
+
+## Silent misreads
+
+| Input | What was wrong | Now |
+|---|---|---|
+| A tab-separated header | It needed a majority of known names, and one of two is none. With string columns it then loaded as a row. | One known name makes a header. A line of words that fits string columns is refused unless an option says what it is. |
+| `00FF` as bytes | Hexadecimal digits are valid base64. | Refusing each such field would stop most large base64 files at some `AAAA`. One field that is only base64 is too little evidence, since it may be a stray word. So the column's majority decides, and otherwise `--bytes`. |
+| The ids `"1"` and `1` | Both become the key `1`. | Remembering every key would make memory grow with every file. Only a file with several id types is read again, holding the keys of its rarer types. |
+| `cluster.yaml` | Jackson's tree applies YAML 1.1 types, returns an alias's name, and stops after one document. | SnakeYAML's node graph, which has the text of each scalar and resolves aliases. |
+| The year `+12345` | It was accepted everywhere, so that rows of 0.1.0 stay addressable and their exports import. | Lookups accept it and writes do not. An import writes through ordinary transactions, so it marks an export's values with a suffix that no date library produces. |

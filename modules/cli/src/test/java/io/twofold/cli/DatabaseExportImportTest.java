@@ -4,10 +4,17 @@ import static io.twofold.client.Operations.columns;
 import static io.twofold.client.Operations.getDocument;
 import static io.twofold.client.Operations.scanRows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Operation.RowDelete;
+import io.twofold.model.Operation.RowGet;
+import io.twofold.model.Operation.RowPut;
+import io.twofold.model.Operation.RowUpdate;
 import io.twofold.model.Result;
+import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.io.IOException;
@@ -16,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -38,7 +46,7 @@ class DatabaseExportImportTest {
   @TempDir static Path directory;
   private static SingleNodeCluster cluster;
   private static int storeCount;
-  private final String name = "store" + storeCount++;
+  private String name = "store" + storeCount++;
 
   @BeforeAll
   static void startCluster() throws Exception {
@@ -169,6 +177,16 @@ class DatabaseExportImportTest {
           a.tsv  | --json          | id\tname\tactiv/1\ta\tt     | unknown column 'activ'
           a.csv  | --json          | id,at/1,2027-01-07 10:00:00 | --time-zone
           a.csv  | --time-zone=CET | id,at/1,2027-10-31 02:30:00 | occurs 2 times
+          a.tsv  | --json          | id\tnme/1\ta                 | unknown column 'nme'
+          a.csv  | --json          | id,data/1,00FF/2,0a1b       | line 2: column data has '00FF'
+          a.csv  | --json          | id,data/1,0x00FF            | --bytes hex
+          a.csv  | --json          | id,data/1,NULL/2,NULL/3,AB  | --bytes hex
+          a.tsv  | --json          | id\tdata/1\t00FF             | --bytes hex
+          a.csv  | --bytes=hex     | id,data/1,AP8=              | expects hexadecimal
+          a.csv  | --json          | id,at/1,+12345-01-01T00:00:00Z | years 0000 to 9999
+          a.csv  | --json          | id,day/1,+12345-01-01       | expects date
+          a.json | --json          | {"id":1,"at":"-0001-01-01T00:00:00Z"} | years 0000 to 9999
+          a.csv  | --json          | id,ratio/1,1e-400           | too small
           a.csv  | --json          | id,at/1,infinity            | RFC 3339
           a.csv  | --json          | id,amount/1,0.001           | 2 after
           a.csv  | --json          | id,name/1,a,b               | the row has 3 fields
@@ -181,13 +199,105 @@ class DatabaseExportImportTest {
     assertThat(scanTable()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.csv   | --bytes=hex    | id,data/1,0000Ff/2,0x00         | 0000ff
+          a.csv   | --bytes=base64 | id,data/1,AAAA                  | 000000
+          a.csv   | --json         | id,data/1,AAAA/2,AP8=/3,Zm9v    | 000000
+          a.jsonl | --json         | {"id":1,"data":"AAAA"}          | 000000
+          """)
+  void bytesAreReadInTheEncodingThatIsGivenOrEvident(
+      String file, String option, String lines, String expectedHex) throws IOException {
+    runImport("--table", writeLines(file, lines), option).assertSuccess();
+
+    assertThat(scanTable().getFirst())
+        .containsEntry("data", Value.of(HexFormat.of().parseHex(expectedHex)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          a.tsv | code\ttitle/a\tb             | line 1: unknown column 'title'
+          a.tsv | Part no.\tTitle/a\tb         | line 1: the line may be a header or a row
+          a.tsv | code\tlabel/a\tb/code\tlabel | line 3: the line repeats the header
+          a.csv | code,label/a,b/code,label    | line 3: the line repeats the header
+          """)
+  void headerIsNotImportedAsARowOfStrings(String file, String lines, String expectedText)
+      throws IOException {
+    List<Column> columns =
+        List.of(Column.of("code", ColumnType.STRING), Column.of("label", ColumnType.STRING));
+    name += "_strings";
+    cluster.client.createTable(new TableSchema(name, List.of("code"), List.of(), columns));
+    Path path = writeLines(file, lines);
+
+    runImport("--table", path).assertFailure(expectedText);
+    assertThat(scanTable()).isEmpty();
+
+    runImport("--table", path, "--no-header", "--replace").assertSuccess();
+    assertThat(scanTable()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{'_id':'1'}/{'_id':2}/{'_id':1}",
+        "{'_id':1}/{'_id':2}/{'_id':'1'}",
+        "{'_id':{'$oid':'65a1b2c3d4e5f60718293a4b'}}/{'_id':2}/{'_id':'65a1b2c3d4e5f60718293a4b'}"
+      })
+  void idsOfDifferentTypesMustNotShareAKey(String lines) throws IOException {
+    runImport("--collection", writeLines("a.json", lines.replace('\'', '"')), "--replace")
+        .assertFailure("line 1", "line 3", "the same key");
+
+    assertThat(cluster.client.read(getDocument(name, "2", ""))).containsExactly(Result.NONE);
+  }
+
   @Test
-  void exportedTimestampThatOnlyTheFirstReleaseAcceptedStillImports() throws IOException {
-    String time = "+10000-01-01T07:59:59Z";
-    runImport("--table", writeLines("a.jsonl", "{\"id\":1,\"at\":\"" + time + "\"}"))
+  void idThatRepeatsWithItsTypeIsReplaced() throws IOException {
+    String lines = "{'_id':1,'n':1}/{'_id':'a'}/{'_id':{'$numberLong':'1'},'n':2}";
+    runImport("--collection", writeLines("a.json", lines.replace('\'', '"')), "--replace")
         .assertSuccess();
 
-    assertThat(scanTable().getFirst().get("at").asInstant()).hasToString(time);
+    assertDocument("1", "{'n':2}");
+  }
+
+  @Test
+  void extendedYearOfAnExportImportsAndIsFoundButIsNotWrittenAgain() throws IOException {
+    String time = "+10000-01-01T07:59:59Z";
+    String table = name + "_times";
+    Path export = directory.resolve(name);
+    Files.createDirectories(export.resolve("collections"));
+    String schema =
+        "{'name':'%s','partition_key':['at'],'columns':[{'name':'at','type':'timestamp'},"
+            + "{'name':'until','type':'timestamp','default':'%s'}]}";
+    Files.writeString(
+        Files.createDirectory(export.resolve("schemas")).resolve(table + ".json"),
+        schema.formatted(table, time).replace('\'', '"'));
+    Files.writeString(
+        Files.createDirectory(export.resolve("tables")).resolve(table + ".jsonl"),
+        "{\"at\":\"%s\",\"until\":\"%1$s\"}".formatted(time));
+
+    CommandRun.run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+    Map<String, Value> key = columns("at", time);
+    Result.Row row = (Result.Row) cluster.client.read(new RowGet(table, key, false)).getFirst();
+    assertThat(row.columns().values()).containsOnly(Value.of(Instant.parse(time)));
+    Map<String, Value> validTime = columns("until", Instant.EPOCH);
+    assertThat(transact(new RowPut(table, key, validTime))).isEqualTo(Status.INVALID);
+    assertThat(transact(new RowUpdate(table, key, columns("until", time))))
+        .isEqualTo(Status.INVALID);
+    assertThat(transact(new RowUpdate(table, key, validTime))).isEqualTo(Status.COMMITTED);
+    assertThat(transact(new RowDelete(table, key))).isEqualTo(Status.COMMITTED);
+    assertThatThrownBy(() -> Column.of("at", ColumnType.TIMESTAMP).withDefault(Value.of(time)))
+        .hasMessageContaining("years 0000 to 9999");
+  }
+
+  private static Status transact(Operation operation) {
+    return cluster.client.transact(UUID.randomUUID().toString(), operation).status();
   }
 
   private static Path writeLines(String file, String lines) throws IOException {

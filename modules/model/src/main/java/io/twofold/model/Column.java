@@ -46,6 +46,9 @@ public record Column(
                       : "cannot have precision or scale"));
     }
     ValueConverter converter = new ValueConverter(name, type, precision, scale);
+    if (defaultValue != null) {
+      converter.requireWritable(defaultValue);
+    }
     defaultValue = convertOptional(converter, defaultValue);
     min = convertOptional(converter, min);
     max = convertOptional(converter, max);
@@ -123,6 +126,11 @@ public record Column(
    */
   public Value convert(Value value) {
     return new ValueConverter(name, type, precision, scale).convert(value);
+  }
+
+  /** Throws an INVALID {@link TwofoldException} for a value that serves only to look rows up. */
+  public void requireWritable(Value value) {
+    new ValueConverter(name, type, precision, scale).requireWritable(value);
   }
 
   /**

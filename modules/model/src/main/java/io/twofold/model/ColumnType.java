@@ -39,6 +39,13 @@ public enum ColumnType {
     return parsed != null ? parsed : Value.of(text);
   }
 
+  /** Returns an exported value in a form that can be written, even if its year is extended. */
+  public Value allowExtendedYear(Value value) {
+    return this == TIMESTAMP && ValueText.hasExtendedYear(value)
+        ? Value.of(value.asString() + ValueText.EXTENDED_YEAR_SUFFIX)
+        : value;
+  }
+
   boolean allowsBounds() {
     return isNumeric() || this == TIMESTAMP || this == DATE;
   }

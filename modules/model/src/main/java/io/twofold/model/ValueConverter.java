@@ -30,6 +30,14 @@ record ValueConverter(String columnName, ColumnType type, int precision, int sca
     return converted;
   }
 
+  void requireWritable(Value value) {
+    if (type == ColumnType.TIMESTAMP
+        && ValueText.hasExtendedYear(value)
+        && !value.asString().endsWith(ValueText.EXTENDED_YEAR_SUFFIX)) {
+      throw createError(value);
+    }
+  }
+
   String describeType() {
     return type == ColumnType.DECIMAL
         ? "decimal(" + precision + "," + scale + ")"

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Values as text: the strings that stand for other types, and the forms used in error messages. */
 final class ValueText {
+  /** Follows a time of an extended year that an import of an export writes. */
+  static final String EXTENDED_YEAR_SUFFIX = "[extended-year]";
+
   private static final int MAX_QUOTED_CODE_POINTS = Limits.MAX_KEY_BYTES;
   private static final int MAX_YEAR = 9999;
   private static final Instant MIN_TIME = Instant.parse("0000-01-01T00:00:00Z");
@@ -47,13 +50,22 @@ final class ValueText {
     return date.getYear() >= 0 && date.getYear() <= MAX_YEAR;
   }
 
+  /** Returns whether {@code value} is text whose year has a sign, if it is a time at all. */
+  static boolean hasExtendedYear(Value value) {
+    return value instanceof Value.Text text
+        && (text.value().startsWith("+") || text.value().startsWith("-"));
+  }
+
   /**
-   * Release 0.1.0 stored any year. Such values stay usable in the form in which they are returned.
+   * Release 0.1.0 stored any year. Such values can be looked up in the form in which they are
+   * returned, but {@link Column#requireWritable} refuses that.
    */
   private static @Nullable Value parseTimestamp(String text) {
     if (text.startsWith("+") || text.startsWith("-")) {
-      Instant time = Instant.parse(text);
-      return time.toString().equals(text) ? Value.of(time) : null;
+      Instant time = Instant.parse(text.replace(EXTENDED_YEAR_SUFFIX, ""));
+      return text.equals(time.toString()) || text.equals(time + EXTENDED_YEAR_SUFFIX)
+          ? Value.of(time)
+          : null;
     }
     Instant time = OffsetDateTime.parse(text).toInstant();
     return hasFourDigitYear(time) ? Value.of(time) : null;

@@ -116,6 +116,10 @@ final class ColumnBinder {
     }
   }
 
+  static void requireWritable(Column column, Map<String, Value> values) {
+    column.requireWritable(values.getOrDefault(column.name(), Value.NULL));
+  }
+
   static TwofoldException createError(TableLayout layout, ErrorCode code, String problem) {
     return TwofoldException.invalid(code, "table " + layout.getName() + ": " + problem);
   }

@@ -56,6 +56,11 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
     }
     byte[] key = bindRowKey(operation, layout);
     RowCommand command = createCommand(operation, layout, key);
+    if (command instanceof RowCommand.Write write && write.kind() != RowCommand.WriteKind.UPDATE) {
+      layout
+          .getKeyColumns()
+          .forEach(column -> ColumnBinder.requireWritable(column, operation.key()));
+    }
     byte[] bytes = command.toBytes();
     if (bytes.length > Limits.MAX_ROW_BYTES
         && !(command instanceof RowCommand.Write write
@@ -158,6 +163,9 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
   private static RowCommand bindWrite(
       TableLayout layout, byte[] key, RowCommand.WriteKind kind, Map<String, Value> values) {
     List<ColumnValue> bound = ColumnBinder.bindValues(layout, "values", values, key);
+    for (ColumnValue value : bound) {
+      ColumnBinder.requireWritable(layout.getValueColumns().get(value.index()), values);
+    }
     if (kind != RowCommand.WriteKind.UPDATE) {
       ColumnBinder.requireWholeRow(layout, values);
     }

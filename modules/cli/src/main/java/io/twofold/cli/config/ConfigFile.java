@@ -2,11 +2,7 @@ package io.twofold.cli.config;
 
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.node.Node;
@@ -24,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import org.yaml.snakeyaml.error.YAMLException;
 
 /** The YAML form of a {@link ClusterConfig}, which every node of a cluster reads. */
 @SuppressWarnings("InlineFormatString") // The templates read better apart from their arguments.
@@ -69,15 +66,10 @@ public final class ConfigFile {
   /** Reads and validates a file, or throws {@link IllegalArgumentException} naming the key. */
   public static ClusterConfig read(Path file) {
     try {
-      JsonNode root =
-          YAMLMapper.builder()
-              .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-              .build()
-              .readTree(Files.readAllBytes(file));
-      ClusterConfig config = parseCluster(new ConfigSection("", root));
+      ClusterConfig config = parseCluster(ConfigSection.parseDocument(Files.readString(file)));
       validate(config);
       return config;
-    } catch (IllegalArgumentException | JsonProcessingException e) {
+    } catch (IllegalArgumentException | YAMLException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the configuration file", e);

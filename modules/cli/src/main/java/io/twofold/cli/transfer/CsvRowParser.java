@@ -28,6 +28,7 @@ final class CsvRowParser implements RecordParser {
   private final ImportTarget.Table table;
   private final Dialect dialect;
   private final CSVFormat format;
+  private final BytesFields bytesFields;
   private long lineNumber = 1;
 
   /** The first line on which PostgreSQL's mark for null was read as a string, or 0. */
@@ -38,6 +39,7 @@ final class CsvRowParser implements RecordParser {
   CsvRowParser(ImportTarget.Table table, Dialect dialect) {
     this.table = table;
     this.dialect = dialect;
+    this.bytesFields = new BytesFields(dialect.bytesEncoding());
     this.format =
         CSVFormat.RFC4180
             .builder()
@@ -70,6 +72,11 @@ final class CsvRowParser implements RecordParser {
     if (nullMarkLineNumber > 0 && !hasEmptyFieldForNull) {
       lineNumber = nullMarkLineNumber;
       throw createNullMarkError();
+    }
+    BytesFields.AmbiguousField ambiguous = bytesFields.findAmbiguousField();
+    if (ambiguous != null) {
+      lineNumber = ambiguous.lineNumber();
+      throw createError(ambiguous.problem());
     }
   }
 
@@ -114,6 +121,9 @@ final class CsvRowParser implements RecordParser {
     for (int i = 0; i < header.size(); i++) {
       values.put(header.get(i).name(), parseField(header.get(i), row.get(i)));
     }
+    if (dialect.columns() == null) {
+      ImportTarget.Table.requireNotHeader(header, values);
+    }
     return values;
   }
 
@@ -129,7 +139,9 @@ final class CsvRowParser implements RecordParser {
     if (text.isEmpty() && (field == null || column.type() != ColumnType.BYTES)) {
       return FieldParser.getEmptyFieldValue(column);
     }
-    return FieldParser.parseField(column, text);
+    return column.type() == ColumnType.BYTES
+        ? bytesFields.parseField(column, text, lineNumber)
+        : FieldParser.parseField(column, text);
   }
 
   /** The mark is a string only in a file that shows that it writes null as an empty field. */

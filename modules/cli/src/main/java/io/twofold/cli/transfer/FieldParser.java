@@ -22,11 +22,13 @@ import org.jspecify.annotations.Nullable;
  * Reads values as databases and spreadsheets spell them.
  *
  * @param timeZone that of timestamps without an offset, which are refused if it is null
+ * @param isExport whether the values were stored by a cluster, which may hold any year
  */
-record FieldParser(@Nullable ZoneId timeZone) {
+record FieldParser(@Nullable ZoneId timeZone, boolean isExport) {
   private static final Pattern INTEGER = Pattern.compile("[+-]?\\d+");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d++(\\.\\d*)?|\\.\\d+)([eE][+-]?\\d+)?");
+  private static final Pattern NONZERO = Pattern.compile("[+-]?[0.]*+[1-9]");
   private static final Pattern TRUE = Pattern.compile("(?i)true|t|yes|y|1");
   private static final Pattern BOOLEAN = Pattern.compile(TRUE + "|false|f|no|n|0");
   private static final Pattern MIDNIGHT = Pattern.compile("[T ]00:00(:00(\\.0+)?)?Z?$");
@@ -37,7 +39,7 @@ record FieldParser(@Nullable ZoneId timeZone) {
   static Value parseField(Column column, String text) {
     return switch (column.type()) {
       case INT64 -> parseInteger(column, requireMatch(column, INTEGER, text, "-1234"));
-      case FLOAT64 -> Value.of(Double.parseDouble(requireMatch(column, NUMBER, text, "-1234.5")));
+      case FLOAT64 -> parseFloat(column, requireMatch(column, NUMBER, text, "-1234.5"));
       case DECIMAL -> Value.of(requireMatch(column, NUMBER, text, "-1234.5"));
       case BOOL -> Value.of(TRUE.matcher(requireMatch(column, BOOLEAN, text, "true")).matches());
       case STRING, BYTES, TIMESTAMP, DATE, UUID -> Value.of(text);
@@ -84,7 +86,7 @@ record FieldParser(@Nullable ZoneId timeZone) {
   private Value parseTimestamp(Column column, String text) {
     Matcher parts = TIMESTAMP.matcher(text);
     if (!parts.matches()) {
-      return Value.of(text);
+      return isExport ? column.type().allowExtendedYear(Value.of(text)) : Value.of(text);
     }
     LocalDateTime local = LocalDateTime.parse(parts.group(1) + "T" + parts.group(2));
     ZoneId zone =
@@ -110,6 +112,15 @@ record FieldParser(@Nullable ZoneId timeZone) {
               .formatted(column.name(), column.describeType(), example, text));
     }
     return text;
+  }
+
+  private static Value parseFloat(Column column, String text) {
+    double number = Double.parseDouble(text);
+    if (number == 0 && NONZERO.matcher(text).lookingAt()) {
+      throw createError(
+          "value %.80s of column %s is too small for a float64".formatted(text, column.name()));
+    }
+    return Value.of(number);
   }
 
   private static Value parseInteger(Column column, String text) {

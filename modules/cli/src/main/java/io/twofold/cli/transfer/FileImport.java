@@ -37,6 +37,7 @@ final class FileImport {
 
   private final TransactionService transactions;
   private final InputFile file;
+  private final ImportTarget target;
   private final String idPrefix;
   private final ProgressLog progress = new ProgressLog();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
@@ -54,9 +55,11 @@ final class FileImport {
 
   private record BatchOutcome(Reply reply, boolean isFromEarlierRun) {}
 
-  private FileImport(TransactionService transactions, InputFile file, String idPrefix) {
+  private FileImport(
+      TransactionService transactions, InputFile file, ImportTarget target, String idPrefix) {
     this.transactions = transactions;
     this.file = file;
+    this.target = target;
     this.idPrefix = idPrefix;
   }
 
@@ -70,14 +73,17 @@ final class FileImport {
       throws IOException {
     byte[] digest = file.computeDigest(target.getId() + "\n" + options + "\n");
     String idPrefix = "import/" + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
-    FileImport fileImport = new FileImport(transactions, file, idPrefix);
+    FileImport fileImport = new FileImport(transactions, file, target, idPrefix);
+    KeyTypeCheck keyTypeCheck = new KeyTypeCheck();
     file.readRecords(
         input -> {
           target.validateOperation(input.operation());
+          keyTypeCheck.countRecord(input);
           fileImport.recordCount++;
           fileImport.progress.report(
               () -> file.path() + ": checked " + input.lineNumber() + " lines");
         });
+    keyTypeCheck.requireDistinctKeys(file, target);
     return fileImport;
   }
 
@@ -108,7 +114,7 @@ final class FileImport {
     if (batch.isEmpty()) {
       return;
     }
-    List<Object> keys = batch.stream().map(FileImport::getKey).toList();
+    List<Object> keys = batch.stream().map(this::getKey).toList();
     while (sentBatches.size() == MAX_BATCHES_IN_FLIGHT || !Collections.disjoint(sentKeys, keys)) {
       awaitOldestBatch();
     }
@@ -165,10 +171,7 @@ final class FileImport {
             .formatted(error.message(), records.getFirst().lineNumber(), advice));
   }
 
-  private static Object getKey(InputRecord input) {
-    return switch (input.operation()) {
-      case Operation.RowOperation row -> row.key();
-      case Operation.DocumentOperation document -> document.key();
-    };
+  private Object getKey(InputRecord input) {
+    return target.getKey(input.operation());
   }
 }

@@ -73,11 +73,18 @@ final class FormatOptions {
       description = "The zone of times without an offset, such as UTC or Europe/Paris.")
   private @Nullable ZoneId timeZone;
 
+  @Option(
+      names = "--bytes",
+      paramLabel = "ENCODING",
+      description =
+          "base64 or hex, for csv and postgres-text. Default: base64, where that is evident.")
+  private BytesFields.@Nullable Encoding bytesEncoding;
+
   @Option(names = "--encoding", paramLabel = "NAME", description = "Default: UTF-8.")
   private Charset charset = UTF_8;
 
-  FieldParser createFieldParser() {
-    return new FieldParser(timeZone);
+  FieldParser createFieldParser(boolean isExport) {
+    return new FieldParser(timeZone, isExport);
   }
 
   InputFile openFile(Path path, ImportTarget target) throws IOException {
@@ -96,6 +103,9 @@ final class FormatOptions {
                 replaces,
                 runId)
             .toString();
+    if (bytesEncoding == BytesFields.Encoding.HEX) {
+      text += "hex";
+    }
     boolean hasDefaults = nullText == null && !lacksHeader && columns == null && timeZone == null;
     return hasDefaults ? text : text + Arrays.asList(nullText, lacksHeader, columns, timeZone);
   }
@@ -110,7 +120,8 @@ final class FormatOptions {
           new Dialect(
               chooseDelimiter(path, chosen),
               nullText,
-              columns == null && lacksHeader ? table.listColumnNames() : columns);
+              columns == null && lacksHeader ? table.listColumnNames() : columns,
+              bytesEncoding);
       return chosen == Format.CSV
           ? new CsvRowParser(table, dialect)
           : new PostgresTextParser(table, dialect, format == null);

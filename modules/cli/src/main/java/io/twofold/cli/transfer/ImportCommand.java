@@ -115,7 +115,7 @@ public final class ImportCommand implements Callable<Integer> {
         client,
         input,
         table != null
-            ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser())
+            ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser(false))
             : createCollectionTarget(client, catalog, requireNonNull(collection)));
   }
 
@@ -130,7 +130,7 @@ public final class ImportCommand implements Callable<Integer> {
     for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
       try {
         client.createTable(
-            SchemaJson.readTable(JsonInput.parse("schema", Files.readAllBytes(file))));
+            SchemaJson.readExportedTable(JsonInput.parse("schema", Files.readAllBytes(file))));
       } catch (TwofoldException e) {
         throw new CommandException(file + ": " + e.getMessage(), e);
       }
@@ -141,7 +141,7 @@ public final class ImportCommand implements Callable<Integer> {
     List<FileImport> imports = new ArrayList<>();
     for (Map.Entry<String, Path> file : listFiles(TABLES, DATA_SUFFIX).entrySet()) {
       ImportTarget target =
-          new ImportTarget.Table(catalog, file.getKey(), replaces, format.createFieldParser());
+          new ImportTarget.Table(catalog, file.getKey(), replaces, format.createFieldParser(true));
       imports.add(prepareFile(client, file.getValue(), target));
     }
     for (Map.Entry<String, Path> file : collectionFiles.entrySet()) {

@@ -30,6 +30,9 @@ sealed interface ImportTarget {
   /** Converts one JSON value, or throws an INVALID {@link TwofoldException}. */
   Operation parseRecord(JsonInput json);
 
+  /** Returns a value that is equal for all spellings of an operation's key. */
+  Object getKey(Operation operation);
+
   /** Throws an INVALID {@link TwofoldException} if the cluster would refuse the operation. */
   void validateOperation(Operation operation);
 
@@ -78,6 +81,19 @@ sealed interface ImportTarget {
       return List.copyOf(header);
     }
 
+    /** Refuses a second header, as in files that were concatenated. */
+    static void requireNotHeader(List<Column> header, Map<String, Value> row) {
+      if (header.size() > 1
+          && header.stream()
+              .allMatch(
+                  column ->
+                      row.get(column.name()) instanceof Value.Text(String text)
+                          && text.strip().equalsIgnoreCase(column.name()))) {
+        throw FieldParser.createError(
+            "the line repeats the header; if it is a row, remove the header and use --no-header or --columns");
+      }
+    }
+
     /** Ignores case unless that makes the name ambiguous. */
     private Column getColumnIgnoringCase(String name) {
       List<String> matches = columns.keySet().stream().filter(name::equalsIgnoreCase).toList();
@@ -122,6 +138,13 @@ sealed interface ImportTarget {
     }
 
     @Override
+    public Object getKey(Operation operation) {
+      Map<String, Value> key = new HashMap<>(((Operation.RowOperation) operation).key());
+      key.replaceAll((name, value) -> getColumn(name).convert(value));
+      return key;
+    }
+
+    @Override
     public void validateOperation(Operation operation) {
       binder.bind((Operation.RowOperation) operation, catalog);
     }
@@ -143,6 +166,11 @@ sealed interface ImportTarget {
       return replaces
           ? new Operation.DocumentPut(name, key, value)
           : new Operation.DocumentInsert(name, key, value);
+    }
+
+    @Override
+    public Object getKey(Operation operation) {
+      return ((Operation.DocumentOperation) operation).key();
     }
 
     @Override

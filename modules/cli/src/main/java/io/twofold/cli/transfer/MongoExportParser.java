@@ -24,7 +24,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +46,9 @@ final class MongoExportParser implements RecordParser {
   private final ImportTarget target;
   private long lineNumber = 1;
 
+  /** The type of the current document's {@code _id}, which its plain JSON no longer shows. */
+  private String idType = "";
+
   MongoExportParser(ImportTarget target) {
     this.target = target;
   }
@@ -63,7 +65,8 @@ final class MongoExportParser implements RecordParser {
               new InputRecord(
                   lineNumber,
                   json.length(),
-                  target.parseRecord(JsonInput.parse("the document", json))));
+                  target.parseRecord(JsonInput.parse("the document", json)),
+                  idType));
         } else if (token.isScalarValue()) {
           throw createError("expected a JSON object, got %.80s".formatted(parser.getText()));
         }
@@ -106,19 +109,39 @@ final class MongoExportParser implements RecordParser {
     return missing.size() == 1 ? missing.getFirst() : ID_FIELD;
   }
 
+  /** Like {@link #readFields}, and sets {@link #idType}. */
   private Map<String, String> readDocument(JsonParser parser) throws IOException {
     boolean keepsTypes =
         target instanceof ImportTarget.DocumentCollection collection && collection.isInMongoDb();
-    return readFields(parser, name -> keepsTypes && !name.equals(ID_FIELD));
+    Map<String, String> fields = new LinkedHashMap<>();
+    idType = "";
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      parser.nextToken();
+      putField(
+          fields, name, name.equals(ID_FIELD) ? readId(parser) : readValue(parser, keepsTypes));
+    }
+    return fields;
+  }
+
+  private String readId(JsonParser parser) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token != JsonToken.START_OBJECT) {
+      idType = token.isNumeric() ? "number" : token == JsonToken.VALUE_STRING ? "string" : "other";
+      return readValue(parser, false);
+    }
+    Map<String, String> fields = readFields(parser, false);
+    String name = fields.keySet().stream().findFirst().orElse("");
+    idType = name.startsWith("$number") ? "number" : name.startsWith("$") ? name : "object";
+    return convertObject(fields);
   }
 
   /** Returns the JSON text of each field of the object that starts at the current token. */
-  private static Map<String, String> readFields(JsonParser parser, Predicate<String> keepsTypes)
+  private static Map<String, String> readFields(JsonParser parser, boolean keepsTypes)
       throws IOException {
     Map<String, String> fields = new LinkedHashMap<>();
     for (String name; (name = parser.nextFieldName()) != null; ) {
       parser.nextToken();
-      putField(fields, name, readValue(parser, keepsTypes.test(name)));
+      putField(fields, name, readValue(parser, keepsTypes));
     }
     return fields;
   }
@@ -132,10 +155,8 @@ final class MongoExportParser implements RecordParser {
   private static String readValue(JsonParser parser, boolean keepsTypes) throws IOException {
     return switch (parser.currentToken()) {
       case START_OBJECT -> {
-        Map<String, String> fields = readFields(parser, _ -> keepsTypes);
-        String plain =
-            fields.size() == 1 && !keepsTypes ? unwrap(fields.entrySet().iterator().next()) : null;
-        yield plain != null ? plain : formatObject(fields);
+        Map<String, String> fields = readFields(parser, keepsTypes);
+        yield keepsTypes ? formatObject(fields) : convertObject(fields);
       }
       case START_ARRAY -> {
         StringJoiner elements = new StringJoiner(",", "[", "]");
@@ -152,6 +173,11 @@ final class MongoExportParser implements RecordParser {
               : parser.getText();
       default -> parser.getText();
     };
+  }
+
+  private static String convertObject(Map<String, String> fields) {
+    String plain = fields.size() == 1 ? unwrap(fields.entrySet().iterator().next()) : null;
+    return plain != null ? plain : formatObject(fields);
   }
 
   /** Returns the plain form of an object with this one field, or null if it has none. */

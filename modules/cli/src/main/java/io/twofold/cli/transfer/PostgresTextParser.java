@@ -4,6 +4,7 @@ import static io.twofold.cli.transfer.FieldParser.createError;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The text format of PostgreSQL's {@code COPY TO}: tabs, backslash escapes and an optional header.
@@ -26,11 +28,13 @@ final class PostgresTextParser implements RecordParser {
   private final ImportTarget.Table table;
   private final Dialect dialect;
   private final boolean isFormatInferred;
+  private final BytesFields bytesFields;
   private long lineNumber = 1;
 
   PostgresTextParser(ImportTarget.Table table, Dialect dialect, boolean isFormatInferred) {
     this.table = table;
     this.dialect = dialect;
+    this.bytesFields = new BytesFields(dialect.bytesEncoding());
     this.isFormatInferred = isFormatInferred;
   }
 
@@ -52,16 +56,31 @@ final class PostgresTextParser implements RecordParser {
       } else if (line.equals(END_MARK)) {
         hasEnded = true;
       } else if (mayBeHeader && isHeader(dropTrailingEmpty(fields, 1))) {
-        columns = table.resolveHeader(dropTrailingEmpty(fields, 1));
+        columns = parseHeader(dropTrailingEmpty(fields, 1));
         mayBeSpreadsheet = isFormatInferred;
       } else {
         if (mayBeSpreadsheet) {
           fields.forEach(PostgresTextParser::requireUnambiguous);
         }
         Map<String, Value> row = parseRow(columns, dropTrailingEmpty(fields, columns.size()));
+        if (mayBeHeader
+            && isFormatInferred
+            && columns.stream().allMatch(column -> mayBeName(column, row.get(column.name())))) {
+          throw createError(
+              "the line may be a header or a row. A header names the columns %s; for a file without one, use --no-header or --columns"
+                  .formatted(table.listColumnNames()));
+        }
+        if (dialect.columns() == null) {
+          ImportTarget.Table.requireNotHeader(columns, row);
+        }
         consumer.accept(new InputRecord(lineNumber, line.length(), table.createOperation(row)));
       }
       mayBeHeader = false;
+    }
+    BytesFields.AmbiguousField ambiguous = bytesFields.findAmbiguousField();
+    if (ambiguous != null) {
+      lineNumber = ambiguous.lineNumber();
+      throw createError(ambiguous.problem());
     }
   }
 
@@ -70,14 +89,27 @@ final class PostgresTextParser implements RecordParser {
     return lineNumber;
   }
 
-  /** A majority is enough, so that a header with a wrong name is an error and not a row. */
+  /** One known name is enough, so that a header with wrong names is an error and not a row. */
   private boolean isHeader(List<String> fields) {
     List<String> names = table.listColumnNames();
-    return 2
-            * fields.stream()
-                .filter(field -> names.stream().anyMatch(field.strip()::equalsIgnoreCase))
-                .count()
-        > fields.size();
+    return fields.stream()
+        .anyMatch(field -> names.stream().anyMatch(field.strip()::equalsIgnoreCase));
+  }
+
+  private List<Column> parseHeader(List<String> fields) {
+    try {
+      return table.resolveHeader(fields);
+    } catch (TwofoldException e) {
+      throw createError(e.getMessage() + ". If the line is a row, use --no-header or --columns");
+    }
+  }
+
+  /** Only a string or base64 column can take a name for its value. */
+  private static boolean mayBeName(Column column, @Nullable Value value) {
+    return value instanceof Value.Text(String text)
+        && text.codePoints().anyMatch(Character::isLetter)
+        && (column.type() == ColumnType.STRING
+            || (column.type() == ColumnType.BYTES && !text.startsWith("\\x")));
   }
 
   private boolean canBeRow(String blankLine, List<Column> columns) {
@@ -137,7 +169,10 @@ final class PostgresTextParser implements RecordParser {
     if (column.type() == ColumnType.STRING) {
       return Value.of(unescape(field));
     }
-    return field.isBlank() && column.type() != ColumnType.BYTES
+    if (column.type() == ColumnType.BYTES) {
+      return bytesFields.parseField(column, unescape(field).strip(), lineNumber);
+    }
+    return field.isBlank()
         ? FieldParser.getEmptyFieldValue(column)
         : FieldParser.parseField(column, unescape(field).strip());
   }

@@ -76,15 +76,16 @@ final class InputFuzzTest {
 
   @Test
   void readsOrRefusesMutatedCsv() throws IOException {
-    ImportTarget.Table table = new ImportTarget.Table(CATALOG, "t", false, new FieldParser(null));
+    ImportTarget.Table table =
+        new ImportTarget.Table(CATALOG, "t", false, new FieldParser(null, false));
     fuzzImport(
         "id,f,s,b,at\n1,1.5e3,\"a,\"\"b\",AA==,2030-01-01 00:00:00Z\n-2,,,,\n",
         table,
-        () -> new CsvRowParser(table, new Dialect(',', null, null)));
+        () -> new CsvRowParser(table, new Dialect(',', null, null, null)));
     fuzzImport(
         "1\t1.5e3\ta\\tb\t\\\\x00\t2030-01-01 00:00:00+00\n-2\t\\N\t\t\\N\t\\N\n",
         table,
-        () -> new PostgresTextParser(table, new Dialect('\t', null, null), true));
+        () -> new PostgresTextParser(table, new Dialect('\t', null, null, null), true));
   }
 
   @Test

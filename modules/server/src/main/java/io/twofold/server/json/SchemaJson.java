@@ -19,25 +19,45 @@ public final class SchemaJson {
   private SchemaJson() {}
 
   public static TableSchema readTable(JsonInput input) {
+    return readTable(input, false);
+  }
+
+  /** Also accepts the defaults that only release 0.1.0 could store. */
+  public static TableSchema readExportedTable(JsonInput input) {
+    return readTable(input, true);
+  }
+
+  private static TableSchema readTable(JsonInput input, boolean isExport) {
     JsonFields fields =
         input.asObject().allowOnly("name", "partition_key", "clustering_key", "columns");
     return new TableSchema(
         fields.getString("name"),
         readStrings(fields.get("partition_key")),
         fields.find("clustering_key").map(SchemaJson::readStrings).orElse(List.of()),
-        fields.get("columns").asList().stream().map(SchemaJson::readColumn).toList());
+        fields.get("columns").asList().stream()
+            .map(column -> readColumn(column, isExport))
+            .toList());
   }
 
   public static Column readColumn(JsonInput input) {
+    return readColumn(input, false);
+  }
+
+  private static Column readColumn(JsonInput input, boolean isExport) {
     JsonFields fields =
         input
             .asObject()
             .allowOnly("name", "type", "precision", "scale", "nullable", "default", "min", "max");
+    ColumnType type = parseType(fields.getString("type"));
     return new Column(
         fields.getString("name"),
-        parseType(fields.getString("type")),
+        type,
         fields.getBooleanOrFalse("nullable"),
-        fields.find("default").map(JsonInput::asColumnValue).orElse(null),
+        fields
+            .find("default")
+            .map(JsonInput::asColumnValue)
+            .map(value -> isExport ? type.allowExtendedYear(value) : value)
+            .orElse(null),
         fields.find("min").map(JsonInput::asColumnValue).orElse(null),
         fields.find("max").map(JsonInput::asColumnValue).orElse(null),
         fields.getIntOrZero("precision"),

@@ -266,9 +266,15 @@ final class RocksInstance {
     if (status != null && (status.getCode() == Status.Code.Corruption || isMissingFile(status))) {
       return new DamagedDataException(message);
     }
-    return status != null && status.getSubCode() == Status.SubCode.NoSpace
+    return status != null && isDiskFull(status)
         ? new DiskFullException(message)
         : new IOException(message, exception);
+  }
+
+  /** RocksJava has no constant for {@code kCompactionTooLarge}, and reports it as undefined. */
+  private static boolean isDiskFull(Status status) {
+    return status.getSubCode() == Status.SubCode.NoSpace
+        || status.getCode() == Status.Code.Undefined;
   }
 
   /** RocksJava has no constant for the subcode {@code kPathNotFound}. */

@@ -127,7 +127,8 @@ final class LeadershipPolicy {
   /**
    * The first successor takes over, provided that the leader is the only voter with a fault. After
    * a second fault or a restart, a slow leader is more likely overloaded, and its load would
-   * overwhelm the successor too.
+   * overwhelm the successor too. A new leader would also restart the snapshot of a voter that is
+   * catching up (R29).
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
     if (!topology.getLinks().isImpaired(leaderNodeId) || loop.nowMs() < nextTakeoverMs) {
@@ -139,6 +140,7 @@ final class LeadershipPolicy {
         && successors.getFirst() == loop.nodeId()
         && successors.stream().allMatch(topology::canLead)
         && successors.stream().allMatch(topology.getLinks()::isStable)
+        && successors.stream().noneMatch(nodeId -> topology.hasWarning(nodeId, shard))
         && !topology.getLinks().isImpairmentWidespread()) {
       nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
       raft.takeOverLeadership();

@@ -65,6 +65,27 @@ class PartialFailureTest {
   }
 
   @Test
+  void slowLeaderKeepsItsShardsWhileAnEmptiedReplicaCatchesUp() {
+    assertThat(writeEveryShard().isCommitted()).isTrue();
+    List<Integer> addresses =
+        cluster.config().shardCounts().listShards(Role.DOCUMENT).stream()
+            .map(Endpoint.RAFT::getAddress)
+            .toList();
+    world
+        .network()
+        .drop(envelope -> addresses.contains(envelope.address()) && envelope.receiverNodeId() == 8);
+    world.getNode(8).crash(POWER_LOSS);
+    cluster.hosts().get(8).eraseDisk();
+    world.getNode(8).start();
+    world.runFor(2 * STABILIZATION_MS);
+
+    world.network().setSendDelayMs(6, 150);
+    world.runFor(2 * RECOVERY_MS);
+
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
+  @Test
   void takeoverSucceedsAtOnceAlthoughTheSuccessorsLogIsShorter() {
     world.network().setLatencyUs(100, 8_000);
     world.network().setSendDelayMs(6, 150);

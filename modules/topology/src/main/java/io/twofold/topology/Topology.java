@@ -229,6 +229,13 @@ public final class Topology {
     return heartbeat != null && !heartbeat.declinesLeadership() && !links.isImpaired(nodeId);
   }
 
+  /** Returns whether a node reports a problem of a shard; for a follower, that it cannot vote. */
+  public boolean hasWarning(int nodeId, ShardId shard) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat != null
+        && heartbeat.warnings().stream().anyMatch(warning -> warning.shard().equals(shard));
+  }
+
   /** Returns how many shards a node leads, according to its last heartbeat. */
   public int countLeaderships(int nodeId) {
     Heartbeat heartbeat = peers.findHeartbeat(nodeId);

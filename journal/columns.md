@@ -52,3 +52,6 @@ A `.tsv` file with a header may come from a spreadsheet, so there a backslash or
 | The ids `"1"` and `1` | Both become the key `1`. | Remembering every key would make memory grow with every file. Only a file with several id types is read again, holding the keys of its rarer types. |
 | `cluster.yaml` | Jackson's tree applies YAML 1.1 types, returns an alias's name, and stops after one document. | SnakeYAML's node graph, which has the text of each scalar and resolves aliases. |
 | The year `+12345` | It was accepted everywhere, so that rows of 0.1.0 stay addressable and their exports import. | Lookups accept it and writes do not. An import writes through ordinary transactions, so it marks an export's values with a suffix that no date library produces. |
+
+Of 263 generated respellings of five sample files, one more was misread: a spreadsheet's empty row in a `.tsv` file became a row of empty strings. A row of totals,
+and a space after each comma in a string column, still load as data: the first is a valid row, and the second is what RFC 4180 specifies.

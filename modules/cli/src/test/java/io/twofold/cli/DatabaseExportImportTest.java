@@ -225,6 +225,7 @@ class DatabaseExportImportTest {
           a.tsv | code\ttitle/a\tb             | line 1: unknown column 'title'
           a.tsv | Part no.\tTitle/a\tb         | line 1: the line may be a header or a row
           a.tsv | code\tlabel/a\tb/code\tlabel | line 3: the line repeats the header
+          a.tsv | code\tlabel/\t/code\tb       | line 2: a line of empty fields reads differently
           a.csv | code,label/a,b/code,label    | line 3: the line repeats the header
           """)
   void headerIsNotImportedAsARowOfStrings(String file, String lines, String expectedText)

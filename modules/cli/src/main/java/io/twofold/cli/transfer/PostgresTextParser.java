@@ -60,6 +60,9 @@ final class PostgresTextParser implements RecordParser {
         mayBeSpreadsheet = isFormatInferred;
       } else {
         if (mayBeSpreadsheet) {
+          if (line.isBlank()) {
+            throw createAmbiguityError("a line of empty fields");
+          }
           fields.forEach(PostgresTextParser::requireUnambiguous);
         }
         Map<String, Value> row = parseRow(columns, dropTrailingEmpty(fields, columns.size()));
@@ -119,10 +122,14 @@ final class PostgresTextParser implements RecordParser {
 
   private static void requireUnambiguous(String field) {
     if (field.startsWith("\"") || (field.contains("\\") && !field.equals(NULL_MARK))) {
-      throw createError(
-          "field '%.80s' reads differently in a file from PostgreSQL (--format postgres-text) and one from a spreadsheet (--format csv)"
-              .formatted(field));
+      throw createAmbiguityError("field '%.80s'".formatted(field));
     }
+  }
+
+  private static TwofoldException createAmbiguityError(String subject) {
+    return createError(
+        subject
+            + " reads differently in a file from PostgreSQL (--format postgres-text) and one from a spreadsheet (--format csv)");
   }
 
   private List<String> splitFields(String line) {

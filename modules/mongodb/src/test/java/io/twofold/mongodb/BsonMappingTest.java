@@ -118,7 +118,7 @@ final class BsonMappingTest {
     StringBuilder text = new StringBuilder(random.nextBoolean() ? "-" : "");
     int digitsStart = text.length();
     text.append(random.nextInt(1, 10));
-    random.ints(random.nextInt(3) * random.nextInt(19), 0, 10).forEach(text::append);
+    random.ints(random.nextLong(3) * random.nextInt(19), 0, 10).forEach(text::append);
     text.append("0".repeat(random.nextInt(3) * random.nextInt(20)));
     int point = random.nextInt(digitsStart + 1, 2 * text.length());
     if (point < text.length()) {

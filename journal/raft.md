@@ -56,6 +56,33 @@ same end. In the simulator that took `catch_up_rate=256KiB`; with the defaults, 
 acknowledged chunk, or a new minimum of the lag. The log also stops copying entries forward meanwhile, which would rewrite the
 backlog four times a second. The simulator draws 256 KiB/s again.
 
+## Catch-up under load
+
+With 0.2.0, an emptied coordinator was reported to be still behind after 213 s at 40,000 check-ins a second with three feed readers. The floor of the throttle was
+only one cause. Each of the first four has a simulated test that failed before its change.
+
+| Cause | Change |
+|---|---|
+| 600 ms of silence ended a transfer and released the log | It takes 10 s |
+| A tick without a request, as during a slow read, reset the grant to 64 KiB | Grants accumulate while a backlog exists |
+| Slow commits held the share at a sixteenth | The floor rises to half within 4 s |
+| A takeover from a busy leader restarted its transfers | None while a voter catches up |
+| The lag had to reach a new minimum every 10 s | Acknowledgements every 10 s, a new minimum every 2 minutes |
+| Chunks queued behind feed scans and checkpoints | Threads of their own |
+
+Single runs on nine 4-core machines with that load, 19 shards and 550 to 600 MiB of checkpoints. The changes were applied to 0.2.0 together, without the one
+to takeovers, which these runs revealed. The status was sampled every 6 to 7 s. No check-in failed while the node caught up.
+
+| Coordinator cores | Code | Caught up after | Transfers begun | Worst p99 of a second |
+|--:|---|--:|--:|--:|
+| 4 | 0.2.0 | 45 s | 19 | 1.6 s |
+| 4 | Changed | 43 s | 23 | 3.7 s |
+| 2 | 0.2.0 | 79 s | 33 | at least 1.5 s |
+| 2 | Changed | 49 s | 27 | 6.9 s |
+
+These machines did not reproduce the 213 s, and showed restarts of 0.2.0 only with two cores. The guaranteed share has a price: a leader
+that is near its limit serves its clients later for some seconds.
+
 ## Repairing a damaged checkpoint
 
 A checksum mismatch halted the node, with all its healthy shards, until an operator deleted a directory. Deleting it automatically is

@@ -89,7 +89,11 @@ final class SegmentAllocator {
 
   /** Deletes from the end, so that the sequence numbers have no gap at any time. */
   private void deleteExcessSpares() throws IOException {
-    while (spares.size() > maxSpareCount && spares.pollLast() instanceof Segment spare) {
+    while (spares.size() > maxSpareCount) {
+      Segment spare = spares.pollLast();
+      if (spare == null) {
+        return;
+      }
       spare.file().close();
       disk.delete(spare.path());
       disk.syncDirectory(Segment.DIRECTORY);

@@ -98,3 +98,31 @@ check-in. A shard with concurrent callers now starts a round every 10 ms. A lone
 
 Batches of 1,000 took a starved server over a second, and some passed the 5 s timeout, after which the shard discards its cache. Batches now have
 250 writes, and a shard refuses new work once another full batch is queued. Neither change was measured alone.
+
+## One write path, and other writers
+
+0.3.0 deletes `direct`, which the sections above call the default; it is in the history up to the commit "Make write-behind the only way to write to MongoDB".
+We first planned a migration that copies intents from MongoDB into the log. None is needed: a document without changes in the log is its record, attachment
+included, and the flush that follows a commit or an abort removes the intent. Only the sweep had to list the old index, until it once finds it empty.
+Two clusters of 0.2.0, killed under load, test this.
+
+Flushes became transactions for two reasons of correctness. A stale leader now writes nothing, so a deleted document needs no tombstone, which users of `direct`
+would have found in their queries. And once the fence has matched, an update that matches nothing proves that another program wrote. Without a tombstone there is no version to say which
+edits were flushed, so a replay skips all before the last delete or put. We kept the filter on the version, although `_id` alone is cheaper. None of this was timed.
+
+A dead leader's transaction holds the fence. Its session id could be logged, but the fence document is a simpler place: a leader always raises the fence alone before its first transaction.
+
+Deletes pass the validator. The options were:
+
+| Option | Why not, or why |
+|---|---|
+| Only an update that matches nothing | A deleted document that is not cached reads as absent, and the next append starts it again. |
+| A count of documents in each fence | An exact count scans the collection, and names no document. |
+| A change stream for each shard | Each scans the whole oplog. |
+| A change stream for each node | Chosen. Its position and findings are in MongoDB, so they outlast every leader and roll back with the data. |
+
+Our own deletes must not count. Reporting every fence update would identify our transactions, but would send each flush to each node. Only a flush that deletes sets a
+field that the filter passes. For the same reason the filter drops inserts and updates in transactions, which leaves one gap: a privileged user who bypasses the validator in one.
+A finding has a time and a flag, and is not deleted, since a node that lags would report it again.
+
+`status` used to flap under a revoked privilege: the flush failed, the fence alone then rose, and that counted as recovery. A problem now belongs to its document until that document's call succeeds.

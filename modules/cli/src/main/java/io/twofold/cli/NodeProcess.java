@@ -102,7 +102,7 @@ record NodeProcess(
     return new NodeProcess(runtime, engine, node, server, security.credentials());
   }
 
-  private static ExternalDatabases createDatabases(DatabaseUrls urls, ClusterConfig config) {
+  static ExternalDatabases createDatabases(DatabaseUrls urls, ClusterConfig config) {
     return new ExternalDatabases(
         urls.rowStores().stream()
             .<RowDatabase>map(url -> new PostgresDatabase(url, config.clusterId()))

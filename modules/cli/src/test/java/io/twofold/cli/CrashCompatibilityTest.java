@@ -1,7 +1,16 @@
 package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoDatabase;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.Updates;
+import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -19,15 +28,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.spi.ToolProvider;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.conversions.Bson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Recovers three nodes of an earlier release that {@code write-crashed-cluster} killed under load.
@@ -47,6 +62,63 @@ class CrashCompatibilityTest {
     extractArchive(release.resolve("crashed-cluster.zip"));
 
     assertClusterRecovers();
+  }
+
+  /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"direct", "deferred"})
+  @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
+  void clusterOnMongodbMigratesFromEitherWriteMode(String mode) throws IOException {
+    extractArchive(Path.of("src/test/fixtures/0.2.0/crashed-mongodb-" + mode + ".zip"));
+    try (MongoReplicaSet server = MongoReplicaSet.start(directory, 1);
+        MongoClient client = MongoClients.create(server.getUrl())) {
+      MongoDatabase database = client.getDatabase(mode);
+      loadDump(database);
+      new DatabaseUrls(List.of(), List.of(server.getUrl(mode)))
+          .writeBeside(directory.resolve("cluster.yaml"));
+      MongoCollection<BsonDocument> numbers = database.getCollection("numbers", BsonDocument.class);
+      Bson hasIntent = Filters.exists("_twofold.intent");
+      assertThat(numbers.countDocuments(hasIntent) > 0).isEqualTo(mode.equals("direct"));
+
+      assertClusterRecovers(
+          () ->
+              listStoredNumbers(numbers).size() >= TRANSACTION_COUNT
+                  && numbers.countDocuments(hasIntent) == 0);
+
+      assertThat(listStoredNumbers(numbers))
+          .isEqualTo(IntStream.rangeClosed(1, TRANSACTION_COUNT).boxed().toList());
+      assertThatThrownBy(() -> numbers.insertOne(new BsonDocument()))
+          .hasMessageContaining("failed validation");
+    }
+  }
+
+  private static List<Integer> listStoredNumbers(MongoCollection<BsonDocument> numbers) {
+    return numbers.find(Filters.exists("all")).into(new ArrayList<>()).stream()
+        .flatMap(document -> document.getArray("all").stream())
+        .map(number -> number.asInt32().getValue())
+        .sorted()
+        .toList();
+  }
+
+  /** No command sets a collection's UUID, so the registration gets the new one. */
+  private void loadDump(MongoDatabase database) throws IOException {
+    BsonDocument.parse(Files.readString(directory.resolve("mongodb.json")))
+        .forEach(
+            (name, contents) -> {
+              database.runCommand(
+                  new BsonDocument("createIndexes", new BsonString(name))
+                      .append("indexes", contents.asDocument().get("indexes")));
+              database.runCommand(
+                  new BsonDocument("insert", new BsonString(name))
+                      .append("documents", contents.asDocument().get("documents")));
+            });
+    BsonDocument description =
+        database.listCollections(BsonDocument.class).filter(Filters.eq("name", "numbers")).first();
+    database
+        .getCollection("twofold.metadata")
+        .updateOne(
+            Filters.eq("cluster"),
+            Updates.set("collections.0.uuid", description.getDocument("info").get("uuid")));
   }
 
   /** The other cluster had the same addresses, shard counts and tables, and higher terms. */
@@ -79,6 +151,10 @@ class CrashCompatibilityTest {
   }
 
   private void assertClusterRecovers() throws IOException {
+    assertClusterRecovers(() -> true);
+  }
+
+  private void assertClusterRecovers(BooleanSupplier isFlushed) throws IOException {
     List<Integer> acknowledged =
         Files.readAllLines(directory.resolve("acknowledged")).stream()
             .map(Integer::valueOf)
@@ -100,6 +176,7 @@ class CrashCompatibilityTest {
         assertResultsAreRemembered(cluster);
       }
       cluster.waitUntil(status -> status.clusterVersion() == ProductVersions.MAX_CLUSTER);
+      cluster.waitUntil(_ -> isFlushed.getAsBoolean());
     }
   }
 

@@ -63,8 +63,10 @@ class MongoClusterTest {
     int port = Ports.findRandomFreeRange();
     try (MongoReplicaSet unprotected = new MongoReplicaSet(sharedDirectory, port, 1)) {
       unprotected.start();
-      BsonArray roles = new BsonArray();
-      for (String name : List.of("attached", "first", "second", "third")) {
+      BsonArray roles =
+          BsonArray.parse("['userAdminAnyDatabase', {role: 'readWrite', db: 'restricted'}]");
+      for (String name : List.of("attached", "first", "second", "third", "revoked")) {
+        roles.add(BsonDocument.parse("{role: 'dbAdmin', db: '" + name + "'}"));
         roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
       }
       unprotected
@@ -138,12 +140,48 @@ class MongoClusterTest {
       waitUntil(() -> cluster.submit("append", APPEND).join().isCommitted());
       assertThat(cluster.commit(null, GET).results())
           .containsExactly(new Result.Document("{\"a\":[1,2]}"));
-      assertThat(trips.countDocuments(BsonDocument.parse("{a: [1, 2]}"))).isOne();
+      waitUntil(() -> trips.countDocuments(BsonDocument.parse("{a: [1, 2]}")) == 1);
 
       run("collection", "drop", "trips", "--yes", "--connect", address).assertSuccess();
       run("collection", "create", "trips", "--connect", address).assertSuccess();
       assertThat(cluster.commit(null, GET).results()).containsExactly(Result.NONE);
     }
+  }
+
+  @Test
+  void userWhoCannotSetAValidatorIsRefused() {
+    run("local", "start", "--dir", directory, "--document-store", getUrl("restricted"))
+        .assertFailure("dbAdmin");
+  }
+
+  @Test
+  void commitThatLacksAPrivilegeFailsTheStatusUntilItIsGranted() throws IOException {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("revoked"), true)) {
+      cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+      runAdminCommand(
+          """
+          {createRole: 'noInsert', roles: [], privileges: [
+            {resource: {db: 'revoked', collection: ''}, actions: ['find', 'update', 'changeStream']},
+            {resource: {db: 'revoked', collection: 'twofold.metadata'}, actions: ['insert']}]}
+          """);
+      runAdminCommand("{grantRolesToUser: 'app', roles: ['noInsert']}");
+      runAdminCommand("{revokeRolesFromUser: 'app', roles: [{role: 'readWrite', db: 'revoked'}]}");
+      cluster.commit("append", APPEND);
+
+      waitUntil(() -> countServingShards(cluster) < 2);
+      for (int statusCount = 0; statusCount < 5; statusCount++) {
+        CommandRun status = run("status", "--connect", cluster.getGrpcAddress());
+        assertThat(status.exitStatus()).isOne();
+        assertThat(status.output()).contains("lacks a privilege");
+      }
+      runAdminCommand("{grantRolesToUser: 'app', roles: [{role: 'readWrite', db: 'revoked'}]}");
+      waitUntil(() -> countServingShards(cluster) == 2);
+      assertThat(getTrips("revoked").countDocuments()).isOne();
+    }
+  }
+
+  private static void runAdminCommand(String json) {
+    client.getDatabase("admin").runCommand(BsonDocument.parse(json));
   }
 
   @Test
@@ -156,6 +194,7 @@ class MongoClusterTest {
       }
       cluster.commit("append", APPEND);
       run("backup", "--connect", cluster.getGrpcAddress(), "--output", backup).assertSuccess();
+      waitUntil(() -> getTrips("first").countDocuments() > 0);
     }
     assertThat(getTrips("first").countDocuments()).isBetween(1L, 20L);
 

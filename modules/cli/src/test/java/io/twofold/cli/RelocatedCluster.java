@@ -3,6 +3,7 @@ package io.twofold.cli;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -59,7 +60,9 @@ final class RelocatedCluster implements AutoCloseable {
     }
     for (int index = 0; index < runtimes.size(); index++) {
       NodeRuntime runtime = redirectPeerPorts(runtimes.get(index));
-      nodes.add(Node.start(runtime, engines.get(index), ExternalDatabases.NONE, config, () -> 0));
+      ExternalDatabases databases =
+          NodeProcess.createDatabases(DatabaseUrls.readBeside(configFile, settings), config);
+      nodes.add(Node.start(runtime, engines.get(index), databases, config, () -> 0));
     }
   }
 

@@ -17,12 +17,10 @@ import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds an ordered {@code bulkWrite} command. The driver's own API would split it, or retry it,
- * which could separate the writes from the fence that follows them.
+ * Builds an ordered {@code bulkWrite} command that bypasses validators. The driver's own API cannot
+ * name a collection's UUID.
  */
 final class BulkWrite {
-  private static final BsonDocument WRITE_CONCERN = MongoConnection.WRITE_CONCERN.asDocument();
-
   private final String databaseName;
   private final Map<String, BsonInt32> namespaceIndexes = new HashMap<>();
   private final BsonArray namespaces = new BsonArray();
@@ -33,12 +31,12 @@ final class BulkWrite {
   }
 
   /** Adds an operation, which fails if {@code managed} has been dropped or replaced. */
-  void addCompareAndSet(ManagedCollection managed, Write write, int shardIndex) {
+  void addCompareAndSet(ManagedCollection managed, Write write) {
     String collection = managed.name();
     int index = namespaceIndexes.computeIfAbsent(collection, this::addNamespace).getValue();
     namespaces.get(index).asDocument().put("collectionUUID", managed.uuid());
     String name = DocumentKeys.getName(write.key());
-    BsonDocument metadata = RecordFormat.encodeMetadata(write, shardIndex);
+    BsonDocument metadata = RecordFormat.encodeMetadata(write.version());
     if (write.expectedVersion() == NO_RECORD) {
       addOperation("insert", collection)
           .put("document", createRecord(name, metadata, (MongoPatch.Replacement) write.patch()));
@@ -64,7 +62,7 @@ final class BulkWrite {
         // The server would replace a top-level timestamp of zero with the current one.
         .append("bypassEmptyTsReplacement", BsonBoolean.TRUE)
         .append("cursor", new BsonDocument("batchSize", new BsonInt32(operations.size())))
-        .append("writeConcern", WRITE_CONCERN);
+        .append("bypassDocumentValidation", BsonBoolean.TRUE);
   }
 
   private static BsonValue encodeUpdate(

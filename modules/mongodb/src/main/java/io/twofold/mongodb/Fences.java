@@ -16,12 +16,20 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion}} in the collection
- * {@link Registration#COLLECTION}.
+ * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
+ * deletionFence}} in the collection {@link Registration#COLLECTION}.
  */
 record Fences(MongoCollection<BsonDocument> collection) {
   private static final String FENCE = "fence";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
+
+  /** The id of the session that last raised the fence, in which its leader flushes. */
+  static final String SESSION = "session";
+
+  /**
+   * Set by each flush that deletes, which tells {@link ForeignWriteDetector} whose deletes follow.
+   */
+  static final String DELETION_FENCE = "deletionFence";
 
   /** Below every fence, so that a database without the document has lost data. */
   static final long MISSING = -1;
@@ -49,17 +57,24 @@ record Fences(MongoCollection<BsonDocument> collection) {
     return document == null ? MISSING : document.getNumber(FENCE).longValue();
   }
 
-  /** Adds the operation that {@link DocumentDatabase#write} ends with. */
-  static void addRaise(
-      BulkWrite bulk, BsonDocument filter, long minFence, long newFence, long catalogVersion) {
+  /**
+   * Returns a filter that matches a shard's fence only if {@link DocumentDatabase#write} may raise
+   * it.
+   */
+  static BsonDocument createRaiseFilter(
+      BsonDocument filter, long minFence, long newFence, long catalogVersion) {
     BsonDocument range =
         new BsonDocument("$gte", new BsonInt64(minFence)).append("$lt", new BsonInt64(newFence));
-    bulk.addUpdate(
-        Registration.COLLECTION,
-        filter
-            .append(FENCE, range)
-            .append(MIN_CATALOG_VERSION, new BsonDocument("$lte", new BsonInt64(catalogVersion))),
-        new BsonDocument("$set", new BsonDocument(FENCE, new BsonInt64(newFence))));
+    return filter
+        .append(FENCE, range)
+        .append(MIN_CATALOG_VERSION, new BsonDocument("$lte", new BsonInt64(catalogVersion)));
+  }
+
+  static BsonDocument createRaise(long newFence, BsonDocument sessionId, boolean hasDeletions) {
+    BsonDocument fields =
+        new BsonDocument(FENCE, new BsonInt64(newFence)).append(SESSION, sessionId);
+    return new BsonDocument(
+        "$set", hasDeletions ? fields.append(DELETION_FENCE, new BsonInt64(newFence)) : fields);
   }
 
   void createIfMissing(String foundingId, List<Integer> shardIndexes) {

@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.model.Catalog;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,13 @@ final class ManagedDatabase {
   private static final int MIN_WIRE_VERSION = 25;
 
   private static final long NO_CATALOG = -1;
+  private static final int NAMESPACE_NOT_FOUND = 26;
+
+  /** Commands that change nothing, but need the privileges to set and to bypass a validator. */
+  private static final List<String> PRIVILEGE_PROBES =
+      List.of(
+          "{collMod: 'twofold.none'}",
+          "{update: 'twofold.none', updates: [{q: {}, u: {}}], bypassDocumentValidation: true}");
 
   private final MongoConnection connection;
   private final MongoStore.Owner owner;
@@ -31,6 +40,8 @@ final class ManagedDatabase {
   private final List<Integer> shardIndexes;
   private final MongoCollections collections;
   private final Fences fences;
+  private final ForeignWriteDetector detector;
+  private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
 
   ManagedDatabase(
@@ -43,10 +54,14 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
+    this.detector = new ForeignWriteDetector(connection);
     this.fences = new Fences(Registration.getCollection(connection));
   }
 
-  /** Throws unless one oplog orders all of the server's writes, which the fence relies on. */
+  /**
+   * Throws unless one oplog orders all of the server's writes, which the fence relies on, and the
+   * user has the privileges for validators.
+   */
   static void requireSupported(MongoConnection connection) {
     BsonDocument hello = connection.runAdminCommand(new BsonDocument("hello", new BsonInt32(1)));
     if (!hello.containsKey("setName")
@@ -54,6 +69,20 @@ final class ManagedDatabase {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
           "it must be a replica set of MongoDB 8.0 or later; one member is enough");
+    }
+    for (String probe : PRIVILEGE_PROBES) {
+      try {
+        connection.runCommand(BsonDocument.parse(probe));
+      } catch (MongoCommandException e) {
+        if (e.getErrorCode() == MongoConnection.UNAUTHORIZED) {
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED,
+              "its user needs the roles readWrite and dbAdmin on the database, or else readWrite and"
+                  + " the actions collMod and bypassDocumentValidation");
+        } else if (e.getErrorCode() != NAMESPACE_NOT_FOUND) {
+          throw e;
+        }
+      }
     }
   }
 
@@ -63,6 +92,14 @@ final class ManagedDatabase {
 
   Fences getFences() {
     return fences;
+  }
+
+  FlushSession getFlushSession(int shardIndex) {
+    return flushSessions.computeIfAbsent(shardIndex, _ -> new FlushSession(connection, detector));
+  }
+
+  Map<Integer, String> findForeignWrites(Catalog catalog) {
+    return detector.findWrites(applyCatalog(catalog));
   }
 
   String getFoundingId() {
@@ -86,7 +123,9 @@ final class ManagedDatabase {
       Registration current = Registration.read(connection);
       if (current == null) {
         register(catalog);
-      } else if (requireOwned(current).catalogVersion() < catalog.version()) {
+      } else if (requireOwned(current).formatVersion() < Registration.FORMAT_VERSION) {
+        upgradeFormat(current);
+      } else if (current.catalogVersion() < catalog.version()) {
         updateCollections(current, catalog);
       } else {
         collections.requireIntact(current.collections());
@@ -100,6 +139,7 @@ final class ManagedDatabase {
   /** Makes the next call read the registration again, since the database may have been replaced. */
   void forgetCatalog() {
     verified = null;
+    detector.requestRestart();
   }
 
   private void register(Catalog catalog) {
@@ -111,7 +151,21 @@ final class ManagedDatabase {
             new UpdateOptions().upsert(true));
   }
 
+  /**
+   * Starts the change stream of a database of release 0.2.0. Its validators follow at verification.
+   */
+  private void upgradeFormat(Registration current) {
+    detector.prepareCatalog(current.catalogVersion());
+    replaceRegistration(
+        current, createRegistration(current.catalogVersion(), current.collections()));
+  }
+
+  private void replaceRegistration(Registration current, Registration next) {
+    Registration.getCollection(connection).replaceOne(current.encodeFilter(), next.encode());
+  }
+
   private void updateCollections(Registration current, Catalog catalog) {
+    detector.prepareCatalog(catalog.version());
     if (current.catalogVersion() == NO_CATALOG) {
       fences.createIfMissing(getFoundingId(), shardIndexes);
     }
@@ -127,8 +181,7 @@ final class ManagedDatabase {
       }
     }
     missing.values().forEach(collection -> managed.add(collections.create(collection)));
-    Registration.getCollection(connection)
-        .replaceOne(current.encode(), createRegistration(catalog.version(), managed).encode());
+    replaceRegistration(current, createRegistration(catalog.version(), managed));
   }
 
   private Registration requireOwned(Registration registration) {
@@ -153,6 +206,11 @@ final class ManagedDatabase {
 
   private Registration createRegistration(long catalogVersion, List<ManagedCollection> managed) {
     return new Registration(
-        owner.clusterId(), getFoundingId(), serverIndex, catalogVersion, managed);
+        Registration.FORMAT_VERSION,
+        owner.clusterId(),
+        getFoundingId(),
+        serverIndex,
+        catalogVersion,
+        managed);
   }
 }

@@ -4,8 +4,6 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
-import com.mongodb.client.model.IndexOptions;
-import com.mongodb.client.model.Indexes;
 import com.mongodb.client.model.Projections;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -20,7 +18,6 @@ import java.util.stream.Stream;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
@@ -34,7 +31,13 @@ import org.jspecify.annotations.Nullable;
  */
 record MongoCollections(MongoConnection connection, MongoDatabase database) {
   static final String INTENT_INDEX = "twofold_intents";
+  private static final int NAMESPACE_EXISTS = 48;
   private static final int COLLECTION_UUID_MISMATCH = 361;
+
+  /** The options that reject each insert, update and replacement that does not bypass them. */
+  private static final BsonDocument GUARD =
+      BsonDocument.parse(
+          "{validator: {$expr: false}, validationLevel: 'strict', validationAction: 'error'}");
 
   /** The collection options that reject, reorder or delete nothing. */
   private static final Set<String> HARMLESS_OPTIONS =
@@ -65,29 +68,63 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
       BsonDocument.parse(
           "{$expr: {$gt: [{$bsonSize: '$$ROOT'}, " + RecordFormat.MAX_BODY_SIZE + "]}}");
 
-  /** Creates a collection unless it exists, with the index that finds its intents. */
+  /** Creates a collection unless it exists, and closes it to other writers. */
   ManagedCollection create(Catalog.DocumentCollection collection) {
-    createIntentIndex(collection.name());
+    try {
+      runDurably(new BsonDocument("create", new BsonString(collection.name())));
+    } catch (MongoCommandException e) {
+      if (e.getErrorCode() != NAMESPACE_EXISTS) {
+        throw e;
+      }
+    }
     BsonDocument description = findDescription(collection.name());
     if (description == null) {
       throw TwofoldException.unavailable("collection " + collection.name() + " was just dropped");
     }
-    BsonDocument reply = connection.runCommand(new BsonDocument("ping", new BsonInt32(1)));
+    addGuard(collection.name(), description);
     return new ManagedCollection(
         collection.id(),
         collection.name(),
         getUuid(description),
-        reply.getTimestamp("operationTime").getValue());
+        connection.readClusterTime().getValue(),
+        false);
+  }
+
+  /** Sets the validator, but never replaces one of the user's. */
+  private void addGuard(String name, BsonDocument description) {
+    BsonDocument options = description.getDocument("options");
+    if (options.entrySet().containsAll(GUARD.entrySet())) {
+      return;
+    }
+    BsonValue validator = options.get("validator", new BsonDocument());
+    requireNoObstacle(
+        name,
+        isHarmless("validator", validator) ? List.of() : List.of("it has the option validator"));
+    BsonDocument command =
+        new BsonDocument("collMod", new BsonString(name))
+            .append("collectionUUID", getUuid(description));
+    command.putAll(GUARD);
+    runDurably(command);
+  }
+
+  private static boolean isHarmless(String option, BsonValue value) {
+    return HARMLESS_OPTIONS.contains(option)
+        || value.equals(new BsonDocument())
+        || value.equals(GUARD.get(option));
+  }
+
+  private void runDurably(BsonDocument command) {
+    MongoConnection.requireDurable(
+        connection.runCommand(
+            command.append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument())));
   }
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */
   void drop(ManagedCollection collection) {
     try {
-      MongoConnection.requireDurable(
-          connection.runCommand(
-              new BsonDocument("drop", new BsonString(collection.name()))
-                  .append("collectionUUID", collection.uuid())
-                  .append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument())));
+      runDurably(
+          new BsonDocument("drop", new BsonString(collection.name()))
+              .append("collectionUUID", collection.uuid()));
     } catch (MongoCommandException e) {
       if (e.getErrorCode() != COLLECTION_UUID_MISMATCH) {
         throw e;
@@ -95,7 +132,10 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
   }
 
-  /** Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. */
+  /**
+   * Throws if a collection has been dropped, or replaced, as {@code mongorestore} does. Sets each
+   * missing validator.
+   */
   void requireIntact(List<ManagedCollection> collections) {
     for (ManagedCollection collection : collections) {
       BsonDocument description = findDescription(collection.name());
@@ -103,6 +143,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         throw TwofoldException.unavailable(
             "it has lost collection " + collection.name() + ", which was dropped or replaced");
       }
+      addGuard(collection.name(), description);
     }
   }
 
@@ -121,8 +162,8 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     requireNoObstacle(name, listDefinitionObstacles(name, description));
   }
 
-  /** Prepares an existing collection for the catalog, or throws naming every obstacle. */
-  void attach(String name) {
+  /** Throws, naming every obstacle, unless an existing collection can enter the catalog. */
+  void requireAttachable(String name) {
     BsonDocument description = findDescription(name);
     if (description == null) {
       throw TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name);
@@ -143,7 +184,6 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     addDocumentObstacle(
         obstacles, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
     requireNoObstacle(name, obstacles);
-    createIntentIndex(name);
   }
 
   private List<String> listDefinitionObstacles(String name, BsonDocument description) {
@@ -154,7 +194,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         .getDocument("options")
         .forEach(
             (option, value) -> {
-              if (!HARMLESS_OPTIONS.contains(option) && !value.equals(new BsonDocument())) {
+              if (!isHarmless(option, value)) {
                 obstacles.add("it has the option " + option);
               }
             });
@@ -203,13 +243,6 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
           ErrorCode.MALFORMED,
           "cannot manage collection " + name + ": " + String.join("; ", obstacles));
     }
-  }
-
-  private void createIntentIndex(String name) {
-    getCollection(name)
-        .createIndex(
-            Indexes.ascending(RecordFormat.SHARD_PATH),
-            new IndexOptions().name(INTENT_INDEX).sparse(true));
   }
 
   private static BsonBinary getUuid(BsonDocument description) {

@@ -26,9 +26,12 @@ import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
+import org.bson.BsonTimestamp;
 
 /**
  * A driver's client for one URL. What safety rests on overrides the URL's options.
@@ -38,6 +41,7 @@ import org.bson.BsonDocument;
 record MongoConnection(String name, MongoClient client, MongoDatabase database)
     implements AutoCloseable {
   static final WriteConcern WRITE_CONCERN = WriteConcern.MAJORITY.withJournal(true);
+  static final int UNAUTHORIZED = 13;
   private static final int SNAPSHOT_TOO_OLD = 239;
   private static final long TIMEOUT_MS = 5_000;
 
@@ -48,6 +52,9 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
   private static final String CA_FILE = "tlscafile";
 
   private static final String CERTIFICATE_KEY_FILE = "tlscertificatekeyfile";
+
+  /** Matches an {@code @} after the end of the hosts. */
+  private static final Pattern MISPLACED_CREDENTIALS = Pattern.compile("^[^/]*//[^/?]*[/?].*@");
 
   /** The driver ignores any other option, so a misspelt {@code tls} would mean plain text. */
   private static final Set<String> DRIVER_OPTIONS =
@@ -101,6 +108,10 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
     return database.runCommand(command, BsonDocument.class);
   }
 
+  BsonTimestamp readClusterTime() {
+    return runCommand(new BsonDocument("ping", new BsonInt32(1))).getTimestamp("operationTime");
+  }
+
   BsonDocument runAdminCommand(BsonDocument command) {
     return client.getDatabase("admin").runCommand(command, BsonDocument.class);
   }
@@ -120,6 +131,9 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
       case MongoSecurityException _ -> "authentication failed";
       case MongoCommandException error when error.getErrorCode() == SNAPSHOT_TOO_OLD ->
           "the snapshot has expired; raise the server's minSnapshotHistoryWindowInSeconds";
+      // The server's message quotes the command, with its documents.
+      case MongoCommandException error when error.getErrorCode() == UNAUTHORIZED ->
+          "Unauthorized: its user lacks a privilege of the roles readWrite and dbAdmin";
       case MongoCommandException error -> error.getErrorCodeName() + ": " + error.getErrorMessage();
       default -> String.valueOf(failure.getMessage());
     };
@@ -144,6 +158,9 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
         } else if (!option.isEmpty()) {
           throw new IllegalArgumentException("unknown option");
         }
+      }
+      if (MISPLACED_CREDENTIALS.matcher(rest.toString()).find()) {
+        throw new IllegalArgumentException("part of a password would be taken for a host");
       }
       return new ConnectionString(rest.toString());
     } catch (IllegalArgumentException | UnsupportedOperationException e) {

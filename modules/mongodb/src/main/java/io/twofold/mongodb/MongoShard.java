@@ -1,7 +1,5 @@
 package io.twofold.mongodb;
 
-import static java.util.Objects.requireNonNull;
-
 import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
@@ -16,27 +14,19 @@ import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.runtime.ByteKey;
-import java.util.BitSet;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's documents, which share their collections with the database's other shards. */
 record MongoShard(
     ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor)
     implements DocumentDatabase {
-  private static final int DUPLICATE_KEY = 11000;
-
   @Override
   public String getName() {
     return database.getConnection().name();
@@ -80,70 +70,30 @@ record MongoShard(
     return call(
         catalog,
         collections -> {
-          List<Integer> indexes =
-              IntStream.range(0, writes.size())
-                  .filter(index -> collections.containsKey(getCollectionId(writes.get(index))))
-                  .boxed()
-                  // The server executes adjacent inserts together, at a fraction of the cost.
-                  .sorted(
-                      Comparator.comparing(
-                          index -> writes.get(index).expectedVersion() != NO_RECORD))
-                  .toList();
-          while (true) {
-            BulkWrite bulk = createBulk(collections, indexes.stream().map(writes::get).toList());
-            Fences.addRaise(bulk, getFenceFilter(), minFence, newFence, catalog.version());
-            BsonDocument reply = database.getConnection().runAdminCommand(bulk.toCommand());
-            BsonArray results = ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
-            BsonDocument last = results.getLast().asDocument();
-            if (last.getNumber("ok").intValue() == 1) {
-              return toResult(reply, results, indexes);
-            }
-            // The command has stopped short of the fence, so its earlier writes remain unknown.
-            requireExistingRecord(last);
-            indexes = indexes.subList(last.getNumber("idx").intValue() + 1, indexes.size());
+          WriteResult result =
+              database
+                  .getFlushSession(shard.index())
+                  .write(
+                      collections,
+                      writes.stream()
+                          .filter(
+                              write ->
+                                  collections.containsKey(
+                                      DocumentKeys.getCollectionId(write.key())))
+                          .toList(),
+                      Fences.createRaiseFilter(
+                          getFenceFilter(), minFence, newFence, catalog.version()),
+                      newFence);
+          if (!(result instanceof WriteResult.Committed)) {
+            database.forgetCatalog();
           }
+          return result;
         });
   }
 
-  private BulkWrite createBulk(Map<Integer, ManagedCollection> collections, List<Write> writes) {
-    BulkWrite bulk = new BulkWrite(database.getConnection().database().getName());
-    for (Write write : writes) {
-      bulk.addCompareAndSet(
-          requireNonNull(collections.get(getCollectionId(write))), write, shard.index());
-    }
-    return bulk;
-  }
-
-  private WriteResult toResult(BsonDocument reply, BsonArray results, List<Integer> indexes) {
-    BitSet applied = new BitSet();
-    boolean isFenceRaised = false;
-    for (BsonValue result : results) {
-      int position = result.asDocument().getNumber("idx").intValue();
-      boolean hasMatched = result.asDocument().getNumber("n").intValue() == 1;
-      if (position < indexes.size()) {
-        applied.set(indexes.get(position), hasMatched);
-      } else {
-        isFenceRaised = hasMatched;
-      }
-    }
-    if (!isFenceRaised) {
-      database.forgetCatalog();
-    }
-    return new WriteResult(isFenceRaised, applied, reply.getTimestamp("operationTime").getValue());
-  }
-
-  /** Throws unless an operation has failed because it would create a record that exists. */
-  private void requireExistingRecord(BsonDocument failure) {
-    if (failure.getNumber("code").intValue() != DUPLICATE_KEY
-        || !failure.getDocument("keyPattern").keySet().equals(Set.of(RecordFormat.ID))) {
-      database.forgetCatalog();
-      throw TwofoldException.unavailable(
-          "it rejects a write: " + failure.getString("errmsg").getValue());
-    }
-  }
-
-  private static int getCollectionId(Write write) {
-    return DocumentKeys.getCollectionId(write.key());
+  @Override
+  public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
+    return call(catalog, _ -> database.findForeignWrites(catalog));
   }
 
   private BsonDocument getFenceFilter() {

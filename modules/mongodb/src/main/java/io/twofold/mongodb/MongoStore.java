@@ -127,7 +127,8 @@ public final class MongoStore implements DocumentDatabases {
               Catalog.EMPTY.apply(change);
               database.applyCatalog(Catalog.EMPTY);
               MongoConnection connection = database.getConnection();
-              new MongoCollections(connection, connection.getUntimedDatabase()).attach(name);
+              new MongoCollections(connection, connection.getUntimedDatabase())
+                  .requireAttachable(name);
             })
         .thenApply(_ -> change);
   }

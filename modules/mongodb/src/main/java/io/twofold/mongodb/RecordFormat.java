@@ -2,7 +2,6 @@ package io.twofold.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
@@ -13,7 +12,6 @@ import org.bson.BsonBinary;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
-import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -26,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  * The MongoDB document of a record: {@code {_id: KEY, _twofold: {version}, MEMBERS...}}.
  *
  * <ul>
- *   <li>With an attachment, {@code _twofold} also has {@code intent} and the indexed {@code shard}.
- *       Without a body, it has {@code absent}. An attached document lacks it until its first write.
+ *   <li>An attached document lacks {@code _twofold} until its first write. In a record of release
+ *       0.2.0, that may also have {@code intent} with the indexed {@code shard}, and {@code
+ *       absent}.
  *   <li>A body that is not an object is the field {@code _twofold_value}.
  *   <li>A top-level member whose name MongoDB or this format reserves has the prefix {@code
  *       _twofold:}.
@@ -75,16 +74,8 @@ final class RecordFormat {
         : filter.append(VERSION_PATH, new BsonInt64(version));
   }
 
-  static BsonDocument encodeMetadata(DocumentDatabase.Write write, int shardIndex) {
-    BsonDocument metadata = new BsonDocument("version", new BsonInt64(write.version()));
-    if (write.attachment().length > 0) {
-      metadata.put("shard", new BsonInt32(shardIndex));
-      metadata.put("intent", new BsonBinary(write.attachment()));
-    }
-    if (!write.hasBody()) {
-      metadata.put("absent", BsonBoolean.TRUE);
-    }
-    return metadata;
+  static BsonDocument encodeMetadata(long version) {
+    return new BsonDocument("version", new BsonInt64(version));
   }
 
   /** Returns the top-level fields that hold a body. */

@@ -7,6 +7,7 @@ import io.twofold.model.TwofoldException;
 import java.util.List;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
+import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param serverIndex the position of the database's URL among the cluster's
  */
 record Registration(
+    int formatVersion,
     String clusterId,
     String foundingId,
     int serverIndex,
@@ -30,15 +32,19 @@ record Registration(
   static final String COLLECTION = "twofold.metadata";
 
   static final BsonDocument FILTER = new BsonDocument(RecordFormat.ID, new BsonString("cluster"));
-  private static final int FORMAT_VERSION = 1;
+
+  /** Version 2 added validators and {@link ForeignWriteDetector}, and ended intents in records. */
+  static final int FORMAT_VERSION = 2;
 
   /**
    * A collection of the catalog.
    *
    * @param uuid tells it from a later collection of the same name
    * @param startTime a cluster time after its creation or attachment, and before any shard's write
+   * @param hasIntentIndex whether release 0.2.0 has managed it, and may have left intents in it
    */
-  record ManagedCollection(int id, String name, BsonBinary uuid, long startTime) {}
+  record ManagedCollection(
+      int id, String name, BsonBinary uuid, long startTime, boolean hasIntentIndex) {}
 
   static MongoCollection<BsonDocument> getCollection(MongoConnection connection) {
     return connection.database().getCollection(COLLECTION, BsonDocument.class);
@@ -51,6 +57,17 @@ record Registration(
     return document == null ? null : decode(document);
   }
 
+  ManagedCollection getCollection(String name) {
+    return collections.stream().filter(each -> each.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Returns a filter that matches until this registration is replaced. */
+  BsonDocument encodeFilter() {
+    BsonDocument filter = encode();
+    filter.remove("collections");
+    return filter;
+  }
+
   BsonDocument encode() {
     BsonArray entries = new BsonArray();
     for (ManagedCollection collection : collections) {
@@ -58,11 +75,12 @@ record Registration(
           new BsonDocument("id", new BsonInt32(collection.id))
               .append("name", new BsonString(collection.name))
               .append("uuid", collection.uuid)
-              .append("startTime", new BsonTimestamp(collection.startTime)));
+              .append("startTime", new BsonTimestamp(collection.startTime))
+              .append("hasIntentIndex", BsonBoolean.valueOf(collection.hasIntentIndex)));
     }
     return FILTER
         .clone()
-        .append("formatVersion", new BsonInt32(FORMAT_VERSION))
+        .append("formatVersion", new BsonInt32(formatVersion))
         .append("clusterId", new BsonString(clusterId))
         .append("foundingId", new BsonString(foundingId))
         .append("serverIndex", new BsonInt32(serverIndex))
@@ -72,12 +90,13 @@ record Registration(
 
   private static Registration decode(BsonDocument document) {
     int formatVersion = document.getNumber("formatVersion").intValue();
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
       throw TwofoldException.invalid(
           ErrorCode.MALFORMED,
-          "its format version is %d, expected %d".formatted(formatVersion, FORMAT_VERSION));
+          "its format version is %d, expected 1 to %d".formatted(formatVersion, FORMAT_VERSION));
     }
     return new Registration(
+        formatVersion,
         document.getString("clusterId").getValue(),
         document.getString("foundingId").getValue(),
         document.getNumber("serverIndex").intValue(),
@@ -90,7 +109,8 @@ record Registration(
                         entry.getNumber("id").intValue(),
                         entry.getString("name").getValue(),
                         entry.getBinary("uuid"),
-                        entry.getTimestamp("startTime").getValue()))
+                        entry.getTimestamp("startTime").getValue(),
+                        entry.getBoolean("hasIntentIndex", BsonBoolean.TRUE).getValue()))
             .toList());
   }
 }

@@ -50,6 +50,7 @@ record ShardReader(
     BsonArray fenceStages = Fences.createReadStages(fenceFilter);
     Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
     Map<ByteKey, StoredDocument> documents = new HashMap<>();
+    Map<ByteKey, String> defects = new HashMap<>();
     for (ByteKey key : keys) {
       int id = DocumentKeys.getCollectionId(key);
       if (collections.containsKey(id)) {
@@ -60,12 +61,12 @@ record ShardReader(
     }
     if (keysByCollection.isEmpty()) {
       BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
-      return new ReadResult(Fences.decodeLast(getFirstBatch(reply)), documents);
+      return new ReadResult(Fences.decodeLast(getFirstBatch(reply)), documents, defects);
     }
     long fence = Long.MAX_VALUE;
     for (List<ByteKey> group : keysByCollection.values()) {
       Map<ByteKey, StoredDocument> found = new HashMap<>();
-      long groupFence = readCollection(group, fenceStages, found);
+      long groupFence = readCollection(group, fenceStages, found, defects);
       if (fence != Long.MAX_VALUE && groupFence != fence) {
         break;
       }
@@ -76,12 +77,15 @@ record ShardReader(
         break;
       }
     }
-    return new ReadResult(fence, documents);
+    return new ReadResult(fence, documents, defects);
   }
 
   /** Adds a prefix of one collection's {@code keys} to {@code documents}, and returns the fence. */
   private long readCollection(
-      List<ByteKey> keys, BsonArray fenceStages, Map<ByteKey, StoredDocument> documents) {
+      List<ByteKey> keys,
+      BsonArray fenceStages,
+      Map<ByteKey, StoredDocument> documents,
+      Map<ByteKey, String> defects) {
     ManagedCollection collection =
         requireNonNull(collections.get(DocumentKeys.getCollectionId(keys.getFirst())));
     BsonDocument union =
@@ -106,13 +110,19 @@ record ShardReader(
             "document '%s' is too large to read".formatted(DocumentKeys.getName(keys.getFirst())));
       }
       int count = Math.clamp(getFirstBatch(reply).size(), 1, keys.size() / 2);
-      return readCollection(keys.subList(0, count), fenceStages, documents);
+      return readCollection(keys.subList(0, count), fenceStages, documents, defects);
     }
     keys.forEach(key -> documents.put(key, StoredDocument.MISSING));
     long fence = Fences.decodeLast(getFirstBatch(reply));
     for (BsonValue result : getFirstBatch(reply)) {
       if (result instanceof BsonDocument record && record.containsKey(RecordFormat.ID)) {
-        documents.put(toKey(collection.id(), record), RecordFormat.decodeRecord(record));
+        ByteKey key = toKey(collection.id(), record);
+        try {
+          documents.put(key, RecordFormat.decodeRecord(record));
+        } catch (RuntimeException e) {
+          documents.remove(key);
+          defects.put(key, String.valueOf(e.getMessage()));
+        }
       }
     }
     return fence;
@@ -120,7 +130,11 @@ record ShardReader(
 
   List<ByteKey> scanKeys(ByteKey fromKey, KeyFilter filter, int limit) {
     List<ByteKey> firstKeys =
-        collections.keySet().stream().map(id -> DocumentKeys.encode(id, "")).sorted().toList();
+        collections.values().stream()
+            .filter(each -> filter == KeyFilter.WITH_BODY || each.hasIntentIndex())
+            .map(each -> DocumentKeys.encode(each.id(), ""))
+            .sorted()
+            .toList();
     List<ByteKey> keys = new ArrayList<>();
     for (ByteKey firstKey : firstKeys) {
       if (fromKey.compareTo(DocumentKeys.getCollectionEnd(firstKey)) < 0) {

@@ -1,13 +1,32 @@
 package io.twofold.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoCollection;
+import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.InsertOneOptions;
+import com.mongodb.client.model.Updates;
+import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.json.Edit;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.SchemaChange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.bson.BsonDocument;
+import org.bson.BsonNull;
+import org.bson.conversions.Bson;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -28,12 +47,17 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {"writeConcernError: {code: 64, errmsg: 'timeout'}", "closeConnection: true"})
-  void nextLeaderAppliesTheChangesOfAFailedFlushOnce(String failure) {
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "commitTransaction | writeConcernError: {code: 100, errmsg: 'unsatisfiable'}",
+        "bulkWrite | errorCode: 8"
+      })
+  void nextLeaderAppliesTheChangesOfAFailedFlushOnce(String command, String failure) {
     write(KEY, append("/a", "1"));
-    failNextWrite(failure);
-    world.runUntil("the flush fails", 1_000, () -> store.findOutage() != null);
+    failCommand(command, 1, failure);
+    world.runUntil("the flush fails", 1_000, () -> store.findOutage(KEY) != null);
 
     startLeader();
     write(KEY, append("/a", "2"));
@@ -42,12 +66,254 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(findBodies()).containsExactly(BsonDocument.parse("{_id: '1234567/12', a: [1, 2]}"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bulkWrite", "commitTransaction"})
+  void flushThatLosesItsConnectionAppliesOnce(String command) {
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    failCommand(command, 1, "closeConnection: true");
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
   @Test
-  void deletedDocumentLeavesATombstone() {
+  void deletedDocumentLeavesNoRecordAndStopsNothing() {
     write(KEY, replace("{\"a\":1}"));
+    awaitFlush();
+    write(KEY, new Edit.Unset("/a"));
     write(KEY, new Edit.Delete());
-    assertThat(findBodies()).containsExactly(BsonDocument.parse("{_id: '1234567/12'}"));
+    assertThat(findBodies()).isEmpty();
     startLeader();
     assertThat(read("")).isNull();
+    world.runFor(2_000);
+    assertThat(state.problem()).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{insert: 'trips', documents: [{_id: 'new'}]}",
+        "{update: 'trips', updates: [{q: {}, u: {$set: {a: null}}}]}",
+        "{update: 'trips', updates: [{q: {}, u: {a: 1}}]}"
+      })
+  void validatorRejectsTheWriteOfAnotherProgram(String command) {
+    writeAndFlushArray();
+    assertThat(runCommand(command).toJson()).contains("Document failed validation");
+    assertThat(findBodies()).containsExactly(parseBody("a: [1]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{delete: 'trips', deletes: [{q: {}, limit: 0}]}",
+        "{findAndModify: 'trips', query: {}, remove: true}",
+        "{update: 'trips', updates: [{q: {}, u: {$set: {a: [7]}}}], bypassDocumentValidation: true}"
+      })
+  void writeThatPassesTheValidatorStopsItsCollectionAlone(String command) {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    runCommand(command);
+
+    awaitProblem("document \"1234567/12\" of collection trips");
+    startLeader();
+    List<Object> answers = new ArrayList<>();
+    store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
+    world.runFor(100);
+    byte[] firstKey =
+        DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, DocumentKeys.MIN_KEY);
+    external
+        .openView()
+        .scan(firstKey, new byte[] {DocumentFormat.BODY_KEYSPACE + 1}, 1000, answers::add, _ -> {});
+    write(DocumentKeys.encode(2, "k"), replace("{}"));
+    awaitProblem("collection trips");
+    assertThat(answers).isEmpty();
+    assertThat(database.getCollection("other").countDocuments()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deleteOfManyDocumentsIsDetectedAlsoInATransaction(boolean isTransactional) {
+    writeAndFlushArray();
+    write(DocumentKeys.encode(1, "second"), replace("{}"));
+    awaitFlush();
+    try (ClientSession session = client.startSession()) {
+      if (isTransactional) {
+        session.withTransaction(() -> trips.deleteMany(session, new BsonDocument()));
+      } else {
+        trips.deleteMany(new BsonDocument());
+      }
+    }
+    awaitProblem("collection trips");
+  }
+
+  @Test
+  void commitToADeletedDocumentIsKeptUntilTheOperatorAcceptsTheRepair() {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    write(KEY, append("/a", "2"));
+    trips.deleteMany(new BsonDocument());
+    awaitProblem("collection trips");
+    startLeader();
+    awaitProblem("collection trips");
+    assertThat(state.unflushedCount()).isOne();
+    assertThat(trips.countDocuments()).isZero();
+
+    trips.insertOne(original, new InsertOneOptions().bypassDocumentValidation(true));
+    world.runFor(2_000);
+    acceptContents();
+
+    assertThat(read("/a")).isEqualTo("[1,2]");
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
+  @Test
+  void gapInTheChangeStreamStopsEachCollection() {
+    writeAndFlushArray();
+    failCommand("getMore', 'aggregate", 2, "errorCode: 286");
+    awaitProblem("the oplog no longer");
+    acceptContents();
+    assertThat(read("/a")).isEqualTo("[1]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a: null",
+        "_twofold: 7, a: 1",
+        "_twofold: {version: 'x'}, a: [1]",
+        "_twofold: {version: NumberLong('9000000000000000000')}, a: [1]",
+        "_twofold: {version: 5, intent: BinData(0, 'AAAA')}, a: [1]"
+      })
+  void damagedDocumentIsNamedAndKeepsItsCommit(String fields) {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    write(KEY, append("/a", "2"));
+    BsonDocument damaged = original.clone();
+    damaged.putAll(parseBody(fields));
+    replaceUndetected("trips", damaged);
+    startLeader();
+    List<Document> answers = new ArrayList<>();
+    store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
+
+    awaitProblem("1234567/12");
+    assertThat(answers).isEmpty();
+    replaceUndetected("trips", original);
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
+  @Test
+  void preparedPatchThatNoLongerAppliesWaitsForTheRepair() {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    replaceUndetected("trips", original.clone().append("a", BsonNull.VALUE));
+    startLeader();
+    List<Long> results = new ArrayList<>();
+    store.compareAndSet(
+        KEY, version, List.of(append("/a", "2")), DocumentStore.NO_ATTACHMENT, results::add);
+
+    awaitProblem("1234567/12");
+    assertThat(results).isEmpty();
+    replaceUndetected("trips", original);
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
+  @Test
+  void documentThatIsNestedBeyondTheLimitHaltsNothing() {
+    writeAndFlushArray();
+    replaceUndetected("trips", parseBody("a: " + "[".repeat(170) + "]".repeat(170)));
+    startLeader();
+    write(KEY, new Edit.Assign("/b", toBytes("1")));
+    awaitFlush();
+    assertThat(read("/a" + "/0".repeat(50))).isEqualTo("[".repeat(120) + "]".repeat(120));
+  }
+
+  @Test
+  void nextLeaderEndsTheTransactionThatHoldsTheFence() {
+    writeAndFlushArray();
+    MongoCollection<BsonDocument> metadata =
+        database.getCollection(Registration.COLLECTION, BsonDocument.class);
+    try (ClientSession dead = client.startSession()) {
+      Bson fence = Filters.exists("fence");
+      metadata.updateOne(
+          fence, Updates.set(Fences.SESSION, dead.getServerSession().getIdentifier()));
+      dead.startTransaction();
+      metadata.updateOne(dead, fence, Updates.inc("fence", 1));
+      startLeader();
+      write(KEY, append("/a", "2"));
+
+      assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+      assertThatThrownBy(dead::commitTransaction).hasMessageContaining("NoSuchTransaction");
+    }
+  }
+
+  @Test
+  void replacedLeaderWritesNothing() {
+    writeAndFlushArray();
+    DocumentDatabase.Write delete =
+        new DocumentDatabase.Write(KEY, get(KEY, null).version(), DocumentDatabase.NO_RECORD, null);
+    assertThat(mongo.getDatabase(SHARD).write(catalog, List.of(delete), 0, 1).join())
+        .isEqualTo(new DocumentDatabase.WriteResult.Fenced());
+    assertThat(findBodies()).containsExactly(parseBody("a: [1]"));
+  }
+
+  @Test
+  void commitThatAnIndexRejectsIsReportedUntilTheIndexIsDropped() {
+    writeAndFlushArray();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, unique: true}]}");
+    write(DocumentKeys.encode(1, "second"), replace("{\"a\":[1]}"));
+
+    awaitProblem("duplicate key");
+    trips.dropIndex("i");
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(findBodies()).hasSize(2);
+  }
+
+  @Test
+  void readsThatKeepFailingAreReportedWhileTheFenceRises() {
+    writeAndFlushArray();
+    startLeader();
+    world.runFor(100);
+    failCommand("aggregate", 1_000, "errorCode: 13, namespace: '" + trips.getNamespace() + "'");
+    store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, _ -> {});
+    try {
+      awaitProblem("Unauthorized");
+    } finally {
+      failCommand("aggregate", 0, "errorCode: 13");
+    }
+  }
+
+  private void writeAndFlushArray() {
+    write(KEY, append("/a", "1"));
+    awaitFlush();
+  }
+
+  /** Waits for a problem, and asserts that it is reported without interruption. */
+  private void awaitProblem(String expectedText) {
+    BooleanSupplier isReported = () -> String.valueOf(state.problem()).contains(expectedText);
+    world.runUntil("the problem is reported", 5_000, isReported);
+    for (int reportCount = 0; reportCount < 10; reportCount++) {
+      world.runFor(250);
+      assertThat(state.problem()).contains(expectedText);
+      assertThat(state.isServing()).isFalse();
+      assertThat(store.findOutage(KEY)).contains(expectedText);
+    }
+  }
+
+  private void acceptContents() {
+    runCommand(
+        "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/trips'}, u: {$set: {accepted: true}}}]}");
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+  }
+
+  private BsonDocument runCommand(String json) {
+    return database.runCommand(
+        BsonDocument.parse(json).append("writeConcern", WriteConcern.MAJORITY.asDocument()),
+        BsonDocument.class);
+  }
+
+  private static BsonDocument parseBody(String fields) {
+    return BsonDocument.parse("{_id: '1234567/12', " + fields + "}");
   }
 }

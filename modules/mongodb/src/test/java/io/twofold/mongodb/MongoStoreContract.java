@@ -4,11 +4,13 @@ import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.mongodb.WriteConcern;
+import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.InsertOneOptions;
+import com.mongodb.client.model.ReplaceOptions;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
@@ -22,6 +24,7 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreContract;
 import io.twofold.document.store.TreeModel;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.SchemaChange;
@@ -37,6 +40,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
@@ -57,21 +61,21 @@ import org.junit.platform.commons.support.ReflectionSupport;
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
   @AutoClose private static MongoReplicaSet server;
-  @AutoClose private static MongoClient client;
+  @AutoClose static MongoClient client;
   private static int databaseCount;
 
-  private final MongoDatabase database = client.getDatabase("test" + databaseCount++);
-  private final MongoCollection<BsonDocument> trips =
-      database.getCollection("trips", BsonDocument.class);
+  final MongoDatabase database = client.getDatabase("test" + databaseCount++);
+  final MongoCollection<BsonDocument> trips = database.getCollection("trips", BsonDocument.class);
 
   @AutoClose
-  private final MongoStore mongo =
+  final MongoStore mongo =
       new MongoStore(
           List.of(server.getUrl(database.getName())),
           new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)));
 
-  private Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
-  private ExternalDocumentStore external;
+  Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
+  ExternalDocumentStore external;
+  ClusterStatus.DatabaseState state;
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
@@ -81,8 +85,16 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
   @Override
   protected DocumentStore openStore(BodyWorker worker) {
-    external = new ExternalDocumentStore(addCache(records), awaitEachCall(), () -> catalog, worker);
-    return await(callback -> external.start((_, _) -> {}, () -> callback.accept(external)));
+    external =
+        new ExternalDocumentStore(
+            addCache(records),
+            awaitEachCall(),
+            () -> catalog,
+            worker,
+            attachment -> Objects.checkIndex(attachment.length, 2));
+    return await(
+        callback ->
+            external.start((_, reported) -> state = reported, () -> callback.accept(external)));
   }
 
   @Test
@@ -264,7 +276,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         "_id: '1234567/12', at: ISODate('2027-01-02T03:04:05Z'), count: NumberLong(1),"
             + " price: NumberDecimal('1.5'), owner: ObjectId('0123456789abcdef01234567')";
     write(DocumentKeys.encode(1, "registers the database"));
-    trips.insertOne(BsonDocument.parse("{" + typed + "}"));
+    replaceUndetected("trips", BsonDocument.parse("{" + typed + "}"));
 
     assertThat(read("/at")).isEqualTo("{\"$date\":\"2027-01-02T03:04:05Z\"}");
     assertThat(validate(new Edit.Unset("/at/$date"))).contains(ErrorCode.TYPE_MISMATCH);
@@ -291,7 +303,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     store.get(KEY, "", LINEARIZABLE, answers::add);
     world.runFor(500);
     assertThat(answers).isEmpty();
-    assertThat(store.findOutage()).contains("has lost acknowledged writes");
+    assertThat(store.findOutage(KEY)).contains("has lost acknowledged writes");
 
     restoreLatest.run();
     assertThat(read("")).isEqualTo("2");
@@ -309,7 +321,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     for (int leaderCount = 0; leaderCount < 2; leaderCount++) {
       startLeader();
       world.runFor(300);
-      assertThat(store.findOutage()).contains("is ahead of this node");
+      assertThat(store.findOutage(KEY)).contains("is ahead of this node");
     }
   }
 
@@ -319,7 +331,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     database.drop();
     startLeader();
     world.runFor(500);
-    assertThat(store.findOutage()).contains("has lost acknowledged writes");
+    assertThat(store.findOutage(KEY)).contains("has lost acknowledged writes");
   }
 
   @Test
@@ -336,7 +348,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     store.get(KEY, "", LINEARIZABLE, answers::add);
     world.runFor(500);
     assertThat(answers).isEmpty();
-    assertThat(store.findOutage()).contains("has lost collection trips");
+    assertThat(store.findOutage(KEY)).contains("has lost collection trips");
   }
 
   @Test
@@ -406,20 +418,18 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     return keys;
   }
 
-  static void failNextWrite(String failure) {
+  static void failCommand(String name, int failureCount, String failure) {
     client
         .getDatabase("admin")
         .runCommand(
             BsonDocument.parse(
-                "{configureFailPoint: 'failCommand', mode: {times: 1},"
-                    + " data: {failCommands: ['bulkWrite'], "
-                    + failure
-                    + "}}"));
+                "{configureFailPoint: 'failCommand', mode: {times: %d}, data: {failCommands: ['%s'], %s}}"
+                    .formatted(failureCount, name, failure)));
   }
 
-  private void awaitFlush() {
+  void awaitFlush() {
     world.runFor(300);
-    assertThat(store.findOutage()).isNull();
+    assertThat(store.findOutage(KEY)).isNull();
   }
 
   Optional<ErrorCode> validate(Edit edit) {
@@ -449,10 +459,22 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     }
     return () ->
         copies.forEach(
-            (name, documents) -> {
-              database.getCollection(name).deleteMany(new BsonDocument());
-              database.getCollection(name, BsonDocument.class).insertMany(documents);
-            });
+            (name, documents) -> documents.forEach(document -> replaceUndetected(name, document)));
+  }
+
+  /** Writes in the one way that the validator admits and the change stream's filter omits. */
+  void replaceUndetected(String collection, BsonDocument document) {
+    try (ClientSession session = client.startSession()) {
+      session.withTransaction(
+          () ->
+              database
+                  .getCollection(collection, BsonDocument.class)
+                  .replaceOne(
+                      session,
+                      new BsonDocument("_id", document.get("_id")),
+                      document,
+                      new ReplaceOptions().upsert(true).bypassDocumentValidation(true)));
+    }
   }
 
   /** Completes each future before it is returned, since the simulated loop has only one thread. */

@@ -126,7 +126,14 @@ final class MongoStoreTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"user:secret@", "user:secret%zz@", "user:secret:x@", "user:secret,"})
+  @ValueSource(
+      strings = {
+        "user:secret@",
+        "user:secret%zz@",
+        "user:secret:x@",
+        "user:secret,",
+        "secret:1/secret?appName=@"
+      })
   void failureQuotesNoPassword(String credentials) {
     assertThatThrownBy(
             () -> MongoStore.prepareDatabase(url.replace("//", "//" + credentials), _ -> false))
@@ -144,7 +151,9 @@ final class MongoStoreTest {
   @Test
   void snapshotHasTheFenceOfItsOwnTime() {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
-    long snapshotTime = shard.write(CATALOG, List.of(), 0, 1).join().snapshotTime();
+    long snapshotTime =
+        ((DocumentDatabase.WriteResult.Committed) shard.write(CATALOG, List.of(), 0, 1).join())
+            .snapshotTime();
     shard.write(CATALOG, List.of(), 1, 2).join();
 
     List<ByteKey> keys = List.of(DocumentKeys.encode(1, "k"));
@@ -154,7 +163,10 @@ final class MongoStoreTest {
   @Test
   void snapshotOfAnIdleShardHasTheDocumentsOfANewlyAttachedCollection() {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
-    long snapshotTime = shard.write(Catalog.EMPTY, List.of(), 0, 1).join().snapshotTime();
+    long snapshotTime =
+        ((DocumentDatabase.WriteResult.Committed)
+                shard.write(Catalog.EMPTY, List.of(), 0, 1).join())
+            .snapshotTime();
     runCommand("{insert: 'c', documents: [{_id: 'k', a: 1}]}");
     store.attach("c").join();
 

@@ -6,6 +6,7 @@ import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
+import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -13,9 +14,9 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.Invariants;
 import io.twofold.simulation.SimulatedWorld;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -163,7 +164,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                 documents.put(key, state.records().getOrDefault(key, StoredDocument.MISSING));
               }
             }
-            return new ReadResult(state.fence(), documents);
+            return new ReadResult(state.fence(), documents, Map.of());
           });
     }
 
@@ -173,17 +174,23 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
       return call(
           () -> {
             long fence = history.getLast().fence();
+            if (fence < minFence || fence >= newFence) {
+              return new WriteResult.Fenced();
+            }
+            if (!writes.isEmpty() && drawFailure()) {
+              return new WriteResult.Rejected(writes.getLast(), "an injected rejection");
+            }
             NavigableMap<ByteKey, StoredDocument> records =
                 new TreeMap<>(history.getLast().records());
-            BitSet applied = new BitSet();
-            for (int index = 0; index < writes.size(); index++) {
-              applied.set(index, tryWrite(records, writes.get(index)) && !drawFailure());
-            }
-            addState(fence, records);
-            addState(fence >= minFence && fence < newFence ? newFence : fence, records);
-            return new WriteResult(
-                history.getLast().fence() == newFence, applied, lastSnapshotTime);
+            writes.forEach(write -> applyWrite(records, write));
+            addState(newFence, records);
+            return new WriteResult.Committed(lastSnapshotTime);
           });
+    }
+
+    @Override
+    public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
+      return call(Map::of);
     }
 
     @Override
@@ -222,20 +229,20 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
       history.subList(0, Math.max(0, history.size() - HISTORY_LENGTH)).clear();
     }
 
-    private static boolean tryWrite(Map<ByteKey, StoredDocument> records, Write write) {
+    private static void applyWrite(Map<ByteKey, StoredDocument> records, Write write) {
       StoredDocument current = records.getOrDefault(write.key(), StoredDocument.MISSING);
-      if (current.version() != write.expectedVersion()) {
-        return false;
-      }
+      Invariants.check(
+          current.version() == write.expectedVersion(),
+          "a leader that passes the fence knows each record's version");
       byte[] text = write.patch() instanceof NewBody body ? body.text() : current.text();
       byte[] encoded = text == null ? new byte[0] : text;
       if (write.version() == NO_RECORD) {
         records.remove(write.key());
       } else {
         records.put(
-            write.key(), new StoredDocument(write.version(), write.attachment(), text, encoded));
+            write.key(),
+            new StoredDocument(write.version(), DocumentStore.NO_ATTACHMENT, text, encoded));
       }
-      return true;
     }
   }
 }

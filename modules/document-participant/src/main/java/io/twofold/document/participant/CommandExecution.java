@@ -124,7 +124,7 @@ final class CommandExecution {
       refuse(ErrorCode.UNAVAILABLE, key, "belongs to a dropped collection");
       return;
     }
-    String outage = participant.store().findOutage();
+    String outage = participant.store().findOutage(key);
     if (outage != null) {
       refuse(ErrorCode.UNAVAILABLE, key, "is unavailable: " + outage);
       return;
@@ -266,7 +266,13 @@ final class CommandExecution {
                 return body;
               },
               body -> {
-                access.draft.loadBody(body);
+                try {
+                  access.draft.loadBody(body);
+                } catch (EditException _) {
+                  // Another program has changed an external document, but not its version (R27).
+                  branch.refuse(participant.createConflictError(access.key));
+                  return;
+                }
                 resume();
               });
         });

@@ -74,7 +74,11 @@ public final class DocumentServices {
     return host -> {
       ExternalDocumentStore store =
           new ExternalDocumentStore(
-              host, databases.getDatabase(host.shard()), context.catalog(), createWorker(host));
+              host,
+              databases.getDatabase(host.shard()),
+              context.catalog(),
+              createWorker(host),
+              Intent::decode);
       store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
       views.start(
           new ForwardingStore(host) {

@@ -28,7 +28,13 @@ record Change(ByteKey key, List<Edit> patch, Document result) implements Message
     List<Edit> edits = new ArrayList<>();
     for (Change change : changes) {
       if (change.version() > recordVersion) {
-        edits.addAll(change.patch);
+        for (Edit edit : change.patch) {
+          // A deleted record has no version, so the edits before its deletion must not be repeated.
+          if (edit.discardsBody()) {
+            edits.clear();
+          }
+          edits.add(edit);
+        }
       }
     }
     return edits;

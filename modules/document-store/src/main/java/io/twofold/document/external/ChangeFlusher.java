@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes durable changes to the database, with one compare-and-set for each document. The record
  * gets the version of the last change, which tells any leader exactly which changes it lacks.
- *
- * <p>A record is created with its body, and so is never deleted: a delayed creation must find it.
  */
 final class ChangeFlusher {
   private static final long FLUSH_INTERVAL_MS = 50;
@@ -58,7 +56,7 @@ final class ChangeFlusher {
     Set<ByteKey> keys = dueKeys;
     dueKeys = new LinkedHashSet<>();
     for (ByteKey key : keys) {
-      if (flushingKeys.add(key)) {
+      if (!store.problems.isBehindFailedWrite(key) && flushingKeys.add(key)) {
         session.read(key, false, state -> flush(key, state, false));
       } else {
         scheduleFlush(key);
@@ -75,8 +73,18 @@ final class ChangeFlusher {
       finish(key, version, Outcome.DURABLE);
     } else if (state.version() >= version) {
       session.confirmReads(outcome -> finish(key, version, outcome));
-    } else if (edits.isEmpty() && state.version() == NO_RECORD) {
+    } else if (!due.getLast().result().outline().exists()) {
       store.absentVersions.raise(key, version);
+      if (state.version() == NO_RECORD) {
+        finish(key, version, Outcome.DURABLE);
+      } else {
+        session.write(
+            new Write(key, state.version(), NO_RECORD, null),
+            RecordState.of(StoredDocument.MISSING),
+            outcome -> finish(key, version, outcome));
+      }
+    } else if (edits.isEmpty() && state.version() == NO_RECORD) {
+      // The record is gone, and only an attachment has changed.
       finish(key, version, Outcome.DURABLE);
     } else if (edits.isEmpty()) {
       write(key, state, version, null, state.outline());
@@ -91,8 +99,10 @@ final class ChangeFlusher {
               case PatchPlan.Ready ready ->
                   write(key, state, version, ready.patch(), ready.outline());
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
-              case PatchPlan.Invalid(EditException cause) ->
-                  throw new IllegalStateException("a validated patch must apply (R9)", cause);
+              case PatchPlan.Invalid(EditException cause) -> {
+                store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
+                finish(key, version, Outcome.REJECTED);
+              }
             }
           });
     }
@@ -102,14 +112,19 @@ final class ChangeFlusher {
       ByteKey key, RecordState state, long version, @Nullable EncodedPatch patch, Outline outline) {
     int storedSize = patch == null ? state.storedSize() : patch.storedSize();
     session.write(
-        new Write(key, state.version(), version, patch, NO_ATTACHMENT, outline.exists()),
+        new Write(key, state.version(), version, patch),
         new RecordState(version, NO_ATTACHMENT, outline, storedSize, null),
         outcome -> finish(key, version, outcome));
   }
 
   private void finish(ByteKey key, long version, Outcome outcome) {
+    if (outcome == Outcome.REJECTED) {
+      session.rereadLater(key, false, state -> flush(key, state, false));
+      return;
+    }
     flushingKeys.remove(key);
     if (outcome == Outcome.DURABLE) {
+      store.problems.recordWriteSuccess(key);
       changes.removeFlushed(key, version);
     } else {
       scheduleFlush(key);

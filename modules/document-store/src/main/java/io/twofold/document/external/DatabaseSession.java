@@ -15,24 +15,25 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's calls to its database: a batch of reads and a batch of writes in turn, never two at
  * once, so that the cache receives each record's states in order.
  *
- * <p>Each batch of writes ends by raising the shard's fence in the database, and counts only once
- * the shard's log has the new fence too. That gives three guarantees.
+ * <p>Each batch of writes is one transaction that also raises the shard's fence in the database. It
+ * counts only once the shard's log has the new fence too. That gives three guarantees.
  *
  * <ul>
  *   <li>A database that lacks an acknowledged write has a lower fence than the log, and is not
  *       used.
- *   <li>A fence contains the term, so no write of a replaced leader is acknowledged.
+ *   <li>A fence contains the term, so a replaced leader writes nothing.
  *   <li>Hence what this leader has read or cached lacks only writes that nobody was told of, and
  *       becomes a linearizable read with the next fence.
  * </ul>
@@ -46,20 +47,24 @@ final class DatabaseSession {
   /** A call costs the database as much as several writes in it, so a busy shard spaces them. */
   private static final long MIN_BATCH_INTERVAL_MS = 10;
 
+  private static final long FOREIGN_WRITE_CHECK_INTERVAL_MS = 500;
+
   static final long RETRY_DELAY_MS = 100;
 
   /** How a write or a confirmation ended. */
   enum Outcome {
     DURABLE,
     /** A write may or may not have been applied. Reads before a confirmation prove nothing. */
-    UNKNOWN
+    UNKNOWN,
+    /** A write was not applied, and would not be if it were repeated at once. */
+    REJECTED
   }
 
   private record QueuedRead(boolean needsBody, Consumer<RecordState> callback) {}
 
   private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
-      return write.attachment().length + (write.patch() == null ? 0 : write.patch().requestSize());
+      return write.patch() == null ? 0 : write.patch().requestSize();
     }
   }
 
@@ -68,17 +73,23 @@ final class DatabaseSession {
   private final DocumentDatabase database;
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
+  private final DataProblems problems;
+  private final Consumer<byte[]> attachmentValidator;
   private final Fence fence;
   private final RecordCache cache;
   private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
-  private final Queue<QueuedWrite> writes = new ArrayDeque<>();
+  private final Deque<QueuedWrite> writes = new ArrayDeque<>();
   private List<Consumer<Outcome>> confirmations = new ArrayList<>();
   private List<QueuedWrite> sentWrites = List.of();
   private long lastVersion;
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
   private long lastRoundMs;
+  private long nextForeignWriteCheckMs = Long.MIN_VALUE;
   private boolean hasConcurrentCallers;
+
+  /** Halved after a failure, so that one write cannot fail the others for ever. */
+  private int maxWriteCount;
 
   /** Whether a call is running or scheduled. */
   private boolean isBusy = true;
@@ -90,12 +101,17 @@ final class DatabaseSession {
       ReplicatedStore log,
       DocumentDatabase database,
       CollectionDirectory collections,
-      DatabaseHealth health) {
+      DatabaseHealth health,
+      DataProblems problems,
+      Consumer<byte[]> attachmentValidator) {
+    this.problems = problems;
+    this.attachmentValidator = attachmentValidator;
     this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.collections = collections;
     this.health = health;
+    this.maxWriteCount = loop.getLimit(MAX_BATCH_COUNT);
     this.fence = new Fence(log);
     this.lastVersion = Versions.getFirstVersion(log.term());
     this.cache = new RecordCache(log.getCache(), lastVersion);
@@ -120,7 +136,9 @@ final class DatabaseSession {
   /** Reads a record's state, which may be outdated, from the cache or else from the database. */
   void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
     RecordState state = needsBody ? cache.findWithBody(key) : cache.find(key);
-    if (state != null) {
+    if (problems.hasForeignWrite(key)) {
+      rereadLater(key, needsBody, callback);
+    } else if (state != null) {
       callback.accept(state);
     } else if (DocumentKeys.getCollectionId(key) >= collections.getCatalog().nextId()) {
       loop.schedule(RETRY_DELAY_MS, () -> read(key, needsBody, callback));
@@ -128,6 +146,16 @@ final class DatabaseSession {
       reads.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new QueuedRead(needsBody, callback));
       scheduleCalls();
     }
+  }
+
+  /** Reads a record from the database again, after a delay in which it may be repaired. */
+  void rereadLater(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+    loop.schedule(
+        DataProblems.RETRY_DELAY_MS,
+        () -> {
+          cache.invalidate(key);
+          read(key, needsBody, callback);
+        });
   }
 
   /** Sends a write, after which the record has the state {@code result}. */
@@ -162,11 +190,23 @@ final class DatabaseSession {
         found -> {
           String mismatch = fence.findMismatch(found);
           if (mismatch == null) {
-            sendWrites();
+            checkForeignWrites(this::sendWrites);
           } else {
             health.recordFailure(mismatch);
             restart();
           }
+        });
+  }
+
+  private void checkForeignWrites(Runnable onChecked) {
+    await(
+        database.findForeignWrites(collections.getCatalog()),
+        found -> {
+          nextForeignWriteCheckMs = loop.nowMs() + FOREIGN_WRITE_CHECK_INTERVAL_MS;
+          if (problems.updateForeignWrites(found)) {
+            cache.invalidateAll();
+          }
+          onChecked.run();
         });
   }
 
@@ -183,6 +223,10 @@ final class DatabaseSession {
   }
 
   private void sendReads() {
+    if (loop.nowMs() >= nextForeignWriteCheckMs) {
+      checkForeignWrites(this::sendReads);
+      return;
+    }
     lastRoundMs = loop.nowMs();
     hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
     Catalog catalog = collections.getCatalog();
@@ -190,7 +234,10 @@ final class DatabaseSession {
     if (keys.isEmpty()) {
       sendWrites();
     } else {
-      await(database.read(catalog, keys, DocumentDatabase.LATEST), read -> onRead(keys, read));
+      await(
+          database.read(catalog, keys, DocumentDatabase.LATEST),
+          read -> onRead(keys, read),
+          problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
     }
   }
 
@@ -202,7 +249,15 @@ final class DatabaseSession {
     }
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
-      if (document != null) {
+      String defect = document == null ? result.defects().get(key) : findDefect(document);
+      if (defect != null) {
+        problems.recordReadFailure(key, defect);
+      }
+      if (defect != null || problems.hasForeignWrite(key)) {
+        requireNonNull(reads.remove(key))
+            .forEach(read -> rereadLater(key, read.needsBody, read.callback));
+      } else if (document != null) {
+        problems.recordReadSuccess(key);
         List<QueuedRead> waiting = requireNonNull(reads.remove(key));
         RecordState state = RecordState.of(document);
         cache.put(key, state, false);
@@ -215,6 +270,20 @@ final class DatabaseSession {
       }
     }
     sendWrites();
+  }
+
+  /** Returns why no leader can have written {@code document}, or null. */
+  private @Nullable String findDefect(StoredDocument document) {
+    try {
+      if (document.attachment().length > 0) {
+        attachmentValidator.accept(document.attachment());
+      }
+    } catch (RuntimeException e) {
+      return "its intent is invalid: " + e.getMessage();
+    }
+    return document.version() > lastVersion
+        ? "its version is %d, expected at most %d".formatted(document.version(), lastVersion)
+        : null;
   }
 
   private void sendWrites() {
@@ -237,18 +306,40 @@ final class DatabaseSession {
             fence.getMin(),
             newFence),
         result -> {
-          if (result.isFenceRaised()) {
-            onWritten(newFence, result, confirmationCount);
-          } else {
-            restart();
+          switch (result) {
+            case WriteResult.Committed(long time) -> onWritten(newFence, time, confirmationCount);
+            case WriteResult.Fenced _ -> restart();
+            case WriteResult.Rejected(Write write, String problem) ->
+                onRejected(write.key(), problem);
           }
+        },
+        problem -> {
+          sentWrites.forEach(queued -> problems.recordWriteFailure(queued.write.key(), problem));
+          maxWriteCount = sentWrites.isEmpty() ? maxWriteCount : Math.ceilDiv(sentWrites.size(), 2);
         });
+  }
+
+  /** Sends the batch again without the write to {@code key}. */
+  private void onRejected(ByteKey key, String problem) {
+    problems.recordWriteFailure(key, problem);
+    cache.invalidate(key);
+    for (QueuedWrite queued : sentWrites.reversed()) {
+      if (queued.write.key().equals(key)) {
+        queued.callback.accept(Outcome.REJECTED);
+      } else {
+        writes.addFirst(queued);
+      }
+    }
+    sentWrites = List.of();
+    nextForeignWriteCheckMs = Long.MIN_VALUE;
+    isBusy = false;
+    scheduleCalls();
   }
 
   private List<QueuedWrite> takeBatch() {
     List<QueuedWrite> batch = new ArrayList<>();
     long byteCount = 0;
-    while (!writes.isEmpty() && batch.size() < loop.getLimit(MAX_BATCH_COUNT)) {
+    while (!writes.isEmpty() && batch.size() < maxWriteCount) {
       byteCount += writes.element().countBytes();
       if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
         break;
@@ -258,20 +349,18 @@ final class DatabaseSession {
     return batch;
   }
 
-  private void onWritten(long newFence, WriteResult result, int confirmationCount) {
+  private void onWritten(long newFence, long commitTime, int confirmationCount) {
     List<QueuedWrite> batch = sentWrites;
     List<Consumer<Outcome>> confirmed = List.copyOf(confirmations.subList(0, confirmationCount));
     confirmations.subList(0, confirmationCount).clear();
-    for (int index = 0; index < batch.size(); index++) {
-      QueuedWrite queued = batch.get(index);
-      if (result.applied().get(index)) {
-        cache.put(queued.write.key(), queued.result, queued.write.patch() == null);
-      } else {
-        cache.invalidate(queued.write.key());
-      }
-    }
+    batch.forEach(
+        queued -> cache.put(queued.write.key(), queued.result, queued.write.patch() == null));
+    maxWriteCount =
+        batch.isEmpty()
+            ? maxWriteCount
+            : Math.min(2 * maxWriteCount, loop.getLimit(MAX_BATCH_COUNT));
     sentWrites = List.of();
-    snapshotTime = result.snapshotTime();
+    snapshotTime = commitTime;
     isVerified = true;
     isBusy = false;
     health.recordSuccess();
@@ -279,10 +368,7 @@ final class DatabaseSession {
     fence.advance(
         newFence,
         () -> {
-          for (int index = 0; index < batch.size(); index++) {
-            Outcome outcome = result.applied().get(index) ? Outcome.DURABLE : Outcome.UNKNOWN;
-            batch.get(index).callback.accept(outcome);
-          }
+          batch.forEach(queued -> queued.callback.accept(Outcome.DURABLE));
           confirmed.forEach(callback -> callback.accept(Outcome.DURABLE));
         });
   }
@@ -300,6 +386,11 @@ final class DatabaseSession {
   }
 
   private <T> void await(CompletableFuture<T> call, Consumer<T> onResult) {
+    await(call, onResult, _ -> {});
+  }
+
+  private <T> void await(
+      CompletableFuture<T> call, Consumer<T> onResult, Consumer<String> onFailure) {
     health.recordCallStart();
     DatabaseCalls.await(
         loop,
@@ -311,6 +402,7 @@ final class DatabaseSession {
         problem -> {
           health.recordCallEnd();
           health.recordFailure(problem);
+          onFailure.accept(problem);
           restart();
         });
   }

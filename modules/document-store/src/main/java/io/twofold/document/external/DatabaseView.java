@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record DatabaseView(
     EventLoop loop,
     DocumentDatabase database,
+    DataProblems problems,
     Catalog catalog,
     long fence,
     long snapshotTime,
@@ -46,11 +47,19 @@ record DatabaseView(
   private static final InternalLimit PAGE_KEYS =
       new InternalLimit("database_view_key_count", 1000, 1);
 
+  /** Above every key, whose collection id is a varint of at most five bytes. */
+  private static final ByteKey END_KEY = new ByteKey(new byte[] {-1, -1, -1, -1, -1});
+
   /** The range must lie within one keyspace. */
   @Override
   public void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure) {
     if (snapshotTime == NOT_READY) {
       onFailure.accept("its leader is still connecting or restoring to " + database.getName());
+      return;
+    }
+    String foreignWrite = findForeignWrite(query);
+    if (foreignWrite != null) {
+      onFailure.accept(database.getName() + ": " + foreignWrite);
       return;
     }
     DatabaseCalls.await(
@@ -67,6 +76,15 @@ record DatabaseView(
 
   @Override
   public void close() {}
+
+  private @Nullable String findForeignWrite(Query query) {
+    if (query.fromKey()[0] != BODY_KEYSPACE) {
+      return null;
+    }
+    return problems.findForeignWrite(
+        DocumentFormat.toDocumentKey(query.fromKey()),
+        query.toKey()[0] == BODY_KEYSPACE ? DocumentFormat.toDocumentKey(query.toKey()) : END_KEY);
+  }
 
   private CompletableFuture<Page> readPage(Query query, ByteKey fromKey) {
     byte keyspace = query.fromKey()[0];
@@ -122,6 +140,11 @@ record DatabaseView(
       byte[] recordKey = DocumentFormat.toRecordKey(keyspace, key);
       if (Arrays.compareUnsigned(recordKey, query.toKey()) >= 0) {
         return null;
+      }
+      if (result.defects().containsKey(key)) {
+        throw TwofoldException.unavailable(
+            "cannot read document '%s': %s"
+                .formatted(DocumentKeys.getName(key), result.defects().get(key)));
       }
       if (document == null || byteCount > query.maxBytes()) {
         return key;

@@ -5,7 +5,6 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -36,37 +35,36 @@ public interface DocumentDatabase {
   }
 
   /**
-   * A compare-and-set on one record.
+   * A compare-and-set on one record, which also removes its attachment.
    *
    * @param expectedVersion {@link #NO_RECORD} to create the record, with a patch that was encoded
    *     for {@link StoredDocument#MISSING}
    * @param version {@link #NO_RECORD} to delete the record
    * @param patch null to leave the body as it is
-   * @param hasBody whether the record has a body afterwards
    */
-  record Write(
-      ByteKey key,
-      long expectedVersion,
-      long version,
-      @Nullable EncodedPatch patch,
-      byte[] attachment,
-      boolean hasBody) {}
+  record Write(ByteKey key, long expectedVersion, long version, @Nullable EncodedPatch patch) {}
 
   /**
    * The result of {@link #read}.
    *
    * @param fence of the same moment as the documents
    * @param documents of the first key, and of as many others as fit in one reply
+   * @param defects says why each of the keys that it has, in place of a document, is unreadable
    */
-  record ReadResult(long fence, Map<ByteKey, StoredDocument> documents) {}
+  record ReadResult(
+      long fence, Map<ByteKey, StoredDocument> documents, Map<ByteKey, String> defects) {}
 
-  /**
-   * The result of {@link #write}, which is durable.
-   *
-   * @param applied the indexes of the writes that are known to precede the new fence
-   * @param snapshotTime selects the state just after the call
-   */
-  record WriteResult(boolean isFenceRaised, BitSet applied, long snapshotTime) {}
+  /** The result of {@link #write}. Only {@link Committed} has changed anything. */
+  sealed interface WriteResult {
+    /** The call is durable, and {@code snapshotTime} selects the state just after it. */
+    record Committed(long snapshotTime) implements WriteResult {}
+
+    /** The fence or the catalog is outdated. */
+    record Fenced() implements WriteResult {}
+
+    /** The database refuses {@code write}, or lacks its expected version. */
+    record Rejected(Write write, String problem) implements WriteResult {}
+  }
 
   /** Returns the database's URL, without any secret. */
   String getName();
@@ -93,11 +91,15 @@ public interface DocumentDatabase {
   CompletableFuture<ReadResult> read(Catalog catalog, List<ByteKey> keys, long snapshotTime);
 
   /**
-   * Tries each write. Then sets the fence to {@code newFence}, provided that it is at least {@code
-   * minFence} and lower than that, and that no collection of {@code catalog} was dropped.
+   * Atomically applies {@code writes} and sets the fence to {@code newFence}, provided that it is
+   * at least {@code minFence} and lower than that, and that no collection of {@code catalog} was
+   * dropped. A leader's first call, and the first after a failure, must have no writes.
    */
   CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence);
+
+  /** Describes each collection that another program has changed, by its id. */
+  CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog);
 
   /** Lists up to {@code limit} keys from {@code fromKey} on, in order; fewer only at the end. */
   CompletableFuture<List<ByteKey>> scanKeys(

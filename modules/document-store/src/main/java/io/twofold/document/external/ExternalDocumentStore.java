@@ -48,6 +48,7 @@ public final class ExternalDocumentStore
   final BodyWorker worker;
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
+  final DataProblems problems;
   final DatabaseSession session;
   final AbsentVersions absentVersions;
   private final UnflushedChanges changes;
@@ -56,18 +57,22 @@ public final class ExternalDocumentStore
   private @Nullable String restoreFailure;
   private boolean isReady;
 
+  /** {@code attachmentValidator} throws unless an attachment in the database is well-formed. */
   public ExternalDocumentStore(
       ReplicatedStore log,
       DocumentDatabase database,
       Supplier<Catalog> catalog,
-      BodyWorker worker) {
+      BodyWorker worker,
+      Consumer<byte[]> attachmentValidator) {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.worker = worker;
     this.collections = new CollectionDirectory(catalog);
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
-    this.session = new DatabaseSession(log, database, collections, health);
+    this.problems = new DataProblems(collections);
+    this.session =
+        new DatabaseSession(log, database, collections, health, problems, attachmentValidator);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log);
     this.flusher = new ChangeFlusher(this, changes);
@@ -100,11 +105,7 @@ public final class ExternalDocumentStore
         consistency == Consistency.POSSIBLY_STALE
             ? callback
             : document -> log.confirmLeadership(() -> callback.accept(document));
-    read(
-        key,
-        projection != null,
-        state ->
-            project(key, describe(key, state), state, listEdits(key, state), projection, deliver));
+    read(key, projection != null, state -> project(key, state, projection, deliver));
   }
 
   @Override
@@ -141,9 +142,16 @@ public final class ExternalDocumentStore
         patch,
         false,
         false,
-        (_, plan) -> {
+        (state, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
             compareAndLog.accept(ready);
+          } else if (plan instanceof PatchPlan.Invalid(var cause)
+              && describe(key, state).hasAttachment()) {
+            // The patch was validated before the vote (R9), so another program has changed the
+            // record.
+            problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
+            session.rereadLater(
+                key, false, _ -> compareAndSet(key, expectedVersion, patch, attachment, callback));
           } else {
             callback.accept(INVALID_PATCH);
           }
@@ -171,35 +179,40 @@ public final class ExternalDocumentStore
     return new DatabaseView(
         loop,
         database,
+        problems,
         collections.getCatalog(),
         session.getFence(),
         isReady ? session.getSnapshotTime() : DatabaseView.NOT_READY,
         unflushed);
   }
 
-  /**
-   * Completes a get of {@code document}, whose body is that of {@code state} after {@code edits}.
-   */
+  /** Completes a get of the document whose record has {@code state}. */
   private void project(
-      ByteKey key,
-      Document document,
-      RecordState state,
-      List<Edit> edits,
-      @Nullable String projection,
-      Consumer<Document> callback) {
+      ByteKey key, RecordState state, @Nullable String projection, Consumer<Document> callback) {
+    Document document = describe(key, state);
     if (isDropped(key)) {
       // The name may belong to another collection by now. No read of this version is confirmed.
       callback.accept(new Document(session.issueVersion(), NO_ATTACHMENT, Outline.ABSENT, null));
     } else if (projection == null) {
       callback.accept(document);
     } else {
-      worker.<byte @Nullable []>run(
+      List<Edit> edits = listEdits(key, state);
+      worker.<Runnable>run(
           state.outline().size() + Edit.estimateSize(edits),
-          () -> requireNonNull(state.document()).editBody(edits).read(projection),
-          value ->
-              callback.accept(
-                  new Document(
-                      document.version(), document.attachment(), document.outline(), value)));
+          () -> {
+            try {
+              byte[] value = requireNonNull(state.document()).editBody(edits).read(projection);
+              return () ->
+                  callback.accept(
+                      new Document(
+                          document.version(), document.attachment(), document.outline(), value));
+            } catch (EditException _) {
+              // Another program has changed the record, which the flush of these edits reports.
+              return () ->
+                  session.rereadLater(key, true, read -> project(key, read, projection, callback));
+            }
+          },
+          Runnable::run);
     }
   }
 
@@ -321,8 +334,9 @@ public final class ExternalDocumentStore
   }
 
   @Override
-  public @Nullable String findOutage() {
+  public @Nullable String findOutage(ByteKey key) {
     String problem = health.findProblem();
+    problem = problem != null ? problem : problems.find(key);
     return problem == null ? null : database.getName() + ": " + problem;
   }
 
@@ -332,6 +346,7 @@ public final class ExternalDocumentStore
 
   private ClusterStatus.DatabaseState getState() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
+    problem = problem != null ? problem : problems.findAny();
     LongSummaryStatistics queueTimes = changes.summarizeTimes();
     return new ClusterStatus.DatabaseState(
         database.getName(),

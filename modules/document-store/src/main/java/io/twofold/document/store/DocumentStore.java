@@ -81,8 +81,11 @@ public interface DocumentStore {
   /** Returns whether callers should refuse new work, because the store cannot keep up. */
   boolean isCongested();
 
-  /** Returns why callers should refuse new work, whose calls would only wait; or else null. */
-  default @Nullable String findOutage() {
+  /**
+   * Returns why callers should refuse new work on {@code key}, whose calls would only wait; or else
+   * null.
+   */
+  default @Nullable String findOutage(ByteKey key) {
     return null;
   }
 

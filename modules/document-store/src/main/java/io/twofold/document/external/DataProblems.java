@@ -1,0 +1,116 @@
+package io.twofold.document.external;
+
+import io.twofold.document.store.CollectionDirectory;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.runtime.ByteKey;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a reachable database cannot do for a shard. A problem stops new work on its collection,
+ * which also limits the number of problems. That of a document ends when its call, which is
+ * repeated, succeeds.
+ */
+final class DataProblems {
+  static final long RETRY_DELAY_MS = 1_000;
+
+  private final CollectionDirectory collections;
+  private final NavigableMap<ByteKey, String> readFailures = new TreeMap<>();
+  private final NavigableMap<ByteKey, String> writeFailures = new TreeMap<>();
+
+  /** By the lowest possible key of each collection. */
+  private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
+
+  DataProblems(CollectionDirectory collections) {
+    this.collections = collections;
+  }
+
+  void recordReadFailure(ByteKey key, String cause) {
+    readFailures.put(key, "cannot read " + describeDocument(key) + ": " + cause);
+  }
+
+  void recordReadSuccess(ByteKey key) {
+    readFailures.remove(key);
+  }
+
+  void recordWriteFailure(ByteKey key, String cause) {
+    writeFailures.put(key, "cannot write a commit to " + describeDocument(key) + ": " + cause);
+  }
+
+  void recordWriteSuccess(ByteKey key) {
+    writeFailures.remove(key);
+  }
+
+  /**
+   * Replaces the foreign writes, forgets dropped collections, and returns whether the former
+   * differ.
+   */
+  boolean updateForeignWrites(Map<Integer, String> problemsByCollectionId) {
+    Stream.of(readFailures, writeFailures)
+        .forEach(
+            failures ->
+                failures
+                    .keySet()
+                    .removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key))));
+    Map<ByteKey, String> previous = new TreeMap<>(foreignWrites);
+    foreignWrites.clear();
+    problemsByCollectionId.forEach(
+        (id, problem) -> foreignWrites.put(DocumentKeys.encode(id, ""), problem));
+    return !foreignWrites.equals(previous);
+  }
+
+  /** Returns a problem of any collection, or null. */
+  @Nullable String findAny() {
+    return Stream.of(foreignWrites, readFailures, writeFailures)
+        .flatMap(problems -> problems.values().stream())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns a problem of {@code key}'s collection, or null. */
+  @Nullable String find(ByteKey key) {
+    String problem = findInCollection(foreignWrites, key);
+    problem = problem != null ? problem : findInCollection(readFailures, key);
+    return problem != null ? problem : findInCollection(writeFailures, key);
+  }
+
+  boolean hasForeignWrite(ByteKey key) {
+    return findInCollection(foreignWrites, key) != null;
+  }
+
+  /** Describes a foreign write to a collection that overlaps a range, or returns null. */
+  @Nullable String findForeignWrite(ByteKey fromKey, ByteKey toKey) {
+    Map.Entry<ByteKey, String> last = foreignWrites.lowerEntry(toKey);
+    return last != null && DocumentKeys.getCollectionEnd(last.getKey()).compareTo(fromKey) > 0
+        ? last.getValue()
+        : null;
+  }
+
+  /**
+   * Returns whether other writes to {@code key}'s collection have failed, and are repeated first.
+   */
+  boolean isBehindFailedWrite(ByteKey key) {
+    return findInCollection(writeFailures, key) != null && !writeFailures.containsKey(key);
+  }
+
+  private static @Nullable String findInCollection(
+      NavigableMap<ByteKey, String> problems, ByteKey key) {
+    if (problems.isEmpty()) {
+      return null;
+    }
+    Map.Entry<ByteKey, String> last = problems.lowerEntry(DocumentKeys.getCollectionEnd(key));
+    return last != null
+            && DocumentKeys.getCollectionId(last.getKey()) == DocumentKeys.getCollectionId(key)
+        ? last.getValue()
+        : null;
+  }
+
+  private String describeDocument(ByteKey key) {
+    return "document '%s' of collection %s"
+        .formatted(
+            DocumentKeys.getName(key), collections.getName(DocumentKeys.getCollectionId(key)));
+  }
+}

@@ -1,0 +1,161 @@
+package io.twofold.mongodb;
+
+import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
+import static java.util.Objects.requireNonNull;
+
+import com.mongodb.ClientSessionOptions;
+import com.mongodb.ReadConcern;
+import com.mongodb.client.ClientSession;
+import io.twofold.document.external.DocumentDatabase.Write;
+import io.twofold.document.external.DocumentDatabase.WriteResult;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.Registration.ManagedCollection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.bson.BsonArray;
+import org.bson.BsonDocument;
+import org.bson.BsonString;
+import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The MongoDB session in which a node writes one shard. A leader first raises the fence alone,
+ * which stores the session's id in it. Its successor can therefore end a transaction that it leaves
+ * open, and that would hold the fence for a minute. Thread-safe.
+ */
+final class FlushSession {
+  private static final int DUPLICATE_KEY = 11000;
+  private static final BsonDocument ID_PATTERN = BsonDocument.parse("{_id: 1}");
+
+  private final MongoConnection connection;
+  private final ForeignWriteDetector detector;
+  private final ClientSession session;
+  private boolean mayHaveOpenTransaction;
+
+  FlushSession(MongoConnection connection, ForeignWriteDetector detector) {
+    this.connection = connection;
+    this.detector = detector;
+    this.session =
+        connection
+            .client()
+            .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
+  }
+
+  /**
+   * Applies {@code writes} and sets the fence to {@code newFence}, if it matches {@code
+   * raiseFilter}.
+   */
+  synchronized WriteResult write(
+      Map<Integer, ManagedCollection> collections,
+      List<Write> writes,
+      BsonDocument raiseFilter,
+      long newFence) {
+    BsonDocument sessionId = session.getServerSession().getIdentifier();
+    boolean hasDeletions = writes.stream().anyMatch(write -> write.version() == NO_RECORD);
+    BulkWrite raise = new BulkWrite(connection.database().getName());
+    raise.addUpdate(
+        Registration.COLLECTION,
+        raiseFilter,
+        Fences.createRaise(newFence, sessionId, hasDeletions));
+    if (writes.isEmpty()) {
+      endOpenTransaction(raiseFilter, sessionId);
+      BsonDocument command =
+          raise.toCommand().append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
+      return runRaise(command)
+          ? new WriteResult.Committed(getOperationTime())
+          : new WriteResult.Fenced();
+    }
+    // The server executes adjacent inserts together, at a fraction of the cost.
+    List<Write> ordered =
+        writes.stream()
+            .sorted(Comparator.comparing(write -> write.expectedVersion() != NO_RECORD))
+            .toList();
+    mayHaveOpenTransaction = true;
+    WriteResult failure =
+        session.<@Nullable WriteResult>withTransaction(
+            () -> {
+              WriteResult result =
+                  runRaise(raise.toCommand())
+                      ? runWrites(collections, ordered)
+                      : new WriteResult.Fenced();
+              if (result != null) {
+                session.abortTransaction();
+              }
+              return result;
+            });
+    mayHaveOpenTransaction = failure != null;
+    return failure != null ? failure : new WriteResult.Committed(getOperationTime());
+  }
+
+  /**
+   * A replaced leader does not match {@code raiseFilter}, and so spares its successor's session.
+   */
+  private void endOpenTransaction(BsonDocument raiseFilter, BsonDocument sessionId) {
+    BsonDocument fence =
+        Registration.getCollection(connection)
+            .withReadConcern(ReadConcern.LOCAL)
+            .find(raiseFilter)
+            .first();
+    if (fence != null
+        && fence.get(Fences.SESSION) instanceof BsonDocument previous
+        && (mayHaveOpenTransaction || !previous.equals(sessionId))) {
+      connection.runAdminCommand(
+          new BsonDocument("killSessions", new BsonArray(List.of(previous))));
+      mayHaveOpenTransaction = false;
+    }
+  }
+
+  private boolean runRaise(BsonDocument command) {
+    BsonDocument result = runBulkWrite(command).getFirst().asDocument();
+    if (result.getNumber("ok").intValue() != 1) {
+      throw TwofoldException.unavailable(
+          "it rejects the fence: " + result.getString("errmsg").getValue());
+    }
+    return result.getNumber("n").intValue() == 1;
+  }
+
+  /** Returns the first write that has not changed exactly one document, or null. */
+  private WriteResult.@Nullable Rejected runWrites(
+      Map<Integer, ManagedCollection> collections, List<Write> writes) {
+    BulkWrite bulk = new BulkWrite(connection.database().getName());
+    writes.forEach(write -> bulk.addCompareAndSet(getCollection(collections, write), write));
+    for (BsonValue value : runBulkWrite(bulk.toCommand())) {
+      BsonDocument result = value.asDocument();
+      Write write = writes.get(result.getNumber("idx").intValue());
+      if (result.getNumber("ok").intValue() != 1 && !isDuplicateId(result)) {
+        return new WriteResult.Rejected(write, result.getString("errmsg").getValue());
+      }
+      if (result.getNumber("n").intValue() != 1) {
+        // The fence has matched, so no other leader has written the record.
+        detector.recordWrite(
+            getCollection(collections, write),
+            new BsonString(DocumentKeys.getName(write.key())),
+            requireNonNull(session.getOperationTime()));
+        return new WriteResult.Rejected(write, "another program has changed or deleted it");
+      }
+    }
+    return null;
+  }
+
+  private static boolean isDuplicateId(BsonDocument failure) {
+    return failure.getNumber("code").intValue() == DUPLICATE_KEY
+        && ID_PATTERN.equals(failure.get("keyPattern"));
+  }
+
+  private static ManagedCollection getCollection(
+      Map<Integer, ManagedCollection> collections, Write write) {
+    return requireNonNull(collections.get(DocumentKeys.getCollectionId(write.key())));
+  }
+
+  private BsonArray runBulkWrite(BsonDocument command) {
+    BsonDocument reply =
+        connection.client().getDatabase("admin").runCommand(session, command, BsonDocument.class);
+    return ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
+  }
+
+  private long getOperationTime() {
+    return requireNonNull(session.getOperationTime()).getValue();
+  }
+}

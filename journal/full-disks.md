@@ -30,5 +30,6 @@ Single runs, with three 1,500 MiB ext4 file systems for the role that fills, on 
 
 **A wrong assumption.** A compaction without room was expected to fail with `NoSpace`. With one disk half the size of the others, that
 node halted instead: RocksDB refuses with `kCompactionTooLarge`, which RocksJava reports as `Undefined`.
+It then halted on creating a database for a snapshot, where RocksDB wraps the error and drops its subcode. Both now count as a full disk.
 
 **Open.** A single full follower keeps accepting entries until its disk has no byte left. Refusing them earlier would also refuse the drop.

@@ -3,6 +3,7 @@ package io.twofold.storage;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -84,7 +85,11 @@ final class RocksDatabase implements Database {
   }
 
   private static void markComplete(Path generation) throws IOException {
-    Files.createFile(generation.resolve(MARKER_FILE));
+    try {
+      Files.createFile(generation.resolve(MARKER_FILE));
+    } catch (FileSystemException e) {
+      throw RocksInstance.translateFileException(e);
+    }
     Directories.sync(generation);
   }
 

@@ -33,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** One open RocksDB. A lock keeps it from being closed during a call, which would crash the JVM. */
 final class RocksInstance {
   private static final Logger LOG = LoggerFactory.getLogger(RocksInstance.class);
+  private static final String NO_SPACE_REASON = "No space left on device";
 
   private final Path directory;
   private final RocksOptions options;
@@ -70,11 +71,20 @@ final class RocksInstance {
     try {
       Directories.createDurably(directory);
     } catch (FileSystemException e) {
-      throw "No space left on device".equals(e.getReason())
-          ? new DiskFullException(e.toString())
-          : e;
+      throw translateFileException(e);
     }
-    return new RocksInstance(directory, options);
+    try {
+      return new RocksInstance(directory, options);
+    } catch (DiskFullException e) {
+      Directories.deleteRecursively(directory);
+      throw e;
+    }
+  }
+
+  static IOException translateFileException(FileSystemException exception) {
+    return NO_SPACE_REASON.equals(exception.getReason())
+        ? new DiskFullException(exception.toString())
+        : exception;
   }
 
   static RocksInstance openExisting(Path directory, RocksOptions options) throws IOException {
@@ -271,9 +281,13 @@ final class RocksInstance {
         : new IOException(message, exception);
   }
 
-  /** RocksJava has no constant for {@code kCompactionTooLarge}, and reports it as undefined. */
+  /**
+   * RocksDB drops the subcode when it wraps an error. RocksJava has no constant for {@code
+   * kCompactionTooLarge}, and reports it as undefined.
+   */
   private static boolean isDiskFull(Status status) {
     return status.getSubCode() == Status.SubCode.NoSpace
+        || String.valueOf(status.getState()).contains(NO_SPACE_REASON)
         || status.getCode() == Status.Code.Undefined;
   }
 

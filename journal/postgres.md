@@ -65,3 +65,21 @@ To see whether the simulator notices faults in this code, we broke it in three w
 | Serve a fence below the cleared batch | 9 |
 | Clear the rows of a failed flush | 5 |
 | Clear a row that changed during its flush | 2 |
+
+## Changes outside Twofold
+
+Release 0.2.0 checked only that the guard was enabled at the moment of a database read. `ALTER ... TYPE ... USING` passed it, as did a guard that was disabled and enabled
+again, and the cache then disagreed with the table. A disabled guard also stopped flushes, so the documented repair, `table drop` and `table attach`, discarded the dirty rows.
+What could reject a flush was checked only when a table was attached.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| Refusing a column's rewrite | The guard is a trigger on `UPDATE OF` every column, so PostgreSQL's own dependency check refuses. | An event trigger, which needs a superuser; a view, which a release would have to drop too |
+| Seeing a guard that was off for a moment | The `xmin` of its `pg_trigger` row is recorded, and each read compares it in its own statement. After `pg_dump`, the `xmin` of an internal type differs too, and all are recorded again. | The table's file, which `VACUUM FULL` changes and an update does not |
+| What stops | One table. Its dirty rows stay out of batches, unless only its guard changed. | The shard, which would make each release of a table an outage of all |
+| The repair | `table attach` keeps the table's id, and so its dirty rows. It raises a generation that each read returns, and a shard that sees a new one invalidates its cache. | A new catalog version, which needs a new kind of schema change |
+| Finding what could reject a flush | The inspection of `table attach`, every 500 ms and in each flush, but only if the `xmin`s of the table's catalog rows have changed | Waiting for a flush to fail, when the row that it rejects has committed |
+
+Between a change and the next inspection, cached rows are still served with Twofold's last committed values, and writes commit and wait in the dirty set. A table that is changed
+and attached again within that interval can be read as old on one shard and as new on another. A session that sets `twofold.founding_id` passes the guard unnoticed.
+The cost of the additional checks was not measured.

@@ -51,13 +51,23 @@ class PostgresCommandsTest {
       assertThat(run("original", "status").assertSuccess())
           .containsPattern("postgresql://127.0.0.1:\\d+/twofold +up +0 +0 ms");
       run("original", "backup --output " + backup).assertSuccess();
+      sql.execute("ALTER TABLE depots ADD CHECK (id > 0)");
+      CommandRun status = run("original", "status");
+      while (!status.output().contains("CHECK")) {
+        status = run("original", "status");
+      }
+      assertThat(status.exitStatus()).isEqualTo(1);
       killNodes();
 
       String restore = "restore --backup " + backup;
-      run("restored", restore + createOptions(server.getUrl()))
-          .assertFailure("another Twofold cluster");
-      run("restored", restore + createOptions(server.getUrl() + "?currentSchema=restored"))
-          .assertSuccess();
+      CommandRun refused = run("restored", restore + createOptions(server.getUrl()));
+      refused.assertFailure("another Twofold cluster", "part of a transaction");
+      assertThat(refused.errorOutput()).doesNotContain("attach");
+      CommandRun restored =
+          run("restored", restore + createOptions(server.getUrl() + "?currentSchema=restored"));
+      restored.assertSuccess();
+      assertThat(restored.errorOutput())
+          .contains("[depots]", "indexes", "CHECK", "defaults", "sequences", "grants", "bigint");
       run("restored", "local start").assertSuccess();
 
       ResultSet sum = sql.executeQuery("SELECT sum(id) FROM restored.depots");
@@ -75,7 +85,7 @@ class PostgresCommandsTest {
     return LAYOUT + " --base-port " + Ports.findRandomFreeRange() + " --row-store " + url;
   }
 
-  private static Connection connect(URI url) throws SQLException {
+  static Connection connect(URI url) throws SQLException {
     String[] credentials = url.getUserInfo().split(":", 2);
     return DriverManager.getConnection(
         "jdbc:postgresql://" + url.getHost() + ":" + url.getPort() + url.getPath(),

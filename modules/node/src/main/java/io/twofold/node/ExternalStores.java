@@ -50,6 +50,13 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
     return store.attach(name);
   }
 
+  /** Accepts what others have changed in a table that is in the catalog already. */
+  CompletableFuture<?> reattach(Role role, String name) {
+    return role == Role.ROW && storesByRole.containsKey(role)
+        ? attach(role, name)
+        : CompletableFuture.allOf();
+  }
+
   void close() {
     storesByRole.values().forEach(ExternalStore::close);
   }

@@ -60,7 +60,11 @@ record SchemaChanger(
         .thenCompose(
             catalog ->
                 (role == Role.ROW ? catalog.tables() : catalog.collections()).containsKey(name)
-                    ? publisher.publishCatalog(catalog)
+                    ? publisher
+                        .publishCatalog(catalog)
+                        .thenCompose(
+                            published ->
+                                externalStores.reattach(role, name).thenApply(_ -> published))
                     : externalStores
                         .attach(role, name)
                         .thenCompose(

@@ -6,8 +6,10 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -15,31 +17,15 @@ import java.util.TreeMap;
  * the database. The schema {@code twofold_internal} records which catalog they follow.
  */
 final class ClusterTables {
-  /** A waiting schema change blocks later readers of its table, so it gives up soon. */
-  private static final String BEGIN =
-      """
-      SELECT pg_advisory_xact_lock(x'74776f666f6c64'::int8);
-      SET LOCAL lock_timeout = '1500ms'; SET LOCAL synchronous_commit = on
-      """;
-
-  private static final String INTERNAL_SCHEMA =
-      """
-      CREATE SCHEMA twofold_internal;
-      CREATE TABLE twofold_internal.clusters (
-        founding_id text PRIMARY KEY, cluster_id text NOT NULL, schema_name text NOT NULL,
-        catalog_version int8 NOT NULL);
-      CREATE TABLE twofold_internal.tables (
-        founding_id text, table_id int4, name text NOT NULL, column_names text[] NOT NULL,
-        relation regclass NOT NULL, PRIMARY KEY (founding_id, table_id));
-      CREATE INDEX ON twofold_internal.tables (relation);
-      CREATE TABLE twofold_internal.fences (
-        founding_id text, shard int4, batch_number int8 NOT NULL, PRIMARY KEY (founding_id, shard))
-        WITH (fillfactor = 10)
-      """;
+  /** Records the guard and the columns that a table has now. */
+  private static final String RECORD_VERSIONS =
+      "UPDATE twofold_internal.tables SET column_signature = %s, guard_version = %s WHERE founding_id = ? AND table_id = ?"
+          .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.VERSION);
 
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
+  private final int formatVersion;
   private long catalogVersion;
 
   /** {@code columnNames} is the result of {@link TableDefinition#listColumnNames}. */
@@ -49,6 +35,7 @@ final class ClusterTables {
     this.session = session;
     this.foundingId = row.getString("founding_id");
     this.schemaName = row.getString("schema_name");
+    this.formatVersion = row.getInt("format_version");
     this.catalogVersion = row.getLong("catalog_version");
   }
 
@@ -57,17 +44,26 @@ final class ClusterTables {
    */
   static ClusterTables open(SqlSession session, String clusterId, String foundingId)
       throws SQLException {
-    beginTransaction(session);
+    InternalSchema.beginTransaction(session);
     session.update(
         "INSERT INTO twofold_internal.clusters VALUES (?, ?, current_schema(), 0) ON CONFLICT DO NOTHING",
         foundingId,
         clusterId);
-    return queryClusters(session, "founding_id = ?", foundingId).getFirst();
+    ClusterTables cluster = queryClusters(session, "founding_id = ?", foundingId).getFirst();
+    if (cluster.formatVersion > InternalSchema.FORMAT_VERSION) {
+      throw new SQLException(
+          "its records have format version %d, and this release reads versions 1 to %d"
+              .formatted(cluster.formatVersion, InternalSchema.FORMAT_VERSION));
+    }
+    if (!InternalSchema.hasGuardVersions(session, foundingId)) {
+      cluster.recordGuardVersions();
+    }
+    return cluster;
   }
 
   /** Begins the transaction, and drops all that clusters with such an id have stored. */
   static void dropClusters(SqlSession session, String clusterIdPrefix) throws SQLException {
-    beginTransaction(session);
+    InternalSchema.beginTransaction(session);
     for (ClusterTables cluster :
         queryClusters(session, "starts_with(cluster_id, ?)", clusterIdPrefix)) {
       for (StoredTable table : cluster.queryTables()) {
@@ -100,13 +96,13 @@ final class ClusterTables {
       if (table == null) {
         dropTable(stored);
       } else if (!define(table).listColumnNames().equals(stored.columnNames())) {
-        define(table).alterColumns(stored.columnNames());
-        recordTable(table);
+        alterTable(stored, table);
       }
     }
     for (Catalog.Table table : newTables.values()) {
       createOrAdoptTable(table);
       recordTable(table);
+      installGuard(table.id(), table.schema().name());
     }
     catalogVersion = catalog.version();
     session.update(
@@ -117,27 +113,60 @@ final class ClusterTables {
 
   /** Rehearses a change, which the caller rolls back. */
   void checkCatalog(Catalog current, Catalog next) throws SQLException {
-    applyCatalog(current);
-    if (catalogVersion != current.version()) {
-      throw new SQLException("another schema change is in progress");
+    requireCatalog(current);
+    Set<String> knownObstacles = new HashSet<>();
+    for (Catalog.Table table : current.tables().values()) {
+      String name = table.schema().name();
+      Catalog.Table changed = next.tables().get(name);
+      if (changed == null) {
+        requireNoPendingRows(table);
+      } else if (!changed.equals(table)) {
+        if (!isUnchanged(table.id(), name)) {
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED, TableMonitor.describeForeignChange(name));
+        }
+        knownObstacles.addAll(inspect(name).listFlushObstacles(table.schema()));
+      }
     }
     applyCatalog(next);
     for (Catalog.Table table : next.tables().values()) {
-      if (!table.equals(current.tables().get(table.schema().name()))) {
-        new TableInspector(session, qualifyName(table.schema().name()), table.schema().name())
-            .requireBoundsWithinTypes(table.schema());
+      String name = table.schema().name();
+      if (!table.equals(current.tables().get(name))) {
+        List<String> obstacles = inspect(name).listFlushObstacles(table.schema());
+        if (!knownObstacles.containsAll(obstacles)) {
+          throw TwofoldException.invalid(
+              ErrorCode.MALFORMED, TableInspector.describeFlushObstacles(name, obstacles));
+        }
       }
     }
   }
 
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
+  void reattachTable(Catalog catalog, String name) throws SQLException {
+    requireCatalog(catalog);
+    Catalog.Table table = catalog.getTable(name);
+    requireOrdinaryTable(name);
+    if (isOwner(name) && isUnchanged(table.id(), name)) {
+      return;
+    }
+    // The guard's lock keeps writers out while the rows are checked.
+    TableGuard.install(session, qualifyName(name), foundingId);
+    inspect(name).requireConformance(table.schema());
+    session.update(
+        "UPDATE twofold_internal.tables SET relation = to_regclass(?) WHERE founding_id = ? AND table_id = ?",
+        qualifyName(name),
+        foundingId,
+        table.id());
+    session.update(RECORD_VERSIONS, foundingId, table.id());
+    session.update(
+        "UPDATE twofold_internal.clusters SET generation = generation + 1 WHERE founding_id = ?",
+        foundingId);
+  }
+
   /** Guards an existing table, which the catalog that lists its schema then adopts. */
   TableSchema attachTable(String name) throws SQLException {
-    TableInspector inspector = new TableInspector(session, qualifyName(name), name);
-    if (!hasRelation(name)) {
-      throw TwofoldException.invalid(
-          ErrorCode.UNKNOWN_TABLE, "PostgreSQL has no table " + qualifyName(name));
-    }
-    inspector.requireOrdinaryTable();
+    TableInspector inspector = inspect(name);
+    requireOrdinaryTable(name);
     if (isOwner(name)) {
       return inspector.readSchema();
     }
@@ -148,15 +177,101 @@ final class ClusterTables {
     return schema;
   }
 
+  private void requireCatalog(Catalog catalog) throws SQLException {
+    applyCatalog(catalog);
+    if (catalogVersion != catalog.version()) {
+      throw new SQLException("another schema change is in progress");
+    }
+  }
+
+  private void requireOrdinaryTable(String name) throws SQLException {
+    if (!hasRelation(name)) {
+      throw TwofoldException.invalid(
+          ErrorCode.UNKNOWN_TABLE, "PostgreSQL has no table " + qualifyName(name));
+    }
+    inspect(name).requireOrdinaryTable();
+  }
+
+  /** A table without a guard outlives its drop, and must not lack committed rows then. */
+  private void requireNoPendingRows(Catalog.Table table) throws SQLException {
+    String name = table.schema().name();
+    if (hasRelation(name)
+        && TableGuard.findOwner(session, qualifyName(name)) == null
+        && new TableMonitor()
+            .findProblems(session, foundingId, List.of(table)).values().stream()
+                .anyMatch(problem -> !problem.isFlushable())) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          ("table %s was changed outside Twofold and may have unflushed commits, which 'table attach'"
+                  + " writes to it; to discard them, first rename or drop the PostgreSQL table")
+              .formatted(name));
+    }
+  }
+
+  /** Returns whether a table has the relation, the columns and the guard that were recorded. */
+  private boolean isUnchanged(int tableId, String name) throws SQLException {
+    return hasRecord(
+        tableId, name, TableGuard.HAS_RECORDED_COLUMNS + " AND " + TableGuard.HAS_RECORDED_GUARD);
+  }
+
+  private boolean hasRecord(int tableId, String name, String condition) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM twofold_internal.tables, CAST(? AS text) used WHERE founding_id = ? AND table_id = ? AND "
+            + condition,
+        qualifyName(name),
+        foundingId,
+        tableId);
+  }
+
+  /** A table that someone else has changed stays recorded as such. */
+  private void alterTable(StoredTable stored, Catalog.Table table) throws SQLException {
+    String qualifiedName = qualifyName(stored.name());
+    session.execute("LOCK ONLY " + qualifiedName);
+    boolean isUnchanged = isUnchanged(stored.id(), stored.name());
+    if (foundingId.equals(TableGuard.findOwner(session, qualifiedName))) {
+      TableGuard.releaseColumns(session, qualifiedName, foundingId);
+    }
+    define(table).alterColumns(stored.columnNames());
+    recordTable(table);
+    if (isUnchanged) {
+      installGuard(stored.id(), stored.name());
+    }
+  }
+
+  private void installGuard(int tableId, String name) throws SQLException {
+    TableGuard.install(session, qualifyName(name), foundingId);
+    session.update(RECORD_VERSIONS, foundingId, tableId);
+  }
+
+  /** Migrates from format version 1, or follows a restore of the whole database. */
+  private void recordGuardVersions() throws SQLException {
+    session.update(
+        "UPDATE twofold_internal.tables SET guard_version = NULL, column_signature = coalesce(column_signature, %s) WHERE founding_id = ?"
+            .formatted(TableGuard.COLUMN_SIGNATURE),
+        foundingId);
+    String isGuarded = TableGuard.HAS_RECORDED_COLUMNS + " AND " + TableGuard.VERSION + " NOTNULL";
+    for (StoredTable table : queryTables()) {
+      if (hasRecord(table.id(), table.name(), isGuarded)
+          && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
+        installGuard(table.id(), table.name());
+      }
+    }
+    session.update(
+        "UPDATE twofold_internal.clusters SET format_version = ?, creation_xid = %s WHERE founding_id = ?"
+            .formatted(InternalSchema.CREATION_XID),
+        InternalSchema.FORMAT_VERSION,
+        foundingId);
+  }
+
+  private TableInspector inspect(String name) {
+    return new TableInspector(session, qualifyName(name), name);
+  }
+
   private void createOrAdoptTable(Catalog.Table table) throws SQLException {
     String name = table.schema().name();
     if (!hasRelation(name)) {
       define(table).createTable();
-      TableGuard.install(session, qualifyName(name), foundingId);
-    } else if (!isOwner(name)
-        || !new TableInspector(session, qualifyName(name), name)
-            .readSchema()
-            .equals(table.schema())) {
+    } else if (!isOwner(name) || !inspect(name).readSchema().equals(table.schema())) {
       throw TwofoldException.invalid(
           ErrorCode.ALREADY_EXISTS,
           "PostgreSQL already has a relation %s; 'table attach' takes over an existing table"
@@ -170,7 +285,7 @@ final class ClusterTables {
     if (owner != null && !owner.equals(foundingId)) {
       throw TwofoldException.invalid(
           ErrorCode.ALREADY_EXISTS,
-          "table %s belongs to another Twofold cluster; if that is gone, drop the table, or drop its trigger twofold_guard and attach it"
+          "table %s belongs to another Twofold cluster; if that is gone, restore its backup to another schema or database, since its tables may hold only part of a transaction"
               .formatted(qualifyName(name)));
     }
     return owner != null;
@@ -222,21 +337,6 @@ final class ClusterTables {
 
   private String qualifyName(String name) {
     return SqlSession.quoteName(schemaName) + "." + SqlSession.quoteName(name);
-  }
-
-  private static void beginTransaction(SqlSession session) throws SQLException {
-    session.begin();
-    session.execute(BEGIN);
-    if (session.queryStrings("SELECT 1 WHERE current_schema() IS NOT NULL").isEmpty()) {
-      throw new SQLException(
-          "no schema of the search path or of currentSchema exists for this role");
-    }
-    if (session
-        .queryStrings("SELECT nspname FROM pg_namespace WHERE nspname = 'twofold_internal'")
-        .isEmpty()) {
-      session.execute(INTERNAL_SCHEMA);
-      session.execute(TableGuard.FUNCTION);
-    }
   }
 
   private static List<ClusterTables> queryClusters(

@@ -33,9 +33,13 @@ public final class PostgresDatabase implements RowDatabase {
   private static final Set<String> PERMANENT_ERROR_CLASSES =
       Set.of("0A", "22", "23", "2B", "3F", "42", "54");
 
+  /** The states with which it also rejects a flush until an administrator acts. */
+  private static final Set<String> REJECTION_STATES = Set.of("25006", "53100", "55000", "P0001");
+
   private final PostgresUrl url;
   private final String clusterId;
   private final SessionPool pool;
+  private final TableMonitor monitor = new TableMonitor();
 
   /** The tables as this node last found them. Every call verifies that they are still current. */
   private volatile @Nullable KnownTables knownTables;
@@ -88,10 +92,27 @@ public final class PostgresDatabase implements RowDatabase {
           }
           long lowestFence = Long.MAX_VALUE;
           for (ShardFence fence : fences) {
-            lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller));
+            lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller).batchNumber());
           }
           pool.release(session);
-          return new Rows(lowestFence, rows);
+          return new Rows(lowestFence, fences.getLast().generation(), rows);
+        });
+  }
+
+  @Override
+  public Map<Integer, TableProblem> inspectTables(Caller caller) throws DatabaseException {
+    return callWithSession(
+        caller,
+        (session, _) -> {
+          if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
+            commitCatalog(session, caller.foundingId(), caller.catalog());
+          }
+          Map<Integer, TableProblem> problems =
+              monitor.findProblems(
+                  session, caller.foundingId(), caller.catalog().tables().values());
+          requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
+          pool.release(session);
+          return problems;
         });
   }
 
@@ -136,8 +157,15 @@ public final class PostgresDatabase implements RowDatabase {
           for (Map.Entry<SqlTable, List<Entry>> group : groups.entrySet()) {
             group.getKey().writeRows(session, group.getValue());
           }
-          // Only now do the locks on the tables keep their columns from changing.
-          requireOwnTables(ShardFence.query(session, caller, groups.keySet()), caller);
+          // Only now do the locks on the tables keep their definitions from changing.
+          List<Catalog.Table> written = groups.keySet().stream().map(SqlTable::getTable).toList();
+          requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
+          for (TableProblem problem :
+              monitor.findProblems(session, caller.foundingId(), written).values()) {
+            if (!problem.isFlushable()) {
+              throw new DatabaseException(problem.message(), null);
+            }
+          }
           session.commit();
           pool.release(session);
           return batch;
@@ -169,6 +197,19 @@ public final class PostgresDatabase implements RowDatabase {
           TableSchema schema = cluster.attachTable(name);
           session.commit();
           return schema;
+        });
+  }
+
+  @Override
+  public void reattachTable(String foundingId, Catalog catalog, String name)
+      throws DatabaseException {
+    changeSchema(
+        session -> {
+          ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
+          session.disableTimeout();
+          cluster.reattachTable(catalog, name);
+          session.commit();
+          return name;
         });
   }
 
@@ -236,6 +277,7 @@ public final class PostgresDatabase implements RowDatabase {
         .forEach(table -> byId.put(table.id(), new SqlTable(cluster.getSchemaName(), table)));
     KnownTables loaded = new KnownTables(version, byId);
     knownTables = loaded;
+    monitor.forgetDroppedTables(caller.catalog());
     return loaded;
   }
 
@@ -247,19 +289,16 @@ public final class PostgresDatabase implements RowDatabase {
     return cluster;
   }
 
-  /** Returns the fence's batch number, or throws if its tables are not those of the caller. */
-  private long requireOwnTables(ShardFence fence, Caller caller) throws DatabaseException {
+  /** Returns {@code fence}, or throws if its tables are not those of the caller. */
+  private ShardFence requireOwnTables(ShardFence fence, Caller caller) throws DatabaseException {
     if (fence.catalogVersion() != caller.catalog().version()) {
       knownTables = null;
       throw DatabaseException.ofCatalogMismatch(fence.catalogVersion(), caller.catalog().version());
     }
-    if (fence.unguardedTable() != null) {
-      throw new DatabaseException(
-          "table %s was replaced, or its trigger twofold_guard is not ENABLE ALWAYS, so it may have lost committed rows"
-              .formatted(fence.unguardedTable()),
-          null);
+    if (fence.changedTable() != null) {
+      throw new DatabaseException(TableMonitor.describeForeignChange(fence.changedTable()), null);
     }
-    return fence.batchNumber();
+    return fence;
   }
 
   /** Like {@link #runOnNewSession}, but a rejected definition is INVALID. */
@@ -290,8 +329,10 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   static DatabaseException convertFailure(SQLException failure) {
-    return new DatabaseException(
-        String.valueOf(failure.getMessage()).lines().findFirst().orElse(""), failure);
+    String message = String.valueOf(failure.getMessage()).lines().findFirst().orElse("");
+    return isPermanent(failure) || REJECTION_STATES.contains(String.valueOf(failure.getSQLState()))
+        ? DatabaseException.ofRejection(message, failure)
+        : new DatabaseException(message, failure);
   }
 
   private static boolean isPermanent(SQLException failure) {

@@ -19,7 +19,7 @@ final class PostgresUrl {
   private static final Pattern URL =
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:/]*)(?::(?<password>[^/]*))?@)?"
-              + "(?<database>[^/@]+/[^/?]+)(?:\\?(?<options>.*))?");
+              + "(?<database>[^/?@]+/[^/?@]+)(?:\\?(?<options>.*))?");
 
   /** The libpq options that pgJDBC knows by another name. */
   private static final Map<String, String> OPTION_NAMES =
@@ -36,7 +36,7 @@ final class PostgresUrl {
   private final String name;
   private final Properties properties = new Properties();
 
-  /** Throws {@link IllegalArgumentException}, with a message that quotes no secret. */
+  /** Throws {@link IllegalArgumentException}, with a message that quotes no part of {@code url}. */
   PostgresUrl(String url) {
     Matcher parts = URL.matcher(url);
     if (!parts.matches()) {
@@ -75,22 +75,22 @@ final class PostgresUrl {
     String[] nameAndValue = option.split("=", 2);
     if (nameAndValue.length < 2) {
       throw new IllegalArgumentException(
-          "an option of " + name + " does not have the form NAME=VALUE");
+          "an option of a PostgreSQL URL does not have the form NAME=VALUE");
     }
     String key = OPTION_NAMES.getOrDefault(nameAndValue[0], nameAndValue[0]);
     // The driver would ignore a misspelt sslmode, and connect without verifying the server.
     if (PGProperty.forName(key) == null) {
-      throw new IllegalArgumentException("unknown option " + key + " in the URL of " + name);
+      throw new IllegalArgumentException(
+          "a PostgreSQL URL has an option that pgJDBC does not know; check its spelling");
     }
     properties.setProperty(key, decodePercents(nameAndValue[1]));
   }
 
-  private String decodePercents(String text) {
+  private static String decodePercents(String text) {
     try {
       return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
     } catch (IllegalArgumentException _) {
-      throw new IllegalArgumentException(
-          "the URL of " + name + " has a % that is not written as %25");
+      throw new IllegalArgumentException("a PostgreSQL URL has a % that is not written as %25");
     }
   }
 }

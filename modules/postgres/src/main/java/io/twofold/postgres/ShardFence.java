@@ -10,23 +10,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's fence and the state of its cluster's tables, as one statement sees them.
  *
- * @param unguardedTable one of the caller's tables that is no longer the relation that was
- *     recorded, or has lost its guard. A {@code regclass} is dumped by name, so this tells the
- *     restore of one table from that of the whole database.
+ * @param generation see {@link RowDatabase.Rows}
+ * @param changedTable one of the caller's tables whose rows someone else may have changed
  */
-record ShardFence(long batchNumber, long catalogVersion, @Nullable String unguardedTable) {
+record ShardFence(
+    long batchNumber, long catalogVersion, long generation, @Nullable String changedTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
   static final String QUERY =
       """
       SELECT
-        coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = ? AND shard = ?), 0),
-        coalesce((SELECT catalog_version FROM twofold_internal.clusters WHERE founding_id = ?), -1),
-        (SELECT min(used) FROM unnest(?::text[]) used WHERE (
-          SELECT (SELECT tgenabled FROM pg_trigger WHERE tgrelid = relation AND tgname = 'twofold_guard')
-          FROM twofold_internal.tables WHERE relation = to_regclass(used) LIMIT 1) IS DISTINCT FROM 'A')
-      """;
+        coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = own.id AND shard = own.shard_index), 0),
+        coalesce(catalog_version, -1), coalesce(generation, 0),
+        (SELECT min(used) FROM unnest(own.table_names) used WHERE (
+          SELECT %s AND %s FROM twofold_internal.tables
+          WHERE relation = to_regclass(used) AND founding_id = own.id LIMIT 1) IS NOT TRUE)
+      FROM (VALUES (?::text, ?::int4, ?::text[])) own(id, shard_index, table_names)
+        LEFT JOIN twofold_internal.clusters ON founding_id = own.id
+      """
+          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
 
-  static final int COLUMN_COUNT = 3;
+  static final int COLUMN_COUNT = 4;
 
   /** Also opens the guards of the cluster's tables to this transaction, and makes it durable. */
   private static final String ADVANCE =
@@ -46,11 +49,11 @@ record ShardFence(long batchNumber, long catalogVersion, @Nullable String unguar
 
   static List<Object> listParameters(RowDatabase.Caller caller, Collection<SqlTable> tables) {
     String[] tableNames = tables.stream().map(SqlTable::getQualifiedName).toArray(String[]::new);
-    return List.of(caller.foundingId(), caller.shardIndex(), caller.foundingId(), tableNames);
+    return List.of(caller.foundingId(), caller.shardIndex(), tableNames);
   }
 
   static ShardFence readFrom(ResultSet row) throws SQLException {
-    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3));
+    return new ShardFence(row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4));
   }
 
   static ShardFence query(

@@ -91,6 +91,10 @@ final class SqlSession {
     return query(sql, row -> row.getString(1), parameters);
   }
 
+  boolean hasResult(String sql, Object... parameters) throws SQLException {
+    return !query(sql, _ -> true, parameters).isEmpty();
+  }
+
   /** Returns a parameter that holds {@code elements}. */
   Object createArray(String elementType, @Nullable Object[] elements) throws SQLException {
     return connection.createArrayOf(elementType, elements);

@@ -17,11 +17,16 @@ record SqlSnapshot(
     SessionPool pool,
     RowDatabase.Caller caller,
     Map<Integer, SqlTable> tablesById,
-    long fence)
+    ShardFence fence)
     implements RowDatabase.Snapshot {
   @Override
   public long getFence() {
-    return fence;
+    return fence.batchNumber();
+  }
+
+  @Override
+  public long getGeneration() {
+    return fence.generation();
   }
 
   @Override

@@ -33,6 +33,7 @@ final class SqlTable {
   /** Bounds the memory of one result, since such a row can have 1 MiB. */
   private static final int VARIABLE_LENGTH_ROW_COUNT = 32;
 
+  private final Catalog.Table table;
   private final TableLayout layout;
   private final String name;
   private final List<Column> keyColumns;
@@ -48,6 +49,7 @@ final class SqlTable {
   record Result(ShardFence fence, List<Entry> rows) {}
 
   SqlTable(String schemaName, Catalog.Table table) {
+    this.table = table;
     this.layout = new TableLayout(table);
     this.name = quoteName(schemaName) + "." + quoteName(layout.getName());
     this.keyColumns = layout.getKeyColumns();
@@ -63,6 +65,10 @@ final class SqlTable {
   /** Returns a key column as an expression that sorts as its encoding does. */
   static String formatSortKey(Column column) {
     return quoteName(column.name()) + (column.type() == ColumnType.STRING ? " COLLATE \"C\"" : "");
+  }
+
+  Catalog.Table getTable() {
+    return table;
   }
 
   String getQualifiedName() {
@@ -185,7 +191,7 @@ final class SqlTable {
     String order =
         join(keyColumns, column -> "t." + formatSortKey(column) + (isReversed ? " DESC" : ""));
     return session.query(
-        "SELECT %s FROM %s t WHERE %s ORDER BY %s LIMIT ?"
+        "SELECT %s FROM ONLY %s t WHERE %s ORDER BY %s LIMIT ?"
             .formatted(join(keyColumns, SqlTable::formatOutput), name, condition, order),
         row -> readKey(row, 1),
         parameters.toArray());
@@ -197,7 +203,7 @@ final class SqlTable {
         SELECT fence.*, found.* FROM (%s) fence
         LEFT JOIN (
           ROWS FROM (%s) WITH ORDINALITY s(%s, "#")
-          CROSS JOIN LATERAL (SELECT %s FROM %s t WHERE %s LIMIT 1) found
+          CROSS JOIN LATERAL (SELECT %s FROM ONLY %s t WHERE %s LIMIT 1) found
         ) ON true ORDER BY s."#"
         """
         .formatted(
@@ -260,7 +266,7 @@ final class SqlTable {
     ByteWriter key = new ByteWriter(32).writeRaw(layout.getPrefix().bytes());
     for (int index = 0; index < keyColumns.size(); index++) {
       Column column = keyColumns.get(index);
-      KeyCodec.encode(column.toStored(SqlType.readValue(row, firstIndex + index, column)), key);
+      KeyCodec.encode(readStoredValue(row, firstIndex + index, column), key);
     }
     return key.toByteArray();
   }
@@ -272,9 +278,20 @@ final class SqlTable {
     for (int index = 0; index < valueColumns.size(); index++) {
       Column column = valueColumns.get(index);
       values[layout.findValueIndex(column.name())] =
-          column.toStored(SqlType.readValue(row, firstIndex + index, column));
+          readStoredValue(row, firstIndex + index, column);
     }
     return RowCodec.encode(values);
+  }
+
+  /** Fails the read, and not the node, on a value that no flush can have written (R27). */
+  private Value readStoredValue(ResultSet row, int index, Column column) throws SQLException {
+    Value value = SqlType.readValue(row, index, column);
+    if (value == null || (value instanceof Value.Null && !column.nullable())) {
+      throw new SQLException(
+          "column %s of table %s has a value outside its type %s"
+              .formatted(column.name(), layout.getName(), column.describeType()));
+    }
+    return column.toStored(value);
   }
 
   private static @Nullable String findDefect(List<Value> values) {

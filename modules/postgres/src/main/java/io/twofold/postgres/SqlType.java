@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.math.BigDecimal;
-import java.math.RoundingMode;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -39,6 +39,13 @@ final class SqlType {
     };
   }
 
+  /** Returns {@link #getName} with a decimal's precision and scale. */
+  static String formatType(Column column) {
+    return column.type() == ColumnType.DECIMAL
+        ? "numeric(%s, %s)".formatted(column.precision(), column.scale())
+        : getName(column);
+  }
+
   static boolean hasVariableLength(Column column) {
     return column.type() == ColumnType.STRING || column.type() == ColumnType.BYTES;
   }
@@ -54,6 +61,10 @@ final class SqlType {
     };
   }
 
+  static boolean isInRange(Instant time) {
+    return !time.isBefore(MIN_TIME) && !time.isAfter(MAX_TIME);
+  }
+
   /** Returns why PostgreSQL cannot store {@code value} exactly, or null. */
   static @Nullable String findDefect(Value value) {
     return switch (value) {
@@ -61,7 +72,7 @@ final class SqlType {
           "PostgreSQL cannot store the character U+0000 in text";
       case Value.Timestamp(Instant time) when !time.truncatedTo(ChronoUnit.MICROS).equals(time) ->
           "PostgreSQL stores whole microseconds, got " + time;
-      case Value.Timestamp(Instant time) when time.isBefore(MIN_TIME) || time.isAfter(MAX_TIME) ->
+      case Value.Timestamp(Instant time) when !isInRange(time) ->
           "with PostgreSQL the year must be from 1 to 9999, got " + time;
       case Value.Date(LocalDate date) when date.getYear() < 1 || date.getYear() > 9999 ->
           "with PostgreSQL the year must be from 1 to 9999, got " + date;
@@ -133,8 +144,11 @@ final class SqlType {
     };
   }
 
-  /** Reads a result column that has been cast to {@link #getName}. */
-  static Value readValue(ResultSet row, int index, Column column) throws SQLException {
+  /**
+   * Reads a result column that has been cast to {@link #getName}. Returns null for a value that
+   * {@code column} cannot hold, such as NaN or infinity.
+   */
+  static @Nullable Value readValue(ResultSet row, int index, Column column) throws SQLException {
     Object stored =
         switch (column.type()) {
           case TIMESTAMP -> row.getObject(index, OffsetDateTime.class);
@@ -144,18 +158,24 @@ final class SqlType {
     if (stored == null) {
       return Value.NULL;
     }
-    return switch (column.type()) {
-      case INT64 -> Value.of((long) stored);
-      case FLOAT64 -> Value.of((double) stored);
-      case STRING -> Value.of((String) stored);
-      case BOOL -> Value.of((boolean) stored);
-      case BYTES -> Value.of((byte[]) stored);
-      case TIMESTAMP -> Value.of(((OffsetDateTime) stored).toInstant());
-      case DECIMAL ->
-          Value.of(row.getBigDecimal(index).setScale(column.scale(), RoundingMode.HALF_UP));
-      case DATE -> Value.of((LocalDate) stored);
-      case UUID -> Value.of((UUID) stored);
-    };
+    Value value =
+        switch (column.type()) {
+          case INT64 -> Value.of((long) stored);
+          case FLOAT64 -> Value.of((double) stored);
+          case STRING -> Value.of((String) stored);
+          case BOOL -> Value.of((boolean) stored);
+          case BYTES -> Value.of((byte[]) stored);
+          case TIMESTAMP -> Value.of(((OffsetDateTime) stored).toInstant());
+          case DECIMAL ->
+              stored instanceof BigDecimal number ? Value.of(number) : Value.of((double) stored);
+          case DATE -> Value.of((LocalDate) stored);
+          case UUID -> Value.of((UUID) stored);
+        };
+    try {
+      return findDefect(value) == null ? column.convert(value) : null;
+    } catch (TwofoldException _) {
+      return null;
+    }
   }
 
   private static String getTransportName(Column column) {

@@ -12,6 +12,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -76,7 +77,10 @@ final class TableDefinition {
         "CREATE TABLE %s (%s, PRIMARY KEY (%s)) WITH (fillfactor = 90)"
             .formatted(
                 qualifiedName,
-                schema.columns().stream().map(this::formatColumn).collect(joining(", ")),
+                schema.columns().stream()
+                    .map(TableDefinition::omitUnreadableDefault)
+                    .map(this::formatColumn)
+                    .collect(joining(", ")),
                 layout.getKeyColumns().stream()
                     .map(column -> quoteName(column.name()))
                     .collect(joining(", "))));
@@ -132,6 +136,17 @@ final class TableDefinition {
     }
   }
 
+  /**
+   * Release 0.2.0 attached tables with a default such as {@code 'infinity'}, which its backups
+   * hold. No row has that value, because a write that would take it aborts.
+   */
+  private static Column omitUnreadableDefault(Column column) {
+    return column.defaultValue() instanceof Value.Timestamp(Instant time)
+            && !SqlType.isInRange(time)
+        ? column.withDefault(Value.NULL)
+        : column;
+  }
+
   private void renameColumn(String oldName, String newName) throws SQLException {
     alterTable("RENAME COLUMN %s TO %s".formatted(quoteName(oldName), quoteName(newName)));
   }
@@ -152,10 +167,7 @@ final class TableDefinition {
         column.type() == ColumnType.STRING && layout.findKeyIndex(column.name()) >= 0;
     return quoteName(column.name())
         + " "
-        + SqlType.getName(column)
-        + (column.type() == ColumnType.DECIMAL
-            ? "(%s, %s)".formatted(column.precision(), column.scale())
-            : "")
+        + SqlType.formatType(column)
         + (isTextKey ? " COLLATE \"C\"" : "")
         + (column.nullable() ? "" : " NOT NULL")
         + (column.defaultValue() == null

@@ -13,11 +13,11 @@ import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
 import java.sql.SQLException;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,11 +49,20 @@ final class TableInspector {
       UNION ALL SELECT format('column %I is generated', attname)
         FROM t JOIN pg_attribute ON attrelid = t.oid LEFT JOIN pg_index ON indrelid = t.oid AND indisprimary
         WHERE NOT attisdropped AND (attgenerated <> '' OR attidentity = 'a' AND attnum <> ALL (indkey))
+      UNION ALL SELECT format('column %I has STORAGE PLAIN, which rejects long values', attname)
+        FROM t JOIN pg_attribute ON attrelid = t.oid
+        WHERE NOT attisdropped AND attstorage = 'p' AND attlen < 0
+      UNION ALL SELECT format('role %I lacks the privilege %s', current_user, privilege)
+        FROM t, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]) privilege
+        WHERE NOT has_table_privilege(t.oid, privilege)
       UNION ALL SELECT format('index %I %s', name, defect) FROM (
         SELECT i.relname AS name, CASE
-          WHEN indisunique AND NOT indisprimary THEN 'is unique'
+          WHEN indisunique AND NOT EXISTS (
+            SELECT FROM pg_constraint WHERE conrelid = t.oid AND contype = 'p'
+              AND conkey <@ (indkey::int2[])[0:indnkeyatts - 1])
+            THEN 'is unique'
           WHEN indexprs IS NOT NULL OR indpred IS NOT NULL THEN 'has an expression, which could fail'
-          WHEN indisprimary AND EXISTS (
+          WHEN indisunique AND EXISTS (
             SELECT FROM pg_collation c WHERE c.oid = ANY (indcollation) AND NOT collisdeterministic)
             THEN 'has a nondeterministic collation'
           WHEN amname <> 'hash' AND EXISTS (
@@ -98,6 +107,10 @@ final class TableInspector {
 
   private record Check(String name, String expression) {}
 
+  /** {@code columns} have the widest bounds that the table's types and constraints admit. */
+  private record StoredDefinition(
+      List<String> keyNames, Map<String, Column> columns, List<String> obstacles) {}
+
   TableInspector(SqlSession session, String qualifiedName, String name) {
     this.session = session;
     this.qualifiedName = qualifiedName;
@@ -116,46 +129,82 @@ final class TableInspector {
    * INVALID {@link TwofoldException} that lists every obstacle.
    */
   TableSchema readSchema() throws SQLException {
-    List<String> obstacles = new ArrayList<>(session.queryStrings(OBSTACLES, qualifiedName));
-    List<String> keyNames = session.queryStrings(KEY_NAMES, qualifiedName);
-    if (keyNames.isEmpty()) {
-      obstacles.add("it has no primary key");
-    }
-    Map<String, Column> columns = new LinkedHashMap<>();
-    for (SqlColumn stored : queryColumns()) {
-      try {
-        columns.put(stored.name(), convertColumn(stored));
-      } catch (TwofoldException e) {
-        obstacles.add(e.getError().message());
-      }
-    }
-    for (Check check :
-        session.query(
-            CHECKS, row -> new Check(row.getString(1), row.getString(2)), qualifiedName)) {
-      if (!CheckConstraints.applyAsBounds(check.expression(), columns)) {
-        obstacles.add(
-            "constraint %s is CHECK %s, which is not a constant bound of a number"
-                .formatted(check.name(), check.expression()));
-      }
-    }
-    requireNone(obstacles);
+    StoredDefinition stored = readDefinition(true);
+    requireNone(stored.obstacles());
+    List<String> keyNames = stored.keyNames();
     return new TableSchema(
         name,
         keyNames.subList(0, 1),
         keyNames.subList(1, keyNames.size()),
-        List.copyOf(columns.values()));
+        List.copyOf(stored.columns().values()));
+  }
+
+  static String describeFlushObstacles(String tableName, List<String> obstacles) {
+    return "PostgreSQL could reject a committed row of table %s: %s"
+        .formatted(tableName, String.join("; ", obstacles));
+  }
+
+  /** Returns all that could reject or change a row that {@code schema} admits. */
+  List<String> listFlushObstacles(TableSchema schema) throws SQLException {
+    StoredDefinition stored = readDefinition(false);
+    List<String> obstacles = new ArrayList<>(stored.obstacles());
+    Map<String, Column> remainingColumns = new LinkedHashMap<>(stored.columns());
+    for (Column column : schema.columns()) {
+      Column widest = remainingColumns.remove(column.name());
+      if (widest == null || !widest.describeType().equals(column.describeType())) {
+        obstacles.add(
+            "column %s is missing or is no %s".formatted(column.name(), column.describeType()));
+      } else if (column.nullable() && !widest.nullable()) {
+        obstacles.add("column %s is NOT NULL only in PostgreSQL".formatted(column.name()));
+      } else if (!widest.isAsWideAs(column)) {
+        obstacles.add(
+            "the bounds of column %s exceed those of a CHECK constraint, or of its type smallint or integer"
+                .formatted(column.name()));
+      }
+    }
+    remainingColumns
+        .keySet()
+        .forEach(extra -> obstacles.add("column %s exists only in PostgreSQL".formatted(extra)));
+    if (!stored.keyNames().stream().allMatch(schema::isKeyColumn)
+        || stored.keyNames().size() != listKeyColumns(schema).size()) {
+      obstacles.add("its primary key is not Twofold's key");
+    }
+    return obstacles;
+  }
+
+  /** Throws unless the table can be served under {@code schema}, with the rows that it has. */
+  void requireConformance(TableSchema schema) throws SQLException {
+    requireNone(listFlushObstacles(schema));
+    List<String> conditions = new ArrayList<>();
+    for (Column column : schema.columns()) {
+      String columnName = SqlSession.quoteName(column.name());
+      if (!column.nullable()) {
+        conditions.add(columnName + " IS NOT NULL");
+      }
+      if (column.min() != null) {
+        conditions.add(columnName + " >= " + SqlType.formatLiteral(column.min()));
+      }
+      if (column.max() != null) {
+        conditions.add(columnName + " <= " + SqlType.formatLiteral(column.max()));
+      }
+    }
+    requireRows(conditions);
+    requireRepresentableRows(schema);
   }
 
   /** Reads the whole table, unless its types allow no value that Twofold cannot handle. */
   void requireRepresentableRows(TableSchema schema) throws SQLException {
-    List<Column> keyColumns = new TableLayout(new Catalog.Table(0, schema)).getKeyColumns();
     List<String> conditions = new ArrayList<>();
     schema.columns().stream()
         .map(SqlType::findValueCondition)
         .filter(Objects::nonNull)
         .forEach(conditions::add);
-    addSizeCondition(keyColumns, Limits.MAX_KEY_BYTES, conditions);
+    addSizeCondition(listKeyColumns(schema), Limits.MAX_KEY_BYTES, conditions);
     addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
+    requireRows(conditions);
+  }
+
+  private void requireRows(List<String> conditions) throws SQLException {
     if (!conditions.isEmpty()) {
       String cases =
           conditions.stream()
@@ -172,25 +221,36 @@ final class TableInspector {
     }
   }
 
-  /** Throws if {@code schema} admits a value that an integer column of fewer bits cannot hold. */
-  void requireBoundsWithinTypes(TableSchema schema) throws SQLException {
-    Map<String, Column> columns = new HashMap<>();
-    schema.columns().forEach(column -> columns.put(column.name(), column));
+  private StoredDefinition readDefinition(boolean includesDefaults) throws SQLException {
+    List<String> obstacles = new ArrayList<>(session.queryStrings(OBSTACLES, qualifiedName));
+    List<String> keyNames = session.queryStrings(KEY_NAMES, qualifiedName);
+    if (keyNames.isEmpty()) {
+      obstacles.add("it has no primary key");
+    }
+    Map<String, Column> columns = new LinkedHashMap<>();
     for (SqlColumn stored : queryColumns()) {
-      Column column = columns.get(stored.name());
-      if (column == null || column.type() != ColumnType.INT64) {
-        continue;
-      }
-      Column widest = convertType(stored);
-      if (!widest.isWithinBounds(Objects.requireNonNullElse(column.min(), Value.of(Long.MIN_VALUE)))
-          || !widest.isWithinBounds(
-              Objects.requireNonNullElse(column.max(), Value.of(Long.MAX_VALUE)))) {
-        throw TwofoldException.invalid(
-            ErrorCode.MALFORMED,
-            "the bounds of column %s must lie within its PostgreSQL type %s"
-                .formatted(stored.name(), stored.type()));
+      try {
+        Column column =
+            stored.isNullable() ? convertType(stored).withNullable() : convertType(stored);
+        columns.put(stored.name(), includesDefaults ? addDefault(column, stored) : column);
+      } catch (TwofoldException e) {
+        obstacles.add(e.getError().message());
       }
     }
+    for (Check check :
+        session.query(
+            CHECKS, row -> new Check(row.getString(1), row.getString(2)), qualifiedName)) {
+      if (!CheckConstraints.applyAsBounds(check.expression(), columns)) {
+        obstacles.add(
+            "constraint %s is CHECK %s, which is not a constant bound of a number"
+                .formatted(check.name(), check.expression()));
+      }
+    }
+    return new StoredDefinition(keyNames, columns, obstacles);
+  }
+
+  private static List<Column> listKeyColumns(TableSchema schema) {
+    return new TableLayout(new Catalog.Table(0, schema)).getKeyColumns();
   }
 
   private List<SqlColumn> queryColumns() throws SQLException {
@@ -202,13 +262,20 @@ final class TableInspector {
   }
 
   /** A NOT NULL column loses a computed default, so that a write without it is refused. */
-  private Column convertColumn(SqlColumn stored) throws SQLException {
-    Column column = stored.isNullable() ? convertType(stored).withNullable() : convertType(stored);
+  private Column addDefault(Column column, SqlColumn stored) throws SQLException {
     String expression = stored.defaultExpression();
     if (expression != null && CONSTANT.matcher(expression).matches()) {
-      String sql = "SELECT (%s)::%s".formatted(expression, SqlType.getName(column));
-      return column.withDefault(
-          session.query(sql, row -> SqlType.readValue(row, 1, column)).getFirst());
+      String sql = "SELECT (%s)::%s".formatted(expression, SqlType.formatType(column));
+      return session
+          .query(sql, row -> Optional.ofNullable(SqlType.readValue(row, 1, column)))
+          .getFirst()
+          .map(column::withDefault)
+          .orElseThrow(
+              () ->
+                  TwofoldException.invalid(
+                      ErrorCode.MALFORMED,
+                      "the default of column %s is %s, which Twofold cannot represent"
+                          .formatted(stored.name(), expression)));
     }
     if (expression != null && stored.isNullable()) {
       throw TwofoldException.invalid(

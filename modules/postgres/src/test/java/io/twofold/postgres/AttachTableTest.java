@@ -131,6 +131,13 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a float8); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
         CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2)); INSERT INTO t VALUES (1, 'NaN') | a row violates abs("a")
         CREATE TABLE t (id int PRIMARY KEY, a date); INSERT INTO t VALUES (1, 'infinity') | a row violates "a" BETWEEN
+        CREATE TABLE t (id int PRIMARY KEY, a text); ALTER TABLE t ALTER a SET STORAGE PLAIN | STORAGE PLAIN
+        CREATE TABLE t (id int PRIMARY KEY, a timestamptz DEFAULT 'infinity') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY, a timestamp NOT NULL DEFAULT '-infinity') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY, a timestamptz DEFAULT '12345-01-01') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY, a date DEFAULT 'infinity') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY, a float8 DEFAULT 'NaN') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2) DEFAULT 'NaN') | default of column a
         CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
         """;
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {

@@ -16,6 +16,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -242,17 +243,31 @@ class PostgresClusterTest extends TestServer {
     assertThat(reply.error().message()).contains("was replaced");
 
     runSql(url, "DROP TRIGGER twofold_guard ON depots; INSERT INTO depots VALUES ('south')");
-    cluster.changeSchema(new SchemaChange.DropTable("depots"));
     cluster.changeSchema(new SchemaChange.AttachTable("depots"));
+    cluster.world.runFor(1_000);
     assertThat(cluster.scanTable("depots")).hasSize(1);
+  }
+
+  @Test
+  void databaseThatWasMovedWithPgDumpIsServed() throws IOException, InterruptedException {
+    String copyUrl = createDatabase();
+    Process copy =
+        new ProcessBuilder("sh", "-c", "pg_dump \"$0\" | psql -q -o /dev/null \"$1\"", url, copyUrl)
+            .start();
+    assertThat(copy.waitFor()).isZero();
+    cluster.restartNodes(() -> swapDatabases(url, copyUrl));
+    cluster.cluster.waitUntilHealthy();
+
+    cluster.commit(ADD_ONE);
+    assertThat(readFlushedStock()).isEqualTo("1");
   }
 
   @Test
   void rejectedFlushIsReportedAndRepeated() {
     runSql(url, "ALTER TABLE depots ADD CONSTRAINT empty CHECK (stock = 0)");
     cluster.commit(ADD_ONE);
-    cluster.world.runFor(500);
-    assertThat(cluster.listDatabases().getFirst().problem()).contains("violates check constraint");
+    cluster.world.runFor(1_000);
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("CHECK (stock = 0)");
 
     runSql(url, "ALTER TABLE depots DROP CONSTRAINT empty");
     assertThat(readFlushedStock()).isEqualTo("1");

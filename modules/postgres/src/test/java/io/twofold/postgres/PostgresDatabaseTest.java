@@ -127,6 +127,8 @@ class PostgresDatabaseTest extends TestServer {
         List.of(
             "postgresql://u:secret%@127.0.0.1/d",
             "postgresql://u:secret@127.0.0.1/d?ssl_mode=require",
+            "postgresql://u:secret/secret?secret@127.0.0.1/d",
+            "postgresql://u:1/d?secret=1@127.0.0.1/d",
             "postgresql://u:secret@127.0.0.1")) {
       assertThatThrownBy(() -> new PostgresUrl(invalid))
           .isInstanceOf(IllegalArgumentException.class)

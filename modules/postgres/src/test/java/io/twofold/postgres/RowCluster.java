@@ -78,6 +78,10 @@ final class RowCluster implements AutoCloseable {
   Catalog changeSchema(SchemaChange change) {
     cluster.waitUntilHealthy();
     world.runFor(300);
+    return waitForChange(change);
+  }
+
+  Catalog waitForChange(SchemaChange change) {
     return cluster.waitFor("the schema changes", getService().changeSchema(change));
   }
 

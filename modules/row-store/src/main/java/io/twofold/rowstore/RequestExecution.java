@@ -136,6 +136,12 @@ final class RequestExecution implements Runnable {
               ErrorCode.LOCK_LOST, "a table of the transaction was dropped or altered"));
       return null;
     }
+    TransactionError outage =
+        participant.getRestrictions().findTableOutage(command.key(), command.isWrite());
+    if (outage != null) {
+      branch.refuse(outage);
+      return null;
+    }
     if (command instanceof RowCommand.Scan scan) {
       return scanRows(layout, scan);
     }

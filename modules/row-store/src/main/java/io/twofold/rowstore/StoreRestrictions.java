@@ -15,6 +15,13 @@ public interface StoreRestrictions {
   }
 
   /**
+   * Returns the error for a read or a write of {@code key} that its table cannot serve, or null.
+   */
+  default @Nullable TransactionError findTableOutage(byte[] key, boolean isWrite) {
+    return null;
+  }
+
+  /**
    * Until this call a failed read is repeated. After it, a failure drops the callbacks of all
    * pending reads of rows, and {@code handler} must refuse the attempts that wait for them.
    */

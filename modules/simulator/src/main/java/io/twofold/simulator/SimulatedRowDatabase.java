@@ -86,7 +86,12 @@ public final class SimulatedRowDatabase implements RowDatabase {
         rows.add(new Entry(key, row));
       }
     }
-    return new Rows(state.fence(), rows);
+    return new Rows(state.fence(), 0, rows);
+  }
+
+  @Override
+  public Map<Integer, TableProblem> inspectTables(Caller caller) {
+    return Map.of();
   }
 
   @Override
@@ -96,6 +101,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
       @Override
       public long getFence() {
         return state.fence();
+      }
+
+      @Override
+      public long getGeneration() {
+        return 0;
       }
 
       @Override
@@ -148,6 +158,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public TableSchema attachTable(String foundingId, String name) {
     throw TwofoldException.invalid(ErrorCode.UNKNOWN_TABLE, "the database has no table " + name);
   }
+
+  @Override
+  public void reattachTable(String foundingId, Catalog catalog, String name) {}
 
   @Override
   public void close() {}

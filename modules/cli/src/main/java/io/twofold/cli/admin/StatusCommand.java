@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
 /** {@code twofold status}. */
 @Command(
     name = "status",
-    description = "Show the nodes, shards and databases. Exits with 1 if a shard does not serve.")
+    description =
+        "Show the nodes, shards and databases. Exits with 1 if a shard does not serve or a database has a problem.")
 @SuppressWarnings("NullAway.Init")
 public final class StatusCommand implements Callable<Integer> {
   @Option(names = "--shards", description = "List every shard, not only the unsettled ones.")
@@ -43,7 +44,9 @@ public final class StatusCommand implements Callable<Integer> {
                       .toList());
     }
     options.print(StatusJson.encodeCluster(status), text);
-    return status.isHealthy() ? 0 : 1;
+    boolean hasDatabaseProblem =
+        status.listDatabases().stream().anyMatch(database -> database.problem() != null);
+    return status.isHealthy() && !hasDatabaseProblem ? 0 : 1;
   }
 
   static String formatShards(List<ClusterStatus.ShardStatus> shards) {

@@ -52,7 +52,7 @@ public record DatabaseUrls(List<String> rowStores, List<String> documentStores) 
         documentStores.add(line);
       } else if (!line.isEmpty() && !line.startsWith("#")) {
         throw new CommandException(
-            "line %d of %s is not a postgresql:// or mongodb:// URL with a database name"
+            "line %d of %s is not a postgresql:// or mongodb:// URL with a database name and with reserved characters percent-encoded"
                 .formatted(index + 1, file));
       }
     }
@@ -106,7 +106,11 @@ public record DatabaseUrls(List<String> rowStores, List<String> documentStores) 
     }
   }
 
+  /**
+   * Refuses a URL in which {@code @HOST/} follows the first slash. A password with a slash would
+   * otherwise be read as the host, the database and the options, which messages name.
+   */
   private static Pattern compileUrlPattern(String scheme) {
-    return Pattern.compile(scheme + "://[^/\\s]+/[^/?@\\s]+(\\?\\S*)?");
+    return Pattern.compile(scheme + "://[^/\\s]+/(?!.*@[^/?&=@]*/)[^/?@\\s]+(\\?\\S*)?");
   }
 }

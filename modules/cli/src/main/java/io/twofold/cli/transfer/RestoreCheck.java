@@ -5,12 +5,15 @@ import io.twofold.cli.CommandException;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.document.json.EditException;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.MongoStore;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.UUID;
 
 /**
@@ -30,7 +33,11 @@ final class RestoreCheck {
       }
     }
     for (String url : urls.documentStores()) {
-      MongoStore.checkRestoreTarget(url, backup.getManifest().catalog());
+      try {
+        MongoStore.checkRestoreTarget(url, backup.getManifest().catalog());
+      } catch (TwofoldException e) {
+        throw createRefusal("MongoDB", e);
+      }
     }
     if (!urls.documentStores().isEmpty()) {
       backup.readDocuments(RestoreCheck::checkDocument);
@@ -52,8 +59,44 @@ final class RestoreCheck {
       database.checkCatalog(
           UUID.randomUUID().toString(), Catalog.EMPTY, backup.getManifest().catalog());
     } catch (DatabaseException | TwofoldException e) {
-      throw new CommandException("cannot restore to " + database.getName() + ": " + e.getMessage());
+      throw createRefusal(database.getName(), e);
     }
+  }
+
+  /**
+   * Replaces the advice to attach existing data, which follows the semicolon in a store's error.
+   */
+  private static CommandException createRefusal(String target, Exception cause) {
+    String message = String.valueOf(cause.getMessage());
+    if (cause instanceof TwofoldException e && e.getError().code() == ErrorCode.ALREADY_EXISTS) {
+      message =
+          message.split(";", 2)[0]
+              + "; restore to another database or schema. What a lost cluster has left in its"
+              + " databases may hold only part of a transaction";
+    }
+    return new CommandException("cannot restore to " + target + ": " + message);
+  }
+
+  /** Returns what the external databases will lack, compared with those that were backed up. */
+  static List<String> listOmissions(Catalog catalog, DatabaseUrls urls) {
+    List<String> lines = new ArrayList<>();
+    if (!urls.rowStores().isEmpty() && !catalog.tables().isEmpty()) {
+      lines.add(
+          "The PostgreSQL tables %s get their rows, primary keys, NOT NULL and constant defaults. Not restored:"
+              .formatted(catalog.tables().keySet()));
+      lines.add("  indexes, views, grants, owners, comments, publications and storage options");
+      lines.add("  CHECK constraints; Twofold still enforces them as bounds");
+      lines.add("  sequences, identity columns and computed defaults");
+      lines.add(
+          "  the types smallint and integer (now bigint), varchar (now text) and timestamp (now timestamptz), and collations");
+    }
+    if (!urls.documentStores().isEmpty() && !catalog.collections().isEmpty()) {
+      lines.add(
+          "The MongoDB collections %s get their documents. Not restored:"
+              .formatted(catalog.collections().keySet()));
+      lines.add("  indexes, views, collection options, users and roles");
+    }
+    return lines;
   }
 
   private static void checkRows(Backup backup, RowDatabase database) throws IOException {

@@ -27,7 +27,9 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** {@code twofold restore}. */
 @Command(
@@ -56,6 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
   private @Nullable NodeOptions node;
 
   @Mixin private OutputOption output;
+  @Spec private CommandSpec command;
 
   /** Returns where a node keeps its checkpoints, or throws if a restore there was interrupted. */
   public static Path getCheckpointDirectory(Path dataDirectory) {
@@ -74,21 +77,26 @@ public final class RestoreCommand implements Callable<Integer> {
       ConfigFile.validate(config);
       backup = Backup.open(backupDirectory);
       DatabaseUrls urls = layout.getDatabases().getUrls();
-      RestoreCheck.requireRestorable(backup, urls);
+      checkRestore(backup, urls);
       restoreLocalCluster(backup, config, urls, directory);
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
     } else if (directory == null && node != null) {
       ClusterConfig config = node.readConfig();
       NodeConfig self = ConfigFile.getNode(config, node.getName());
       backup = Backup.open(backupDirectory);
-      RestoreCheck.requireRestorable(
-          backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
+      checkRestore(backup, DatabaseUrls.readBeside(node.getFile(), config.settings()));
       restoreNode(backup, config, self, node.getDataDirectory());
     } else {
       throw new CommandException("give either --dir, or --config and --name");
     }
     output.print(BackupCommand.describeBackup(backup.getManifest()));
     return 0;
+  }
+
+  private void checkRestore(Backup backup, DatabaseUrls urls) throws IOException {
+    RestoreCheck.requireRestorable(backup, urls);
+    RestoreCheck.listOmissions(backup.getManifest().catalog(), urls)
+        .forEach(command.commandLine().getErr()::println);
   }
 
   /** Writes the configuration last, so that an interrupted restore leaves nothing to start. */

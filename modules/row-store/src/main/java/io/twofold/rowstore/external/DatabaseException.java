@@ -6,15 +6,25 @@ import org.jspecify.annotations.Nullable;
 
 /** A call of a {@link RowDatabase} failed, and may succeed if it is repeated. */
 public final class DatabaseException extends Exception {
-  private final boolean isCatalogStale;
-
-  public DatabaseException(String message, @Nullable Throwable cause) {
-    this(message, cause, false);
+  private enum Kind {
+    TRANSIENT,
+    STALE_CATALOG,
+    REJECTION
   }
 
-  private DatabaseException(String message, @Nullable Throwable cause, boolean isCatalogStale) {
+  private final Kind kind;
+
+  public DatabaseException(String message, @Nullable Throwable cause) {
+    this(message, cause, Kind.TRANSIENT);
+  }
+
+  private DatabaseException(String message, @Nullable Throwable cause, Kind kind) {
     super(message, cause);
-    this.isCatalogStale = isCatalogStale;
+    this.kind = kind;
+  }
+
+  public static DatabaseException ofRejection(String message, Throwable cause) {
+    return new DatabaseException(message, cause, Kind.REJECTION);
   }
 
   public static DatabaseException ofCatalogMismatch(long storedVersion, long callerVersion) {
@@ -22,12 +32,17 @@ public final class DatabaseException extends Exception {
         "its tables have catalog version %d, and this node has version %d"
             .formatted(storedVersion, callerVersion),
         null,
-        true);
+        Kind.STALE_CATALOG);
   }
 
   /** Returns whether the call only met a schema change, which reaches every node in a moment. */
   public boolean isCatalogStale() {
-    return isCatalogStale;
+    return kind == Kind.STALE_CATALOG;
+  }
+
+  /** Returns whether the server will reject the same call until an administrator acts. */
+  public boolean isRejection() {
+    return kind == Kind.REJECTION;
   }
 
   @Override

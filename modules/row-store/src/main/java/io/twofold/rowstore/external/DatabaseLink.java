@@ -1,7 +1,9 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.EventLoop;
@@ -45,6 +47,10 @@ record DatabaseLink(
 
   String describeProblem(String problem) {
     return "shard %s cannot use %s: %s".formatted(shard, getDatabase().getName(), problem);
+  }
+
+  TransactionError createError(String problem) {
+    return new TransactionError(ErrorCode.UNAVAILABLE, describeProblem(problem));
   }
 
   <T> void submit(

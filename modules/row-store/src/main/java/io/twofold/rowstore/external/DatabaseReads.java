@@ -3,10 +3,8 @@ package io.twofold.rowstore.external;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.replication.ValueCache;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +33,7 @@ final class DatabaseReads {
   private final EventLoop loop;
   private final Flusher flusher;
   private final DirtySet dirtySet;
-  private final ValueCache cache;
+  private final RowCache cache;
   private final Map<ByteKey, PendingRead> pendingReads = new LinkedHashMap<>();
   private int pendingScanCount;
   private @Nullable Consumer<TransactionError> failureHandler;
@@ -42,6 +41,14 @@ final class DatabaseReads {
   private boolean hasAnswered;
   private boolean isReading;
   private long readStartMs;
+  private long nextInspectionMs = Long.MIN_VALUE;
+  private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
+
+  /** The generation of the cached rows, or -1 before the first answer. */
+  private long generation = -1;
+
+  private record Answer(
+      RowDatabase.Rows rows, @Nullable Map<Integer, RowDatabase.TableProblem> tableProblems) {}
 
   private static final class PendingRead {
     final List<Consumer<byte @Nullable []>> callbacks = new ArrayList<>(1);
@@ -50,7 +57,7 @@ final class DatabaseReads {
     byte @Nullable [] writtenValue;
   }
 
-  DatabaseReads(DatabaseLink link, Flusher flusher, DirtySet dirtySet, ValueCache cache) {
+  DatabaseReads(DatabaseLink link, Flusher flusher, DirtySet dirtySet, RowCache cache) {
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
@@ -68,9 +75,12 @@ final class DatabaseReads {
   }
 
   @Nullable TransactionError findOutage() {
-    return problem == null
-        ? null
-        : new TransactionError(ErrorCode.UNAVAILABLE, link.describeProblem(problem));
+    return problem == null ? null : link.createError(problem);
+  }
+
+  /** Returns the problems by table id, as of the latest inspection. */
+  Map<Integer, RowDatabase.TableProblem> getTableProblems() {
+    return tableProblems;
   }
 
   int getPendingCount() {
@@ -81,12 +91,12 @@ final class DatabaseReads {
     failureHandler = handler;
   }
 
-  /** Notices a read that hangs, and reads the fence alone while nothing else is read. */
+  /** Notices a read that hangs, and probes the database even while no row is read. */
   void checkAvailability() {
     long elapsedMs = loop.nowMs() - readStartMs;
     if (isReading && elapsedMs >= ANSWER_TIMEOUT_MS && problem == null) {
       failReads("it has not answered for " + ANSWER_TIMEOUT_MS + " ms");
-    } else if (elapsedMs >= PROBE_INTERVAL_MS || !isAvailable()) {
+    } else if (loop.nowMs() >= nextInspectionMs || !isAvailable()) {
       scheduleBatch();
     }
   }
@@ -121,7 +131,9 @@ final class DatabaseReads {
           try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
             MergedScan scan = new MergedScan(range, maxCount, maxBytes);
             return new RowDatabase.Rows(
-                snapshot.getFence(), scan.readPage(link, snapshot, tables, dirtyRows).entries());
+                snapshot.getFence(),
+                snapshot.getGeneration(),
+                scan.readPage(link, snapshot, tables, dirtyRows).entries());
           }
         },
         rows -> {
@@ -152,11 +164,21 @@ final class DatabaseReads {
     List<byte[]> keys = batch.keySet().stream().map(ByteKey::bytes).toList();
     RowDatabase.Caller caller = link.createCaller();
     long minFence = flusher.getMinFence();
+    long nowMs = loop.nowMs();
+    boolean isInspectionDue = nowMs >= nextInspectionMs || !isAvailable();
     link.submit(
         link.workers().readers(),
-        () -> link.getDatabase().read(caller, keys),
-        rows -> {
+        () ->
+            new Answer(
+                link.getDatabase().read(caller, keys),
+                isInspectionDue ? link.workers().inspections().findProblems(caller, nowMs) : null),
+        answer -> {
           isReading = false;
+          RowDatabase.Rows rows = answer.rows();
+          if (answer.tableProblems() != null) {
+            nextInspectionMs = nowMs + PROBE_INTERVAL_MS;
+            setTableProblems(answer.tableProblems());
+          }
           if (checkFence(rows, minFence, this::scheduleBatch)) {
             completeBatch(batch, rows.entries());
           }
@@ -165,6 +187,20 @@ final class DatabaseReads {
           isReading = false;
           onFailure(failure, this::scheduleBatch);
         });
+  }
+
+  private void setTableProblems(Map<Integer, RowDatabase.TableProblem> problems) {
+    Map<Integer, RowDatabase.TableProblem> previous = tableProblems;
+    tableProblems = problems;
+    flusher.setBlockedTableIds(
+        problems.keySet().stream()
+            .filter(id -> !requireNonNull(problems.get(id)).isFlushable())
+            .collect(Collectors.toSet()));
+    // An open transaction may have passed the check of its table already.
+    problems.entrySet().stream()
+        .filter(entry -> !entry.getValue().equals(previous.get(entry.getKey())))
+        .findFirst()
+        .ifPresent(entry -> refusePendingReads(entry.getValue().message()));
   }
 
   private void completeBatch(Map<ByteKey, PendingRead> batch, List<Entry> rows) {
@@ -197,6 +233,13 @@ final class DatabaseReads {
   /** Returns whether {@code rows} may be served, and otherwise handles the read as a failed one. */
   private boolean checkFence(RowDatabase.Rows rows, long minFence, Runnable retry) {
     String defect = FlushState.findFenceDefect(rows.fence(), minFence, flusher.getMaxFence());
+    if (defect == null && generation != rows.generation()) {
+      if (generation >= 0) {
+        cache.invalidate();
+        defect = "a table was attached again, with rows that were changed outside Twofold";
+      }
+      generation = rows.generation();
+    }
     if (defect != null) {
       onFailure(new DatabaseException(defect, null), retry);
     }
@@ -214,9 +257,13 @@ final class DatabaseReads {
 
   private void failReads(String cause) {
     problem = cause;
+    refusePendingReads(cause);
+  }
+
+  private void refusePendingReads(String cause) {
     if (failureHandler != null) {
       pendingReads.clear();
-      failureHandler.accept(requireNonNull(findOutage()));
+      failureHandler.accept(link.createError(cause));
     }
   }
 }

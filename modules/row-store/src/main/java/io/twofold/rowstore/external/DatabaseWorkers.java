@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
  */
 record DatabaseWorkers(
     RowDatabase database,
+    TableInspections inspections,
     Executor readers,
     Executor scanners,
     Executor viewReaders,
@@ -18,6 +19,7 @@ record DatabaseWorkers(
   static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {
     return new DatabaseWorkers(
         database,
+        new TableInspections(database),
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,18 +101,27 @@ final class DirtySet {
     return first == null ? 0 : store.loop().nowMs() - first.dirtySinceMs;
   }
 
-  /** Returns the rows that are due first. {@link #clearBatch} or {@link #requeueBatch} follows. */
-  List<Entry> takeBatch() {
+  /**
+   * Returns the rows that are due first, among those whose key {@code isFlushable} accepts. {@link
+   * #clearBatch} or {@link #requeueBatch} follows.
+   */
+  List<Entry> takeBatch(Predicate<byte[]> isFlushable) {
+    List<Row> skippedRows = new ArrayList<>();
     batchTimeMs = store.loop().nowMs();
     List<Entry> entries = new ArrayList<>();
     long batchBytes = 0;
     while (!queue.isEmpty() && batch.size() < MAX_BATCH_ROW_COUNT && batchBytes < MAX_BATCH_BYTES) {
       Row row = queue.removeFirst();
+      if (!isFlushable.test(row.key.bytes())) {
+        skippedRows.add(row);
+        continue;
+      }
       row.isChangedSinceBatch = false;
       batch.add(row);
       batchBytes += row.getByteCount();
       entries.add(new Entry(row.key.bytes(), row.value));
     }
+    skippedRows.reversed().forEach(queue::addFirst);
     return entries;
   }
 

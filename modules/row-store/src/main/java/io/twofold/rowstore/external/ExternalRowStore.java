@@ -5,7 +5,6 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
-import io.twofold.replication.ValueCache;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
 import io.twofold.rowstore.StoreRestrictions;
@@ -33,7 +32,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final DatabaseLink link;
   private final EventLoop replicaLoop;
   private final DatabaseMonitor monitor;
-  private final ValueCache cache;
+  private final RowCache cache;
   private final DirtySet dirtySet;
   private final Flusher flusher;
   private final DatabaseReads reads;
@@ -50,7 +49,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
-    this.cache = store.getCache();
+    this.cache = new RowCache(store.getCache());
     this.dirtySet = new DirtySet(store, dirtyRecords);
     this.flusher = new Flusher(store, link, dirtySet, state);
     this.reads = new DatabaseReads(link, flusher, dirtySet, cache);
@@ -155,6 +154,18 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
+  public @Nullable TransactionError findTableOutage(byte[] key, boolean isWrite) {
+    Map<Integer, RowDatabase.TableProblem> problems = reads.getTableProblems();
+    RowDatabase.TableProblem problem =
+        problems.isEmpty() ? null : problems.get(RowKeys.decodeTableId(key));
+    if (problem != null && (isWrite || !problem.isReadable())) {
+      return link.createError(problem.message());
+    }
+    String rejection = isWrite ? flusher.findRejection() : null;
+    return rejection == null ? null : link.createError(rejection);
+  }
+
+  @Override
   public void setReadFailureHandler(Consumer<TransactionError> handler) {
     reads.setFailureHandler(handler);
   }
@@ -187,7 +198,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     if (reads.isAvailable()) {
       flusher.startFlush();
     }
-    String problem = reads.isAvailable() ? flusher.getProblem() : reads.getProblem();
+    String problem = reads.isAvailable() ? findWriteProblem() : reads.getProblem();
     logProblemChange(problem);
     monitor.report(
         shard(),
@@ -199,6 +210,13 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
             reads.isAvailable() && !isLoading,
             dirtySet.getRowCount(),
             dirtySet.getLagMs()));
+  }
+
+  private @Nullable String findWriteProblem() {
+    return reads.getTableProblems().values().stream()
+        .map(RowDatabase.TableProblem::message)
+        .findFirst()
+        .orElse(flusher.getProblem());
   }
 
   private void logProblemChange(@Nullable String problem) {

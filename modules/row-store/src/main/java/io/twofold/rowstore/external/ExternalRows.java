@@ -72,6 +72,12 @@ public final class ExternalRows implements ExternalStore {
 
   @Override
   public CompletableFuture<SchemaChange> attach(String name) {
+    Catalog catalog = context.catalog().get();
+    Catalog.Table table = catalog.tables().get(name);
+    if (table != null) {
+      return callServers(database -> database.reattachTable(foundingId.get(), catalog, name))
+          .thenApply(_ -> new SchemaChange.CreateTable(table.schema()));
+    }
     if (servers.size() > 1) {
       return CompletableFuture.failedFuture(
           TwofoldException.invalid(

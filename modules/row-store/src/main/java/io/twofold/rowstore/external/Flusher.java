@@ -1,6 +1,10 @@
 package io.twofold.rowstore.external;
 
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.format.RowKeys;
+import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the dirty set to the database, one batch at a time, and owns the {@link FlushState}. */
@@ -22,6 +26,10 @@ final class Flusher {
   private int pauseCount;
   private RowDatabase.@Nullable Batch unsentBatch;
   private @Nullable String problem;
+  private boolean isRejected;
+
+  /** The tables whose rows stay dirty, so that they do not fail the flushes of the others. */
+  private Set<Integer> blockedTableIds = Set.of();
 
   Flusher(ReplicatedStore store, DatabaseLink link, DirtySet dirtySet, FlushState state) {
     this.store = store;
@@ -46,6 +54,15 @@ final class Flusher {
     return problem;
   }
 
+  /** Returns the problem if only an administrator can end it, and otherwise null. */
+  @Nullable String findRejection() {
+    return isRejected ? problem : null;
+  }
+
+  void setBlockedTableIds(Set<Integer> tableIds) {
+    blockedTableIds = tableIds;
+  }
+
   /** Keeps a successor with an older catalog from flushing a row without its newest columns. */
   void logCatalogVersion() {
     long version = link.getCatalog().version();
@@ -66,14 +83,19 @@ final class Flusher {
 
   /** Starts a flush, unless one is in progress or the database is current. */
   void startFlush() {
-    if (isFlushing
-        || (dirtySet.getRowCount() == 0 && flushedCatalogVersion == link.getCatalog().version())) {
+    if (isFlushing) {
+      return;
+    }
+    List<Entry> rows =
+        dirtySet.takeBatch(
+            key ->
+                blockedTableIds.isEmpty() || !blockedTableIds.contains(RowKeys.decodeTableId(key)));
+    if (rows.isEmpty() && problem == null && flushedCatalogVersion == link.getCatalog().version()) {
       return;
     }
     isFlushing = true;
     RowDatabase.Batch batch =
-        new RowDatabase.Batch(
-            state.issuedNumber() + 1, state.clearedNumber(), dirtySet.takeBatch());
+        new RowDatabase.Batch(state.issuedNumber() + 1, state.clearedNumber(), rows);
     logState(new FlushState(state.clearedNumber(), batch.number(), state.catalogVersion()));
     store.whenDurable(
         () -> {
@@ -114,6 +136,7 @@ final class Flusher {
   private void onFailure(DatabaseException failure) {
     isFlushing = false;
     problem = failure.isCatalogStale() ? null : "a flush failed: " + failure.getMessage();
+    isRejected = failure.isRejection();
     dirtySet.requeueBatch();
   }
 

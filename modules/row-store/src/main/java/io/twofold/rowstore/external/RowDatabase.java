@@ -5,6 +5,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +23,19 @@ public interface RowDatabase extends AutoCloseable {
    */
   record Caller(String foundingId, int shardIndex, Catalog catalog) {}
 
-  /** The rows that a read found, none of them older than {@code fence}. */
-  record Rows(long fence, List<Entry> entries) {}
+  /**
+   * The rows that a read found, none of them older than {@code fence}.
+   *
+   * @param generation changes when {@link #reattachTable} accepts rows that no flush has written
+   */
+  record Rows(long fence, long generation, List<Entry> entries) {}
+
+  /**
+   * What someone else has done to a table, which therefore accepts no new writes.
+   *
+   * @param isFlushable whether the table can still take the rows that are committed already
+   */
+  record TableProblem(String message, boolean isReadable, boolean isFlushable) {}
 
   /**
    * Rows with distinct keys. An empty value deletes its row.
@@ -35,6 +47,9 @@ public interface RowDatabase extends AutoCloseable {
   /** Some tables and the fence at one moment. For one thread at a time. */
   interface Snapshot extends AutoCloseable {
     long getFence();
+
+    /** See {@link Rows}. */
+    long getGeneration();
 
     /**
      * Passes the rows of {@code range}, which lies within one table, to {@code consumer} in order
@@ -56,6 +71,9 @@ public interface RowDatabase extends AutoCloseable {
 
   Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
 
+  /** Returns the problems by table id. Reads and writes check their own tables regardless. */
+  Map<Integer, TableProblem> inspectTables(Caller caller) throws DatabaseException;
+
   Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException;
 
   /**
@@ -72,6 +90,12 @@ public interface RowDatabase extends AutoCloseable {
 
   /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
   TableSchema attachTable(String foundingId, String name) throws DatabaseException;
+
+  /**
+   * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
+   * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows.
+   */
+  void reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
 
   @Override
   void close();

@@ -59,7 +59,12 @@ class ExternalRowStoreTest {
             node.runtime().meters());
     DatabaseWorkers workers =
         new DatabaseWorkers(
-            database, Runnable::run, Runnable::run, Runnable::run, heldFlushes::add);
+            database,
+            new TableInspections(database),
+            Runnable::run,
+            Runnable::run,
+            Runnable::run,
+            heldFlushes::add);
     store =
         new ExternalRowStore(
             replicated,

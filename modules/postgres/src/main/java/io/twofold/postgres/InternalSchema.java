@@ -1,0 +1,73 @@
+package io.twofold.postgres;
+
+import java.sql.SQLException;
+
+/** The schema {@code twofold_internal}, which all clusters in a database share. */
+final class InternalSchema {
+  static final int FORMAT_VERSION = 2;
+
+  /**
+   * The transaction that created the schema in this server's system catalogs. A restore of the
+   * whole database, or {@code pg_upgrade}, changes it together with each guard's version.
+   */
+  static final String CREATION_XID =
+      "(SELECT xmin::text FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)";
+
+  private static final String VERSION_1 =
+      """
+      CREATE SCHEMA twofold_internal;
+      CREATE TABLE twofold_internal.clusters (
+        founding_id text PRIMARY KEY, cluster_id text NOT NULL, schema_name text NOT NULL,
+        catalog_version int8 NOT NULL);
+      CREATE TABLE twofold_internal.tables (
+        founding_id text, table_id int4, name text NOT NULL, column_names text[] NOT NULL,
+        relation regclass NOT NULL, PRIMARY KEY (founding_id, table_id));
+      CREATE INDEX ON twofold_internal.tables (relation);
+      CREATE TABLE twofold_internal.fences (
+        founding_id text, shard int4, batch_number int8 NOT NULL, PRIMARY KEY (founding_id, shard))
+        WITH (fillfactor = 10)
+      """;
+
+  /** Only adds columns with defaults, so a cluster of format version 1 can share the database. */
+  private static final String VERSION_2 =
+      """
+      ALTER TABLE twofold_internal.clusters ADD format_version int4 NOT NULL DEFAULT 1,
+        ADD generation int8 NOT NULL DEFAULT 0, ADD creation_xid text;
+      ALTER TABLE twofold_internal.tables ADD column_signature text, ADD guard_version text
+      """;
+
+  /** A waiting schema change blocks later readers of its table, so it gives up soon. */
+  private static final String BEGIN =
+      """
+      SELECT pg_advisory_xact_lock(x'74776f666f6c64'::int8);
+      SET LOCAL lock_timeout = '1500ms'; SET LOCAL synchronous_commit = on
+      """;
+
+  private InternalSchema() {}
+
+  /** Begins a transaction that excludes every other one begun here, with the schema up to date. */
+  static void beginTransaction(SqlSession session) throws SQLException {
+    session.begin();
+    session.execute(BEGIN);
+    if (!session.hasResult("SELECT WHERE current_schema() IS NOT NULL")) {
+      throw new SQLException(
+          "no schema of the search path or of currentSchema exists for this role");
+    }
+    if (!session.hasResult("SELECT FROM pg_namespace WHERE nspname = 'twofold_internal'")) {
+      session.execute(VERSION_1);
+      session.execute(TableGuard.FUNCTION);
+    }
+    if (!session.hasResult(
+        "SELECT FROM pg_attribute WHERE attrelid = 'twofold_internal.clusters'::regclass AND attname = 'format_version'")) {
+      session.execute(VERSION_2);
+    }
+  }
+
+  /** Returns whether a cluster's guard versions were recorded in these system catalogs. */
+  static boolean hasGuardVersions(SqlSession session, String foundingId) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND creation_xid = "
+            + CREATION_XID,
+        foundingId);
+  }
+}

@@ -1,0 +1,118 @@
+package io.twofold.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.Catalog;
+import io.twofold.rowstore.external.RowDatabase.TableProblem;
+import java.sql.SQLException;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Finds what others have done to a cluster's tables. Thread-safe. */
+final class TableMonitor {
+  /** Locks no table. The last column changes with all that {@link TableInspector} looks at. */
+  private static final String STATES =
+      """
+      SELECT table_id, used, %s, %s,
+        has_table_privilege(relation, 'SELECT') AND NOT row_security_active(relation),
+        concat(
+          (SELECT xmin FROM pg_class WHERE oid = relation),
+          ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = relation),
+          ARRAY(SELECT xmin FROM pg_constraint WHERE conrelid = relation),
+          ARRAY(SELECT xmin FROM pg_index WHERE indrelid = relation),
+          ARRAY(SELECT xmin FROM pg_trigger WHERE tgrelid = relation),
+          ARRAY(SELECT xmin FROM pg_rewrite WHERE ev_class = relation),
+          ARRAY(SELECT xmin FROM pg_inherits WHERE inhrelid = relation),
+          ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent = relation),
+          ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = relation),
+          ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = relation),
+          ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]))))
+      FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
+        format('%%I.%%I', schema_name, name) used
+      WHERE founding_id = ? AND table_id = ANY (?)
+      """
+          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+
+  /** By table id, the last definition in which nothing could reject a flush. */
+  private final Map<Integer, Definition> approvedDefinitions = new ConcurrentHashMap<>();
+
+  private record Definition(Catalog.Table table, String systemCatalogVersions) {}
+
+  private record State(
+      String qualifiedName,
+      boolean hasRecordedColumns,
+      boolean hasRecordedGuard,
+      boolean canSelect,
+      Definition definition) {}
+
+  /** Returns the message for a table whose rows someone else may have changed. */
+  static String describeForeignChange(String tableName) {
+    return ("table %s was replaced, or its columns or its trigger twofold_guard were changed outside Twofold,"
+            + " so its rows may have changed; 'table attach' accepts them as they are")
+        .formatted(tableName);
+  }
+
+  /** Returns the problems of {@code tables} by table id. */
+  Map<Integer, TableProblem> findProblems(
+      SqlSession session, String foundingId, Collection<Catalog.Table> tables) throws SQLException {
+    Map<Integer, TableProblem> problems = new TreeMap<>();
+    for (State state : queryStates(session, foundingId, tables)) {
+      Catalog.Table table = state.definition().table();
+      String name = table.schema().name();
+      if (!state.hasRecordedColumns()) {
+        problems.put(table.id(), new TableProblem(describeForeignChange(name), false, false));
+        continue;
+      }
+      List<String> obstacles = listFlushObstacles(session, state);
+      if (!state.hasRecordedGuard()) {
+        problems.put(
+            table.id(), new TableProblem(describeForeignChange(name), false, obstacles.isEmpty()));
+      } else if (!obstacles.isEmpty()) {
+        String message = TableInspector.describeFlushObstacles(name, obstacles);
+        problems.put(table.id(), new TableProblem(message, state.canSelect(), false));
+      }
+    }
+    return problems;
+  }
+
+  void forgetDroppedTables(Catalog catalog) {
+    approvedDefinitions
+        .values()
+        .removeIf(approved -> !catalog.tables().containsKey(approved.table().schema().name()));
+  }
+
+  private List<String> listFlushObstacles(SqlSession session, State state) throws SQLException {
+    Catalog.Table table = state.definition().table();
+    if (state.definition().equals(approvedDefinitions.get(table.id()))) {
+      return List.of();
+    }
+    List<String> obstacles =
+        new TableInspector(session, state.qualifiedName(), table.schema().name())
+            .listFlushObstacles(table.schema());
+    if (obstacles.isEmpty()) {
+      approvedDefinitions.put(table.id(), state.definition());
+    }
+    return obstacles;
+  }
+
+  private static List<State> queryStates(
+      SqlSession session, String foundingId, Collection<Catalog.Table> tables) throws SQLException {
+    Map<Integer, Catalog.Table> tablesById = new HashMap<>();
+    tables.forEach(table -> tablesById.put(table.id(), table));
+    return session.query(
+        STATES,
+        row ->
+            new State(
+                row.getString(2),
+                row.getBoolean(3),
+                row.getBoolean(4),
+                row.getBoolean(5),
+                new Definition(requireNonNull(tablesById.get(row.getInt(1))), row.getString(6))),
+        foundingId,
+        session.createArray("int4", tablesById.keySet().toArray(Integer[]::new)));
+  }
+}

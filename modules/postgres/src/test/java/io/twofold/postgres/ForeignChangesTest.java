@@ -1,0 +1,286 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
+class ForeignChangesTest extends TestServer {
+  /** Longer than a shard takes to inspect its tables. */
+  private static final int DETECTION_TIMEOUT_MS = 1_200;
+
+  private static final String UPDATE_WITHOUT_GUARD =
+      """
+      ALTER TABLE bills DISABLE TRIGGER twofold_guard; UPDATE bills SET amount = amount * 100;
+      ALTER TABLE bills ENABLE ALWAYS TRIGGER twofold_guard
+      """;
+
+  private String url;
+  private RowCluster cluster;
+
+  @BeforeEach
+  void startCluster() {
+    String adminUrl = createDatabase();
+    String name = getDatabaseName(adminUrl);
+    runSql(
+        adminUrl,
+        "CREATE ROLE %1$s LOGIN PASSWORD 'test'; ALTER DATABASE %1$s OWNER TO %1$s"
+            .formatted(name));
+    url = adminUrl.replaceFirst("//.*@", "//" + name + ":test@");
+    runSql(
+        url,
+        """
+        CREATE TABLE bills (
+          id int8 PRIMARY KEY, amount numeric(10, 2) CONSTRAINT low CHECK (amount <= 5000),
+          fee numeric(10, 2), note text);
+        INSERT INTO bills SELECT id, 10.55, id FROM generate_series(1, 20) id;
+        CREATE TABLE other (LIKE bills INCLUDING ALL); INSERT INTO other VALUES (1, 0)
+        """);
+    cluster = RowCluster.createOnPostgres(1, url);
+    cluster.changeSchema(new SchemaChange.AttachTable("bills"));
+    cluster.changeSchema(new SchemaChange.AttachTable("other"));
+    assertThat(readAmount(1)).isEqualTo("10.55");
+    assertThat(readAmount(2)).isEqualTo("10.55");
+  }
+
+  @AfterEach
+  void stopCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void postgresRefusesToRewriteOrDropAColumn() {
+    cluster.changeSchema(new SchemaChange.DropColumn("bills", "note"));
+    cluster.changeSchema(new SchemaChange.RenameColumn("bills", "fee", "tax"));
+    for (String action :
+        List.of(
+            "ALTER amount TYPE numeric(12, 2) USING amount * 100",
+            "ALTER amount TYPE numeric(10, 2) USING amount * 100",
+            "DROP tax")) {
+      assertThatThrownBy(() -> runSql(url, "ALTER TABLE bills " + action))
+          .hasMessageContaining(action.startsWith("DROP") ? "depend" : "trigger");
+    }
+    assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @Test
+  void maintenanceIsNotTakenForAChange() {
+    for (String statement :
+        List.of(
+            "VACUUM (FULL, FREEZE, ANALYZE)",
+            "CLUSTER bills USING bills_pkey",
+            "REINDEX TABLE CONCURRENTLY bills",
+            "CREATE UNIQUE INDEX ON bills (id, fee)",
+            "CREATE INDEX ON bills (fee)",
+            "GRANT SELECT ON bills TO PUBLIC",
+            "CREATE VIEW report AS SELECT * FROM bills")) {
+      runSql(url, statement);
+    }
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    cluster.commit(addOne("bills", 3));
+    assertThat(readFlushedAmount(3)).isEqualTo("11.55");
+  }
+
+  @Test
+  void transactionNeverReadsBothSidesOfAnUnguardedUpdate() {
+    runSql(url, UPDATE_WITHOUT_GUARD);
+
+    assertRefused(cluster.execute(List.of(getBill(1), getBill(3))), "bills");
+  }
+
+  @Test
+  void unguardedUpdateStopsItsTableUntilItIsAttachedAgain() {
+    cluster.commit(addOne("bills", 1));
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(getBill(2))), "table attach");
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("bills");
+    cluster.commit(addOne("other", 1));
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DropColumn("bills", "note")))
+        .hasMessageContaining("table attach");
+
+    attachAgain();
+    assertThat(List.of(readAmount(1), readAmount(2))).containsExactly("11.55", "1055.00");
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+    assertThat(cluster.listDatabases().getFirst().problem()).isNull();
+  }
+
+  @Test
+  void cacheIsDroppedEvenIfNoShardSawTheTableStopped() {
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    cluster.waitForChange(new SchemaChange.AttachTable("bills"));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(readAmount(2)).isEqualTo("1055.00");
+  }
+
+  @Test
+  void releaseKeepsACommitThatWasUnflushedWhenTheGuardWasDisabled() {
+    cluster.commit(addOne("bills", 1));
+    runSql(url, "ALTER TABLE bills DISABLE TRIGGER twofold_guard");
+    cluster.waitUntilFlushed();
+
+    runSql(url, "DROP TRIGGER twofold_guard ON bills");
+    cluster.changeSchema(new SchemaChange.DropTable("bills"));
+    cluster.changeSchema(new SchemaChange.AttachTable("bills"));
+    assertThat(readAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  void commitWaitsWhileItsColumnsAreChanged() {
+    cluster.commit(addOne("bills", 1));
+    runSql(
+        url,
+        "DROP TRIGGER twofold_guard ON bills; ALTER TABLE bills ALTER amount TYPE numeric(10, 0)");
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(cluster.listDatabases().getFirst().unflushedCount()).isEqualTo(1);
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.DropTable("bills")))
+        .hasMessageContaining("unflushed");
+    assertThatThrownBy(this::attachAgain).hasMessageContaining("column amount");
+
+    runSql(url, "ALTER TABLE bills ALTER amount TYPE numeric(10, 2)");
+    attachAgain();
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  void swappedColumnsAreNotServed() {
+    String swap =
+        "ALTER TABLE bills RENAME amount TO x; ALTER TABLE bills RENAME fee TO amount; ALTER TABLE bills RENAME x TO fee";
+    runSql(url, swap);
+    assertRefused(cluster.execute(List.of(getBill(3))), "bills");
+
+    runSql(url, swap);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @Test
+  void rowsOutsideTheSchemaAreNotAccepted() {
+    cluster.changeSchema(new SchemaChange.SetBounds("bills", "fee", Value.of(0), null));
+    runSql(url, "DROP TRIGGER twofold_guard ON bills");
+    for (String fee : List.of("-1", "'NaN'")) {
+      runSql(url, "UPDATE bills SET fee = " + fee);
+      assertThatThrownBy(this::attachAgain).hasMessageContaining("a row violates");
+    }
+  }
+
+  @Test
+  void valueThatTwofoldCannotRepresentHaltsNoNode() {
+    runSql(
+        url,
+        """
+        SELECT set_config('twofold.founding_id', founding_id, false) FROM twofold_internal.clusters;
+        UPDATE bills SET fee = 'NaN' WHERE id = 3
+        """);
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "column fee");
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertThat(readAmount(4)).isEqualTo("10.55");
+  }
+
+  @Test
+  void boundCannotBeWidenedPastACheck() {
+    for (Value max : List.of(Value.of("5000.01"), Value.NULL)) {
+      assertThatThrownBy(
+              () -> cluster.changeSchema(new SchemaChange.SetBounds("bills", "amount", null, max)))
+          .hasMessageContaining("CHECK");
+    }
+
+    runSql(url, "ALTER TABLE bills DROP CONSTRAINT low");
+    cluster.changeSchema(new SchemaChange.SetBounds("bills", "amount", null, Value.NULL));
+  }
+
+  @Test
+  void whatCouldRejectAFlushStopsTheWritesOfItsTableAndLosesNoCommit() {
+    String cases =
+        """
+        ALTER TABLE bills ALTER note SET STORAGE PLAIN | PLAIN | ALTER TABLE bills ALTER note SET STORAGE EXTENDED
+        REVOKE UPDATE ON bills FROM CURRENT_USER | UPDATE | GRANT UPDATE ON bills TO CURRENT_USER
+        REVOKE SELECT ON bills FROM CURRENT_USER | SELECT | GRANT SELECT ON bills TO CURRENT_USER
+        ALTER TABLE bills ADD CONSTRAINT c CHECK (fee < 50) | CHECK | ALTER TABLE bills DROP CONSTRAINT c
+        ALTER TABLE bills ALTER fee SET NOT NULL | NOT NULL | ALTER TABLE bills ALTER fee DROP NOT NULL
+        CREATE UNIQUE INDEX i ON bills (fee) | is unique | DROP INDEX i
+        ALTER TABLE bills SET UNLOGGED | UNLOGGED | ALTER TABLE bills SET LOGGED
+        CREATE RULE r AS ON DELETE TO bills DO INSTEAD NOTHING | rule r | DROP RULE r ON bills
+        CREATE TABLE child () INHERITS (bills) | child table | DROP TABLE child
+        ALTER TABLE bills ADD extra int | columns | ALTER TABLE bills DROP extra
+        """;
+    int commitCount = 0;
+    for (String line : cases.lines().toList()) {
+      String[] changeErrorAndUndo = line.split(" \\| ", 3);
+      cluster.commit(addOne("bills", 1));
+      commitCount++;
+      runSql(url, changeErrorAndUndo[0]);
+      cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+      assertRefused(cluster.execute(List.of(addOne("bills", 1))), changeErrorAndUndo[1]);
+      assertThat(cluster.listDatabases().getFirst().problem()).contains(changeErrorAndUndo[1]);
+      cluster.commit(addOne("other", 1));
+
+      runSql(url, changeErrorAndUndo[2]);
+      cluster.world.runFor(DETECTION_TIMEOUT_MS);
+      assertThat(readFlushedAmount(1)).as(line).isEqualTo((10 + commitCount) + ".55");
+    }
+  }
+
+  @Test
+  void rejectedFlushStopsWritesButNotReads() {
+    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    cluster.commit(addOne("bills", 1));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(addOne("bills", 1))), "permission denied");
+    assertThat(readAmount(1)).isEqualTo("11.55");
+
+    runSql(url, "GRANT UPDATE ON twofold_internal.fences TO CURRENT_USER");
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+    cluster.commit(addOne("bills", 1));
+  }
+
+  private void attachAgain() {
+    cluster.changeSchema(new SchemaChange.AttachTable("bills"));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+  }
+
+  private String readAmount(long id) {
+    Value amount = ((Result.Row) cluster.commit(getBill(id))).columns().get("amount");
+    return ((Value.Decimal) amount).value().toPlainString();
+  }
+
+  private String readFlushedAmount(long id) {
+    cluster.waitUntilFlushed();
+    return runSql(url, "SELECT amount FROM bills WHERE id = " + id).getFirst();
+  }
+
+  private static void assertRefused(Reply reply, String cause) {
+    assertThat(reply.status()).as("%s: %s", cause, reply).isEqualTo(Status.RETRY);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(reply.error().message()).contains(cause);
+  }
+
+  private static Operation getBill(long id) {
+    return new Operation.RowGet("bills", Map.of("id", Value.of(id)), false);
+  }
+
+  private static Operation addOne(String table, long id) {
+    return new Operation.RowAdd(table, Map.of("id", Value.of(id)), Map.of("amount", Value.of(1)));
+  }
+}

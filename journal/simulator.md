@@ -102,6 +102,27 @@ One seed in 3,000 never caught up with `catch_up_rate=256KiB`, and the simulator
 [raft.md](raft.md#catch-up-that-ends) has the fix, and the rate is back. [placement.md](placement.md#a-rival-of-the-metadata-shard) has two
 more rival shards.
 
+## Small limits
+
+A phantom in document scans needed 256 scanned ranges, and no seed ever had that many. Limits that are no settings were constants, so the branches past them ran only in unit tests.
+
+| Option | Verdict |
+|---|---|
+| Make each a setting | Rejected: about fifty keys that no operator should touch, and a second list in the scenario. |
+| A static override | Rejected: seeds run in parallel in one process. |
+| An `InternalLimit`, read through the event loop | Chosen. Most users already have a loop, and a new limit is drawn by its name without being listed. |
+
+With both defects of that phantom put back, 4 of seeds 1 to 1,000 fail. With either alone none does, since the range lock and the confirmation cover for each other
+unless the participant is stale; scripted tests hold those cases. A workload that often writes a key of the range just scanned did not help (3 of 1,000), and was dropped.
+
+Two first attempts broke preconditions instead of finding defects. A permanently small `buffer_budget` could not hold the final reads, so it became a fault that fills the budget for a while.
+And a small `snapshot_memory` refused snapshots for the whole lease of an abandoned backup, so that lease is always short in the simulator.
+
+A run of 4,000 new seeds then found two halts that need no small limit. The first timed id of a shard starts the expiry clock, which expired another member of its write group between
+the check and the write; the clock now starts at the end of the iteration. And a new leader on external rows found no number in a dropped column that a prepared attempt had added to.
+
+Not drawn: the public limits in `Limits`, the sizes inside the JSON, memtable and cache code, which has no loop, the limits of the gRPC and HTTP servers, and those of external rows.
+
 ## Defects found in the tests
 
 - An old disk image brought back a flipped bit, and the supervisor did not expect the node to report it.

@@ -101,9 +101,16 @@ public final class Retention {
     }
   }
 
-  /** Starts the replicated clock, if the id is the first to agree with the wall clock. */
+  /** Expires no id yet, since the caller may have checked other ids that it is about to log. */
   void onOutcomeLogged(long idTimeMs) {
     if (state.clockMs == NOT_STARTED && idTimeMs != CoordinatorKeys.NO_TIME) {
+      store.loop().runAtIterationEnd(() -> startClock(idTimeMs));
+    }
+  }
+
+  /** Starts the replicated clock, if the id is the first to agree with the wall clock. */
+  private void startClock(long idTimeMs) {
+    if (state.clockMs == NOT_STARTED) {
       long wallClockMs = policy.getTimeMs();
       if (Math.abs(idTimeMs - wallClockMs) <= policy.getRetentionMs() / 2) {
         provisionalWatermarkMs = 0;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -115,11 +116,20 @@ final class PrepareRecord {
     return new Stored(id, requestNumber, token, hasResults ? results : null, holds);
   }
 
-  /** Makes the reservations of a restored hold count, once its row is loaded. */
-  static void restoreReservations(Hold hold, PendingWrite.Adds storedAdds) {
+  /**
+   * Makes the reservations of a restored hold count, once its row is loaded. An external database
+   * may have lost the value of a column that {@code layout} has dropped.
+   */
+  static void restoreReservations(
+      Hold hold, PendingWrite.Adds storedAdds, @Nullable TableLayout layout) {
     LockedRow row = LockedRow.getOrCreate(hold);
     PendingWrite.Adds adds = new PendingWrite.Adds();
     for (Reservation stored = storedAdds.getFirst(); stored != null; stored = stored.next) {
+      if (layout != null
+          && layout.isDropped(stored.columnIndex)
+          && row.findEscrowColumn(stored.columnIndex) == null) {
+        continue;
+      }
       EscrowColumn column = row.getEscrowColumn(stored.columnIndex);
       Reservation reservation = adds.getOrAddReservation(stored.columnIndex);
       column.reserve(reservation, stored.lowestSum);

@@ -164,7 +164,8 @@ final class RowParticipant implements Participant<RowBranch> {
                 hold.setStoreState(null);
               } else {
                 LockedRow.getOrCreate(hold).load(storedRow);
-                PrepareRecord.restoreReservations(hold, adds);
+                PrepareRecord.restoreReservations(
+                    hold, adds, findLayout(hold.getLock().getKey().bytes()));
               }
               onReadDone.run();
             });

@@ -77,7 +77,7 @@ final class ActionGenerator {
                     : drawRegisterActions(drawRow(index), writing, readOnly, writtenKeys);
             case DOCUMENT_REGISTER ->
                 !writing && scansDocuments && random.nextInt(3) == 0
-                    ? drawDocumentScanActions(index, readOnly, writtenKeys)
+                    ? List.of(drawDocumentScan(index))
                     : drawRegisterActions(
                         new DocumentRegister(payloads, index), writing, readOnly, writtenKeys);
           });
@@ -143,18 +143,6 @@ final class ActionGenerator {
     int fromSlot = random.nextInt(2);
     int toSlot = RowRegister.SLOT_COUNT - random.nextInt(2);
     return registers.scanPartition(partition, fromSlot, toSlot, random.nextInt(3));
-  }
-
-  /** Often goes on to use a key of the range, which then must not have appeared since the scan. */
-  private List<Action> drawDocumentScanActions(
-      int index, boolean readOnly, Set<String> writtenKeys) {
-    List<Action> actions = new ArrayList<>(List.of(drawDocumentScan(index)));
-    if (random.nextBoolean()) {
-      actions.addAll(
-          drawRegisterActions(
-              new DocumentRegister(payloads, index), !readOnly, readOnly, writtenKeys));
-    }
-    return actions;
   }
 
   private Action drawDocumentScan(int index) {

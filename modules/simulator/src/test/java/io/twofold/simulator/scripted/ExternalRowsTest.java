@@ -4,9 +4,13 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.Value;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
@@ -14,6 +18,7 @@ import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedRowDatabase;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +51,31 @@ final class ExternalRowsTest extends ScriptedCluster {
 
     commits.release();
     cluster.waitUntil("the add is committed", 5_000, () -> countPreparedAttempts() == 0);
+  }
+
+  @Test
+  void newLeaderCommitsAPreparedAddWhoseColumnWasAddedAndDropped() {
+    world.runFor(300);
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of("extra", ColumnType.INT64).withDefault(Value.of(0))));
+    Map<String, Value> key = Map.of("key", Value.of(first.key()));
+    Map<String, Value> extra = Map.of("extra", Value.of(1));
+    // A new leader reads the row from the database, with the default filled in.
+    world.runFor(300);
+    restartNodes(Role.ROW);
+    Interceptor commits =
+        network.hold(matchRequests(ParticipantRequest.Commit.class, first.shard()));
+    commit(
+        first.increment(), new Operation.RowAdd(StoreKind.TABLE, key, extra), second.increment());
+    world.runFor(300);
+    cluster.changeSchema(new SchemaChange.DropColumn(StoreKind.TABLE, "extra"));
+    world.runFor(300);
+
+    restartNodes(Role.ROW);
+    commits.release();
+
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
   }
 
   @Test

@@ -104,6 +104,28 @@ class WriteGroupTest extends ScriptedCluster {
     assertAllAppliedExcept(expiredIndex);
   }
 
+  /**
+   * The group's first outcome starts the expiry clock, which is ahead of what admitted its members.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 25, 50, 75})
+  void groupThatStartsTheExpiryClockCommitsOrExpiresEachMember(int delayMs) {
+    startCluster(StoreKind.ROWS, "outcome_retention=2s");
+    world.runFor(delayMs);
+    long nowMs = getLeader(COORDINATOR).machine().loop().wallClockMs();
+    IntFunction<String> ids =
+        index ->
+            index == 0
+                ? "untimed"
+                : index + "@" + (index == 1 ? nowMs : nowMs - 1_950 - 25L * index);
+
+    List<Status> statuses = waitForAll(submitBurst(_ -> first, ids));
+
+    assertThat(statuses).isSubsetOf(Status.COMMITTED, Status.EXPIRED);
+    assertThat(readCounts(first))
+        .containsExactly(statuses.stream().filter(Status.COMMITTED::equals).count());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void failoverKeepsAllOutcomesOfAGroupOrNone(boolean isDecided) {

@@ -273,11 +273,12 @@ class DatabaseExportImportTest {
     Path export = directory.resolve(name);
     Files.createDirectories(export.resolve("collections"));
     String schema =
-        "{'name':'%s','partition_key':['at'],'columns':[{'name':'at','type':'timestamp'},"
-            + "{'name':'until','type':'timestamp','default':'%s'}]}";
+        """
+        {"name": "%s", "partition_key": ["at"], "columns": [{"name": "at", "type": "timestamp"},
+          {"name": "until", "type": "timestamp", "default": "%s"}]}"""
+            .formatted(table, time);
     Files.writeString(
-        Files.createDirectory(export.resolve("schemas")).resolve(table + ".json"),
-        schema.formatted(table, time).replace('\'', '"'));
+        Files.createDirectory(export.resolve("schemas")).resolve(table + ".json"), schema);
     Files.writeString(
         Files.createDirectory(export.resolve("tables")).resolve(table + ".jsonl"),
         "{\"at\":\"%s\",\"until\":\"%1$s\"}".formatted(time));

@@ -7,6 +7,7 @@ import static io.twofold.simulator.scripted.Messages.matchSender;
 import static io.twofold.simulator.scripted.StoreKind.COLLECTION;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -17,6 +18,7 @@ import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ScannedRanges;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,9 +84,14 @@ final class DocumentScanTest extends ScriptedCluster {
 
   /** The successor's participant knows nothing of the range lock (R8). */
   @ParameterizedTest
-  @CsvSource({"w/1, false, true", "v/1, false, false", "v/1, true, false"})
+  @CsvSource({
+    "w/1, false, 0, true",
+    "v/1, false, 0, false",
+    "v/1, true, 0, false",
+    "v/1, false, 100, false"
+  })
   void staleParticipantConfirmsNoRangeThatGainedAKey(
-      String key, boolean isDeletedAgain, boolean isConfirmed) {
+      String key, boolean isDeletedAgain, int otherScanCount, boolean isConfirmed) {
     startCluster(StoreKind.DOCUMENTS_AT_COORDINATOR);
     Host staleHost = getLeader(COORDINATOR);
     Interceptor confirms =
@@ -92,8 +99,12 @@ final class DocumentScanTest extends ScriptedCluster {
             matchRequests(ParticipantRequest.Confirm.class, first.shard())
                 .or(matchRequests(ParticipantRequest.Confirm.class, second.shard()))
                 .and(matchSender(staleHost)));
+    Operation[] scans =
+        IntStream.rangeClosed(0, otherScanCount)
+            .mapToObj(index -> scan(index < otherScanCount ? "other/" : "v/"))
+            .toArray(Operation[]::new);
     CompletableFuture<Reply> reply =
-        staleHost.node().transactions().submit(createOneShot(null, LONG_TIMEOUT_MS, scan("v/")));
+        staleHost.node().transactions().submit(createOneShot(null, LONG_TIMEOUT_MS, scans));
     waitUntilCaptured(confirms);
     network.drop(matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchReceiver(staleHost)));
     pauseLeader(COORDINATOR);
@@ -191,6 +202,34 @@ final class DocumentScanTest extends ScriptedCluster {
     assertThat(getPage(call(new Request.ReadSnapshot(snapshot, List.of(scan), 0))).documents())
         .map(Result.ScannedDocument::key)
         .containsExactly("v/99");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DOCUMENTS", "DOCUMENTS_AT_COORDINATOR"})
+  void writerCommitsAfterSeveralBatchesOfScans(StoreKind kind) {
+    startCluster(kind);
+    String handle =
+        beginWith(ID, Stream.generate(() -> scan("v/")).limit(200).toArray(Operation[]::new));
+
+    assertThat(call(createCommit(handle, put("v/1", "1"))).isCommitted()).isTrue();
+  }
+
+  /** The simulated nodes run on this thread. A key set for each range allocates over 400 MB. */
+  @Test
+  void confirmationAllocatesNoMemoryForEachPairOfRangeAndKey() {
+    startCluster(StoreKind.DOCUMENTS);
+    String handle =
+        beginWith(ID, Stream.generate(() -> scan("v/")).limit(1_000).toArray(Operation[]::new));
+    Operation[] gets =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> new Operation.DocumentGet(COLLECTION, "v/" + index, "", false, null))
+            .toArray(Operation[]::new);
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(call(createCommit(handle, gets)).isCommitted()).isTrue();
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(150 << 20);
   }
 
   /** Leaves a transaction open that holds as many ranges as a shard keeps. */

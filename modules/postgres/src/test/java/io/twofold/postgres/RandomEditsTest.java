@@ -162,7 +162,8 @@ class RandomEditsTest extends TestServer {
       case INT64 -> Value.of(random.nextLong() >> shift);
       case FLOAT64 -> {
         double number = Double.longBitsToDouble(random.nextLong() >>> shift);
-        yield Value.of(Double.isFinite(number) ? Math.copySign(number, day % 2) : -0.0);
+        yield Value.of(
+            Double.isFinite(number) ? Math.copySign(number, random.nextGaussian()) : -0.0);
       }
       case DECIMAL ->
           Value.of(

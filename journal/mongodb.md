@@ -126,3 +126,6 @@ field that the filter passes. For the same reason the filter drops inserts and u
 A finding has a time and a flag, and is not deleted, since a node that lags would report it again.
 
 `status` used to flap under a revoked privilege: the flush failed, the fence alone then rose, and that counted as recovery. A problem now belongs to its document until that document's call succeeds.
+
+The first run of `verify --databases` left three shards unavailable after a failover, each failing with "Remaining timeoutMS is less than or equal to the server's minimum round trip time".
+A session whose transaction had timed out kept that deadline for all later commands. A shard now takes a new session after a failed transaction.

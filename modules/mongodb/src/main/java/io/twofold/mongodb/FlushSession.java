@@ -31,16 +31,13 @@ final class FlushSession {
 
   private final MongoConnection connection;
   private final ForeignWriteDetector detector;
-  private final ClientSession session;
+  private ClientSession session;
   private boolean mayHaveOpenTransaction;
 
   FlushSession(MongoConnection connection, ForeignWriteDetector detector) {
     this.connection = connection;
     this.detector = detector;
-    this.session =
-        connection
-            .client()
-            .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
+    this.session = startSession(connection);
   }
 
   /**
@@ -52,6 +49,12 @@ final class FlushSession {
       List<Write> writes,
       BsonDocument raiseFilter,
       long newFence) {
+    if (writes.isEmpty() && mayHaveOpenTransaction) {
+      // After a failed transaction, the driver can leave its expired deadline in the session.
+      ClientSession failed = session;
+      session = startSession(connection);
+      failed.close();
+    }
     BsonDocument sessionId = session.getServerSession().getIdentifier();
     boolean hasDeletions = writes.stream().anyMatch(write -> write.version() == NO_RECORD);
     BulkWrite raise = new BulkWrite(connection.database().getName());
@@ -105,6 +108,12 @@ final class FlushSession {
           new BsonDocument("killSessions", new BsonArray(List.of(previous))));
       mayHaveOpenTransaction = false;
     }
+  }
+
+  private static ClientSession startSession(MongoConnection connection) {
+    return connection
+        .client()
+        .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
   }
 
   private boolean runRaise(BsonDocument command) {

@@ -75,6 +75,17 @@ final class DeferredWritesTest extends MongoStoreContract {
     assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"bulkWrite", "commitTransaction"})
+  void flushResumesAfterItsTransactionHasTimedOut(String command) {
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    failCommand(command, 1, "blockConnection: true, blockTimeMS: 5500");
+    world.runUntil("the flush fails", 1_000, () -> store.findOutage(KEY) != null);
+    world.runUntil("the problem ends", 1_000, () -> store.findOutage(KEY) == null);
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
   @Test
   void deletedDocumentLeavesNoRecordAndStopsNothing() {
     write(KEY, replace("{\"a\":1}"));

@@ -68,7 +68,6 @@ final class DatabaseSession {
     }
   }
 
-  private final ReplicatedStore log;
   private final EventLoop loop;
   private final DocumentDatabase database;
   private final CollectionDirectory collections;
@@ -106,7 +105,6 @@ final class DatabaseSession {
       Consumer<byte[]> attachmentValidator) {
     this.problems = problems;
     this.attachmentValidator = attachmentValidator;
-    this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.collections = collections;

@@ -60,6 +60,9 @@ record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShard
                     metadata ->
                         metadata.withCatalog(
                             metadata.catalog().withRecordedChanges(catalog.version()))))
-        .thenApply(ClusterMetadata::catalog);
+        .thenApply(ClusterMetadata::catalog)
+        // A shard that does not know this version would refuse open transactions on other tables.
+        .thenCompose(
+            recorded -> gateway.requireCatalogVersion(recorded.version()).thenApply(_ -> recorded));
   }
 }

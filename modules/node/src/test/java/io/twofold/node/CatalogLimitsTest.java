@@ -36,6 +36,17 @@ class CatalogLimitsTest {
         .isEqualTo(catalog.version());
   }
 
+  @Test
+  void attachmentFollowsItsCreationIntoTheFeedOnce() {
+    SchemaChange attachment = new SchemaChange.AttachCollection("created");
+    Catalog catalog = CatalogLimits.applyChange(Catalog.EMPTY.withFeedId(1), CREATION, attachment);
+
+    assertThat(catalog.pendingChanges())
+        .map(Catalog.PendingChange::change)
+        .containsExactly(CREATION, attachment);
+    assertThat(CatalogLimits.applyChange(catalog, CREATION, attachment)).isEqualTo(catalog);
+  }
+
   private static Catalog createCatalog(long version, int sizeMebibytes) {
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (int id = 1; id <= sizeMebibytes * COLLECTIONS_PER_MEBIBYTE; id++) {

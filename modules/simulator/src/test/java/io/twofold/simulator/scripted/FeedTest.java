@@ -3,7 +3,6 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -254,6 +253,16 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void openWriterOfAnotherStoreContinuesAfterAChange() {
+    startFeed(StoreKind.DOCUMENTS);
+    String handle = beginWith(ID, first.increment());
+    cluster.changeSchema(RENAME);
+
+    assertThat(call(createCommit(handle)).error()).isNull();
+    assertThat(readContents()).containsExactly(RENAME, first.increment());
+  }
+
+  @Test
   void openWriterDoesNotCarryAnOldNameIntoTheNextFeed() {
     startFeed(StoreKind.ROWS);
     String handle = beginWith(ID, first.increment());
@@ -271,10 +280,12 @@ final class FeedTest extends ScriptedCluster {
     Host changer = getLeader(AHEAD);
     var service = changer.node().cluster();
     var _ = service.changeSchema(RENAME, waitFor(service.issueChangeToken()));
-    Catalog pending = Catalog.EMPTY;
-    while (pending.pendingChanges().isEmpty()) {
-      pending = waitFor(getLeader(COORDINATOR).node().cluster().getCatalog());
-    }
+    var observer = getLeader(COORDINATOR).node().cluster();
+    assertThat(
+            Stream.generate(() -> waitFor(observer.getCatalog()))
+                .limit(100)
+                .anyMatch(catalog -> !catalog.pendingChanges().isEmpty()))
+        .isTrue();
     changer.machine().crash(CrashMode.PROCESS_KILL);
     Operation write =
         new Operation.RowAdd(

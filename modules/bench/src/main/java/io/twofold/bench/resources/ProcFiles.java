@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** Reads Linux's {@code /proc}. Every value is 0 for a process that has exited. */
 final class ProcFiles {
+  private static final int STEAL_FIELD_INDEX = 8;
+  private static final double TICKS_PER_SECOND = 100;
+
   private ProcFiles() {}
 
   static long readResidentBytes(long pid) {
@@ -31,6 +34,16 @@ final class ProcFiles {
    */
   static long readWrittenBytes() {
     return 1024 * sumLines(Path.of("/proc/vmstat"), "pgpgout");
+  }
+
+  /** Returns the time for which the host has withheld this machine's cores, summed over them. */
+  static double readStealSeconds() {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/stat"))) {
+      return Long.parseLong(lines.findFirst().orElseThrow().split(" +", -1)[STEAL_FIELD_INDEX])
+          / TICKS_PER_SECOND;
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private static long sumLines(Path file, String label) {

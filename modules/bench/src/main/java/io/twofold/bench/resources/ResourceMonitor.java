@@ -20,6 +20,7 @@ public final class ResourceMonitor implements AutoCloseable {
   private final int seconds;
   private final List<ProcessMonitor> processes = new ArrayList<>();
   private final List<Long> writtenBytes = new ArrayList<>();
+  private final List<Double> stealSeconds = new ArrayList<>();
 
   /** {@code processFinder} maps a node's name to its process, if that runs on this machine. */
   public ResourceMonitor(
@@ -55,6 +56,7 @@ public final class ResourceMonitor implements AutoCloseable {
   public void sample(int second) {
     processes.forEach(process -> process.requestSample(second == 0 || second == seconds));
     writtenBytes.add(ProcFiles.readWrittenBytes());
+    stealSeconds.add(ProcFiles.readStealSeconds());
   }
 
   /** Waits for the samples. The summaries are valid only afterwards. */
@@ -68,6 +70,7 @@ public final class ResourceMonitor implements AutoCloseable {
     Map<String, Object> report = new LinkedHashMap<>();
     putByRole(report, "cpu_microseconds_per_commit", Counter.CPU_SECONDS, 1e6 / commitCount);
     putByRole(report, "cpu_cores", Counter.CPU_SECONDS, 1.0 / seconds);
+    report.put("steal_core_seconds", round(stealSeconds.getLast() - stealSeconds.getFirst()));
     putByRole(report, "allocated_kib_per_commit", Counter.ALLOCATED_BYTES, 1 / commitCount / 1024);
     putByRole(report, "context_switches_per_commit", Counter.CONTEXT_SWITCHES, 1 / commitCount);
     putByRole(report, "log_bytes_per_commit", Counter.LOG_BYTES, 1 / commitCount);
@@ -104,6 +107,7 @@ public final class ResourceMonitor implements AutoCloseable {
     }
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("cpu_cores", round(totals.getOrDefault(Counter.CPU_SECONDS, 0.0)));
+    figures.put("steal_cores", round(stealSeconds.get(second + 1) - stealSeconds.get(second)));
     figures.put("disk_mib", (writtenBytes.get(second + 1) - writtenBytes.get(second)) >> 20);
     figures.put("elections", Math.round(totals.getOrDefault(Counter.ELECTIONS, 0.0)));
     figures.put("gc_pause_ms", pauseMsByProcess);

@@ -110,7 +110,7 @@ public final class LoadGenerator {
     }
   }
 
-  private static Traffic chooseTraffic(List<Traffic> traffic, double position) {
+  static Traffic chooseTraffic(List<Traffic> traffic, double position) {
     double upperBound = 0;
     for (Traffic candidate : traffic) {
       upperBound += candidate.relativeRate();
@@ -135,7 +135,7 @@ public final class LoadGenerator {
         measurement.getInFlightCount());
   }
 
-  private static void awaitReplies(Measurement measurement) {
+  static void awaitReplies(Measurement measurement) {
     long startNanos = System.nanoTime();
     while (measurement.getInFlightCount() > 0) {
       if (System.nanoTime() - startNanos > DRAIN_TIMEOUT_NANOS) {

@@ -1,6 +1,8 @@
 package io.twofold.replication;
 
 import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -21,6 +23,13 @@ public interface ReplicatedStore {
   /** A key and its value. */
   record Entry(byte[] key, byte[] value) {}
 
+  /** What memory alone shows of a key. */
+  enum Presence {
+    PRESENT,
+    ABSENT,
+    UNKNOWN
+  }
+
   ShardId shard();
 
   long term();
@@ -34,6 +43,10 @@ public interface ReplicatedStore {
   void onClose(Runnable callback);
 
   void put(byte[] key, byte[] value);
+
+  default void put(ByteSlice key, ByteSlice value) {
+    put(key.toByteArray(), value.toByteArray());
+  }
 
   /**
    * Writes a record that is deleted soon and is read only by {@link #scan}. It is as durable as any
@@ -53,6 +66,10 @@ public interface ReplicatedStore {
 
   /** Appends to a value, or creates it, at a cost independent of the value's size. */
   void append(byte[] key, byte[] suffix);
+
+  default void append(ByteSlice key, ByteSlice suffix) {
+    append(key.toByteArray(), suffix.toByteArray());
+  }
 
   void delete(byte[] key);
 
@@ -74,6 +91,14 @@ public interface ReplicatedStore {
    * callback.
    */
   void get(byte[] key, Consumer<byte @Nullable []> callback);
+
+  /**
+   * Appends a value to {@code output} if it is in memory, without allocating. After {@link
+   * Presence#UNKNOWN} the caller uses {@link #get}.
+   */
+  default Presence readFromMemory(ByteSlice key, ByteWriter output) {
+    return Presence.UNKNOWN;
+  }
 
   /**
    * Reads the first entries from {@code fromKey} up to but excluding {@code toKey}, stopping after

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads what {@link ByteWriter} wrote. Malformed input throws {@link DecodingException}. */
 public final class ByteReader {
-  private final byte[] buffer;
-  private final int limit;
+  private byte[] buffer;
+  private int limit;
   private int position;
 
   public ByteReader(byte[] buffer) {
@@ -23,6 +23,14 @@ public final class ByteReader {
     this.buffer = buffer;
     this.position = offset;
     this.limit = offset + length;
+  }
+
+  /** Reuses this reader for other bytes. */
+  public ByteReader wrap(byte[] newBuffer, int offset, int length) {
+    buffer = newBuffer;
+    position = offset;
+    limit = offset + length;
+    return this;
   }
 
   public byte[] array() {
@@ -124,6 +132,12 @@ public final class ByteReader {
 
   public byte[] readBytes() {
     return readRaw(readVarintAsInt());
+  }
+
+  /** Like {@link #readBytes}, but moves {@code view} to the bytes instead of copying them. */
+  public ByteSlice readBytes(ByteSlice view) {
+    int length = readVarintAsInt();
+    return view.wrap(buffer, skip(length), length);
   }
 
   public Map<String, String> readStringMap() {

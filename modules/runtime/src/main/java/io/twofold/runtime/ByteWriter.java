@@ -120,6 +120,11 @@ public final class ByteWriter {
     return writeVarint(value.length).writeRaw(value);
   }
 
+  /** Writes bytes with a length prefix. */
+  public ByteWriter writeBytes(ByteSlice value) {
+    return writeVarint(value.length()).writeRaw(value.array(), value.offset(), value.length());
+  }
+
   public ByteWriter writeString(String value) {
     return writeBytes(value.getBytes(UTF_8));
   }

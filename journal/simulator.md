@@ -112,7 +112,7 @@ A phantom in document scans needed 256 scanned ranges, and no seed ever had that
 | A static override | Rejected: seeds run in parallel in one process. |
 | An `InternalLimit`, read through the event loop | Chosen. Most users already have a loop, and a new limit is drawn by its name without being listed. |
 
-With both defects of that phantom put back, 4 of seeds 1 to 1,000 fail. With either alone none does, since the range lock and the confirmation cover for each other
+With both defects of that phantom put back, 4 of seeds 1 to 1,000 failed, and 1 after later changes had shifted the draws. With either alone none does, since the range lock and the confirmation cover for each other
 unless the participant is stale; scripted tests hold those cases. A workload that often writes a key of the range just scanned did not help (3 of 1,000), and was dropped.
 
 Two first attempts broke preconditions instead of finding defects. A permanently small `buffer_budget` could not hold the final reads, so it became a fault that fills the budget for a while.

@@ -25,7 +25,7 @@ final class LeadershipPolicy {
   private static final int RETURN_PERIOD_MS = 1_500;
 
   /** How much longer that delay and period last while the node's JIT compiler is busy. */
-  private static final int WARM_UP_SLOWDOWN = 3;
+  private static final int WARM_UP_SLOWDOWN = 2;
 
   /** For this long after its start a leader is no warmer than the preferred one. */
   private static final int START_UP_MS = 15_000;
@@ -159,7 +159,12 @@ final class LeadershipPolicy {
       returnNodeId = nodeId;
       returnProgressMs = 0;
     }
-    returnProgressMs += POLL_INTERVAL_MS / (topology.isWarmingUp(nodeId) ? WARM_UP_SLOWDOWN : 1);
+    if (!topology.isWarmingUp(nodeId)) {
+      returnProgressMs += POLL_INTERVAL_MS;
+    } else if (status.voters().stream().allMatch(topology::canLead)) {
+      // While a voter is down, a stall of the cold node would stop the shard.
+      returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
+    }
     if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
         && !wouldOverload(nodeId)) {
       returnProgressMs = 0;

@@ -230,3 +230,21 @@ Power loss, wrong clocks, expiry, separate machines and external databases were 
 | `verify` waits for each shard's database separately | Stricter for a shard without a leader, which used to pass. Weaker for availability: the shards need never be stable together. |
 | `leadershipsReturnSlowly…` has shorter times | Follows the faster return of leaderships, with the same counts |
 | `longCycle…`, `droppedCollection…`, `floorIsReplaced…`, and the new messages and incompressible data of `SelfHealingTest` | As strict |
+
+## The fixes of 0.3.0 for the built-in stores
+
+A reader who wrote none of them read the fixes for scans, snapshots, imports, bounds, change tokens and full disks, and sent generated requests to nine processes on one machine.
+
+| Check | Result |
+|---|---|
+| 1,500 simulator seeds from 731000000, at `9e27565` | All pass |
+| 44,835 HTTP calls with altered handles, cursors and snapshot names, extreme values and concurrent schema changes; about 10,000 random gRPC messages | No halt and no internal error. One step got no reply within 8 s. The probable cause is that each restart after a schema change renews the gateway's timeout. |
+| Transactions that combine thousands of scans with up to 80,000 other operations | The findings below |
+| `nodeThatIsWarmingUp…`, `evacuatedFounders…` | As strict as their originals. The second now checks its precondition on every founder. |
+| The pause tests of `DelayedChangeTest` | Two tested the deleted detection of pauses. A drop without a token is now refused at any delay, which `ColumnsTest` checks over HTTP. |
+
+1. **Confirming document scans built a key set for each range at once.** 1,000 scans and 10,000 later gets allocated 484 MB. Ranges are now checked 64 at a time, with no sets.
+2. **A shard's page of a row scan included all of the transaction's own writes in the range.** After 40,000 puts, 65 scans with `limit` 1 aborted with `TOO_LARGE`. The page is now cut by count and bytes.
+
+Each scan still visits all of its transaction's keys on the shard: after 60,000 gets, 5,000 document scans took 8 s, with no election.
+The Java client, external databases and faults on real processes were not covered.

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one shard's page of a scan, with the attempt's own writes. */
 final class RowScanner {
@@ -38,7 +39,7 @@ final class RowScanner {
                 .keySet()
                 .removeIf(key -> !ScanPage.isExamined(key, resumeKey, scan.reverse()));
             onRead.accept(
-                new ScanPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey));
+                cutPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey, scan));
           }
         };
     if (scan.reverse()) {
@@ -46,6 +47,22 @@ final class RowScanner {
     } else {
       store.scan(scan.fromKey(), scan.toKey(), maxCount, scan.maxBytes(), onEntries);
     }
+  }
+
+  /** Applies the limits of {@code scan} again, since own writes add to the stored rows. */
+  private static ScanPage cutPage(
+      List<Entry> rows, byte @Nullable [] resumeKey, RowCommand.Scan scan) {
+    int count = 0;
+    for (long byteCount = 0;
+        count < rows.size() && count <= scan.maxRowCount() && byteCount <= scan.maxBytes();
+        count++) {
+      byteCount += rows.get(count).key().length + rows.get(count).value().length;
+    }
+    return count == rows.size()
+        ? new ScanPage(rows, resumeKey)
+        : new ScanPage(
+            rows.subList(0, count),
+            ScanPage.getResumeKey(rows.get(count - 1).key(), scan.reverse()));
   }
 
   private static List<Entry> applyOwnWrites(

@@ -78,6 +78,45 @@ class RowScanTest {
   }
 
   @Test
+  void ownWritesDoNotEnlargeAPageBeyondItsLimit() {
+    Transaction transaction = beginWithLargeEvents();
+
+    transaction.execute(
+        scanEvents("a", 1, null), scanEvents("a", 1, null), scanEvents("a", 1, null));
+
+    assertThat(transaction.getResults())
+        .map(page -> listSequences((Result.Rows) page))
+        .containsExactly(List.of(0L), List.of(0L), List.of(0L));
+  }
+
+  @Test
+  void pagesOfOwnWritesAreCutByBytes() {
+    Transaction transaction = beginWithLargeEvents();
+
+    Result.Rows first =
+        (Result.Rows) transaction.execute(scanEvents("a", 0, null)).getResults().getFirst();
+    Result.Rows second =
+        (Result.Rows)
+            transaction.execute(scanEvents("a", 0, first.cursor())).getResults().getFirst();
+
+    assertThat(listSequences(first)).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L, 8L);
+    assertThat(listSequences(second)).containsExactly(9L, 10L, 11L);
+    assertThat(second.cursor()).isNull();
+  }
+
+  private Transaction beginWithLargeEvents() {
+    Transaction transaction = shard.begin();
+    for (int sequence = 0; sequence < 12; sequence++) {
+      transaction.execute(
+          new Operation.RowPut(
+              "events",
+              toColumns("source", "a", "sequence", sequence),
+              toColumns("note", "x".repeat(1_000_000))));
+    }
+    return transaction;
+  }
+
+  @Test
   void partitionScanBlocksInsertsIntoThatPartitionOnly() {
     shard.begin().execute(scanEvents("a", 0, null));
 

@@ -128,4 +128,5 @@ A finding has a time and a flag, and is not deleted, since a node that lags woul
 `status` used to flap under a revoked privilege: the flush failed, the fence alone then rose, and that counted as recovery. A problem now belongs to its document until that document's call succeeds.
 
 The first run of `verify --databases` left three shards unavailable after a failover, each failing with "Remaining timeoutMS is less than or equal to the server's minimum round trip time".
-A session whose transaction had timed out kept that deadline for all later commands. A shard now takes a new session after a failed transaction.
+The driver keeps a transaction's deadline in its session until it sends the next command, which it never does once that has passed. Taking a new session after a failed
+transaction was not enough, as the second run showed: a successful one just before an outage does the same. The fence alone is now raised outside the session.

@@ -31,13 +31,16 @@ final class FlushSession {
 
   private final MongoConnection connection;
   private final ForeignWriteDetector detector;
-  private ClientSession session;
+  private final ClientSession session;
   private boolean mayHaveOpenTransaction;
 
   FlushSession(MongoConnection connection, ForeignWriteDetector detector) {
     this.connection = connection;
     this.detector = detector;
-    this.session = startSession(connection);
+    this.session =
+        connection
+            .client()
+            .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
   }
 
   /**
@@ -49,12 +52,6 @@ final class FlushSession {
       List<Write> writes,
       BsonDocument raiseFilter,
       long newFence) {
-    if (writes.isEmpty() && mayHaveOpenTransaction) {
-      // After a failed transaction, the driver can leave its expired deadline in the session.
-      ClientSession failed = session;
-      session = startSession(connection);
-      failed.close();
-    }
     BsonDocument sessionId = session.getServerSession().getIdentifier();
     boolean hasDeletions = writes.stream().anyMatch(write -> write.version() == NO_RECORD);
     BulkWrite raise = new BulkWrite(connection.database().getName());
@@ -66,8 +63,10 @@ final class FlushSession {
       endOpenTransaction(raiseFilter, sessionId);
       BsonDocument command =
           raise.toCommand().append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
-      return runRaise(command)
-          ? new WriteResult.Committed(getOperationTime())
+      // The driver keeps a transaction's deadline in its session, for the next command outside one.
+      BsonDocument reply = connection.runAdminCommand(command);
+      return isRaised(reply)
+          ? new WriteResult.Committed(reply.getTimestamp("operationTime").getValue())
           : new WriteResult.Fenced();
     }
     // The server executes adjacent inserts together, at a fraction of the cost.
@@ -80,7 +79,7 @@ final class FlushSession {
         session.<@Nullable WriteResult>withTransaction(
             () -> {
               WriteResult result =
-                  runRaise(raise.toCommand())
+                  isRaised(runInSession(raise))
                       ? runWrites(collections, ordered)
                       : new WriteResult.Fenced();
               if (result != null) {
@@ -110,14 +109,9 @@ final class FlushSession {
     }
   }
 
-  private static ClientSession startSession(MongoConnection connection) {
-    return connection
-        .client()
-        .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
-  }
-
-  private boolean runRaise(BsonDocument command) {
-    BsonDocument result = runBulkWrite(command).getFirst().asDocument();
+  private static boolean isRaised(BsonDocument reply) {
+    BsonDocument result =
+        ShardReader.getFirstBatch(MongoConnection.requireDurable(reply)).getFirst().asDocument();
     if (result.getNumber("ok").intValue() != 1) {
       throw TwofoldException.unavailable(
           "it rejects the fence: " + result.getString("errmsg").getValue());
@@ -130,7 +124,7 @@ final class FlushSession {
       Map<Integer, ManagedCollection> collections, List<Write> writes) {
     BulkWrite bulk = new BulkWrite(connection.database().getName());
     writes.forEach(write -> bulk.addCompareAndSet(getCollection(collections, write), write));
-    for (BsonValue value : runBulkWrite(bulk.toCommand())) {
+    for (BsonValue value : ShardReader.getFirstBatch(runInSession(bulk))) {
       BsonDocument result = value.asDocument();
       Write write = writes.get(result.getNumber("idx").intValue());
       if (result.getNumber("ok").intValue() != 1 && !isDuplicateId(result)) {
@@ -158,10 +152,11 @@ final class FlushSession {
     return requireNonNull(collections.get(DocumentKeys.getCollectionId(write.key())));
   }
 
-  private BsonArray runBulkWrite(BsonDocument command) {
-    BsonDocument reply =
-        connection.client().getDatabase("admin").runCommand(session, command, BsonDocument.class);
-    return ShardReader.getFirstBatch(MongoConnection.requireDurable(reply));
+  private BsonDocument runInSession(BulkWrite bulk) {
+    return connection
+        .client()
+        .getDatabase("admin")
+        .runCommand(session, bulk.toCommand(), BsonDocument.class);
   }
 
   private long getOperationTime() {

@@ -87,6 +87,14 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void fenceRisesAfterAnOutageThatOutlastsTheTimeoutOfTheLastFlush() {
+    writeAndFlushArray();
+    failCommand("find", 1, "blockConnection: true, blockTimeMS: 5500");
+    world.runUntil("a call fails", 3_000, () -> store.findOutage(KEY) != null);
+    world.runUntil("the problem ends", 1_000, () -> store.findOutage(KEY) == null);
+  }
+
+  @Test
   void deletedDocumentLeavesNoRecordAndStopsNothing() {
     write(KEY, replace("{\"a\":1}"));
     awaitFlush();

@@ -42,9 +42,6 @@ public final class Coordinator {
 
   static final int TICK_MS = 25;
 
-  private static final CoordinatorReply DONE =
-      CoordinatorReply.ofResults(Status.COMMITTED, List.of());
-
   final EventLoop loop;
   final TransactionTable table;
   final DecisionLog decisionLog;
@@ -208,21 +205,22 @@ public final class Coordinator {
       call.reply(STALE_CATALOG);
       return;
     }
-    switch (call.request().kind()) {
-      case REQUIRE_CATALOG_VERSION ->
-          catalogFence.raise(call.request().work().catalogVersion(), () -> call.reply(DONE));
-      case ONE_SHOT, BEGIN -> startTransaction(call, running);
-      case EXECUTE, COMMIT, ROLLBACK, ABANDON -> continueTransaction(call);
-      case RESOLVE -> resolve(call, running);
-      case GET_OUTCOME -> replyUndecided(call, running);
-      case IMPORT_OUTCOME -> importOutcome(call, running);
-      case IMPORT_WATERMARK ->
-          decisionLog.logExpiry(
-              OutcomeImport.getWatermarkMs(call.request()) - 1, () -> call.reply(DONE));
-      case CHECK_ID -> checkId(call, running);
-      case FEED ->
+    switch (call.request()) {
+      case CoordinatorRequest.RequireCatalogVersion(long version) ->
+          catalogFence.raise(version, () -> call.reply(CoordinatorReply.COMMITTED));
+      case CoordinatorRequest.OneShot _, CoordinatorRequest.Begin _ ->
+          startTransaction(call, running);
+      case CoordinatorRequest.Step _ -> continueTransaction(call);
+      case CoordinatorRequest.Resolve _ -> resolve(call, running);
+      case CoordinatorRequest.GetOutcome _ -> replyUndecided(call, running);
+      case CoordinatorRequest.ImportOutcome imported ->
+          importOutcome(call, imported.outcome(), running);
+      case CoordinatorRequest.ImportWatermark(long watermarkMs) ->
+          decisionLog.logExpiry(watermarkMs - 1, () -> call.reply(CoordinatorReply.COMMITTED));
+      case CoordinatorRequest.CheckId check -> checkId(call, check, running);
+      case CoordinatorRequest.Feed request ->
           feed.handleCall(
-              call.request().fingerprint(),
+              request.call(),
               answer ->
                   call.reply(
                       CoordinatorReply.ofResults(
@@ -235,28 +233,27 @@ public final class Coordinator {
         () -> call.reply(CoordinatorReply.ofUndecided(call.request().id(), running != null)));
   }
 
-  private void importOutcome(Call call, @Nullable Transaction running) {
+  private void importOutcome(Call call, Outcome outcome, @Nullable Transaction running) {
     if (running != null) {
       running.refuse(
           new TransactionError(ErrorCode.LOCK_LOST, "an outcome was imported for this id"));
     }
-    Outcome outcome = OutcomeImport.getOutcome(call.request());
     decisionLog.logOutcome(
         requireNonNull(call.key), outcome, () -> call.reply(outcome.replyTo(call.request())));
   }
 
-  private void checkId(Call call, @Nullable Transaction running) {
+  private void checkId(Call call, CoordinatorRequest.CheckId check, @Nullable Transaction running) {
     if (running != null && running.isCommitting()) {
       running.defer(call);
     } else if (running instanceof InteractiveTransaction transaction
-        && transaction.hasStartedStep(call.request())) {
+        && transaction.hasStartedStep(check)) {
       // The step's reply cannot be repeated, and INVALID would let the client commit it
       // unknowingly.
       TransactionError error =
           new TransactionError(
               ErrorCode.LOCK_LOST,
               "step "
-                  + call.request().step()
+                  + check.stepNumber()
                   + " has run, and its resend does not fit the current schemas");
       running.refuse(error);
       call.reply(CoordinatorReply.ofError(Status.RETRY, error));
@@ -276,7 +273,9 @@ public final class Coordinator {
               ErrorCode.LOCK_LOST, "a later request with the same id superseded this attempt"));
     }
     int limit =
-        call.request().isPreemptible() ? maxRunningTransactions / 2 : maxRunningTransactions;
+        call.request() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible()
+            ? maxRunningTransactions / 2
+            : maxRunningTransactions;
     if (table.size() + admission.getQueueLength() >= limit) {
       call.replyWithError(
           Status.RETRY,
@@ -292,7 +291,7 @@ public final class Coordinator {
           Status.RETRY,
           ErrorCode.OVERLOADED,
           "the timeout passed in the queue of shard " + store.shard());
-    } else if (call.request().kind() == CoordinatorRequest.Kind.ONE_SHOT) {
+    } else if (call.request() instanceof CoordinatorRequest.OneShot) {
       if (admission.admit(call)) {
         writeGroups.start(new OneShotTransaction(this, call));
       }

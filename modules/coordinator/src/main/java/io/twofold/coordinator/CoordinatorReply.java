@@ -34,6 +34,10 @@ public record CoordinatorReply(
     implements Message {
   private static final Status[] STATUSES = Status.values();
 
+  /** The reply to every commit that has no results. */
+  public static final CoordinatorReply COMMITTED =
+      new CoordinatorReply(Status.COMMITTED, List.of(), null, false, null, null);
+
   public CoordinatorReply(
       Status status,
       @Nullable List<ShardResult> results,
@@ -56,7 +60,9 @@ public record CoordinatorReply(
   }
 
   static CoordinatorReply ofResults(Status status, List<ShardResult> results) {
-    return new CoordinatorReply(status, results, null, false, null, null);
+    return status == Status.COMMITTED && results.isEmpty()
+        ? COMMITTED
+        : new CoordinatorReply(status, results, null, false, null, null);
   }
 
   static CoordinatorReply ofError(Status status, TransactionError error) {
@@ -81,6 +87,11 @@ public record CoordinatorReply(
 
   @Override
   public void encode(ByteWriter writer) {
+    boolean isPlainCommit = equals(COMMITTED);
+    writer.writeBoolean(isPlainCommit);
+    if (isPlainCommit) {
+      return;
+    }
     writer
         .writeEnum(status)
         .writeOptional(results, (list, output) -> output.writeList(list, ShardResult::encode))
@@ -95,6 +106,9 @@ public record CoordinatorReply(
   }
 
   public static CoordinatorReply decode(ByteReader reader) {
+    if (reader.readBoolean()) {
+      return COMMITTED;
+    }
     return new CoordinatorReply(
         reader.readEnum(STATUSES),
         reader.readOptional(input -> input.readList(ShardResult::decode)),

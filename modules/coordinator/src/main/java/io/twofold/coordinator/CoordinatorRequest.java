@@ -1,108 +1,236 @@
 package io.twofold.coordinator;
 
+import io.twofold.coordinator.feed.FeedCall;
+import io.twofold.model.Limits;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A validated client request for one coordinator shard.
- *
- * @param attempt the attempt that the request's handle names
- * @param timeoutMs the request's timeout, or for BEGIN the lease
- * @param fingerprint compared with that of the id's outcome; empty matches any
- * @param isBatched whether the reply may lose its results, so that a commit must store them
- * @param isPreemptible see {@link Request.Begin}
- */
-public record CoordinatorRequest(
-    Kind kind,
-    @Nullable String id,
-    @Nullable AttemptId attempt,
-    int step,
-    int timeoutMs,
-    byte[] fingerprint,
-    Work work,
-    boolean isBatched,
-    boolean isPreemptible)
-    implements Message {
-  private static final Kind[] KINDS = Kind.values();
+/** A validated request for one coordinator shard. */
+public sealed interface CoordinatorRequest extends Message {
+  /** The fingerprint that matches every outcome. */
+  byte[] ANY_FINGERPRINT = {};
 
-  /** The kinds of {@link Request}, and those that only nodes send. */
-  public enum Kind {
-    ONE_SHOT,
-    BEGIN,
-    EXECUTE,
-    COMMIT,
-    ROLLBACK,
-    ABANDON,
-    RESOLVE,
-    GET_OUTCOME,
-    /** Makes the shard refuse work bound to a catalog older than that of {@code work}. */
-    REQUIRE_CATALOG_VERSION,
-    /**
-     * Stands for a request that cannot run under its id, because it only reads or does not fit the
-     * schemas. It waits for a commit in progress, and gets the id's outcome or UNDECIDED.
-     */
-    CHECK_ID,
-    /**
-     * Gives the id another cluster's outcome, unless it has a final one. See {@link OutcomeImport}.
-     */
-    IMPORT_OUTCOME,
-    /** Raises the expiry watermark to another cluster's. */
-    IMPORT_WATERMARK,
-    /** A call to the shard's part of the change feed, encoded in {@code fingerprint}. */
-    FEED
+  /** Returns the transaction id whose outcome, if there is one, answers the request. */
+  default @Nullable String id() {
+    return null;
   }
 
-  public CoordinatorRequest(
-      Kind kind,
-      @Nullable String id,
-      @Nullable AttemptId attempt,
-      int step,
-      int timeoutMs,
-      byte[] fingerprint,
-      Work work) {
-    this(kind, id, attempt, step, timeoutMs, fingerprint, work, false, false);
+  /** Returns the attempt that the request's handle names. */
+  default @Nullable AttemptId attempt() {
+    return null;
   }
 
-  public CoordinatorRequest withTimeoutMs(int newTimeoutMs) {
-    return new CoordinatorRequest(
-        kind, id, attempt, step, newTimeoutMs, fingerprint, work, isBatched, isPreemptible);
+  /** Returns what is compared with the fingerprint of the id's outcome. */
+  default byte[] fingerprint() {
+    return ANY_FINGERPRINT;
+  }
+
+  default Work work() {
+    return Work.NONE;
+  }
+
+  default int timeoutMs() {
+    return Limits.DEFAULT_TIMEOUT_MS;
+  }
+
+  /** Returns whether the reply may lose its results, so that a commit must store them. */
+  default boolean isBatched() {
+    return false;
+  }
+
+  /** Returns a copy whose work, if it has any, stops after {@code newTimeoutMs}. */
+  default CoordinatorRequest withTimeoutMs(int newTimeoutMs) {
+    return this;
+  }
+
+  default boolean startsTransaction() {
+    return this instanceof OneShot || this instanceof Begin;
   }
 
   /** Returns whether running the request, or the step that it stands for, can decide its id. */
-  public boolean canDecide() {
-    return switch (kind) {
-      case BEGIN, ABANDON, GET_OUTCOME -> false;
-      case CHECK_ID -> attempt != null;
-      default -> id != null;
+  default boolean canDecide() {
+    return switch (this) {
+      case Begin _, GetOutcome _ -> false;
+      case CheckId check -> check.attempt != null;
+      case Step step -> step.id != null && step.action != Action.ABANDON;
+      default -> id() != null;
     };
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    writer
-        .writeEnum(kind)
-        .writeOptional(id, (text, output) -> output.writeString(text))
-        .writeOptional(attempt, AttemptId::encode)
-        .writeVarint(step)
-        .writeVarint(timeoutMs)
-        .writeBytes(fingerprint);
-    work.encode(writer);
-    writer.writeBoolean(isBatched).writeBoolean(isPreemptible);
+  /** A whole transaction. One that only reads has no {@code id}. */
+  record OneShot(@Nullable String id, int timeoutMs, Work work, boolean isBatched)
+      implements CoordinatorRequest {
+    @Override
+    public byte[] fingerprint() {
+      return work.fingerprint();
+    }
+
+    @Override
+    public OneShot withTimeoutMs(int newTimeoutMs) {
+      return new OneShot(id, newTimeoutMs, work, isBatched);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      work.encode(writeHeader(writer, 0, id).writeVarint(timeoutMs));
+      writer.writeBoolean(isBatched);
+    }
   }
 
-  public static CoordinatorRequest decode(ByteReader reader) {
-    return new CoordinatorRequest(
-        reader.readEnum(KINDS),
-        reader.readOptional(ByteReader::readString),
-        reader.readOptional(AttemptId::decode),
-        reader.readVarintAsInt(),
-        reader.readVarintAsInt(),
-        reader.readBytes(),
-        Work.decode(reader),
-        reader.readBoolean(),
-        reader.readBoolean());
+  /** Starts an interactive transaction. */
+  record Begin(@Nullable String id, int leaseMs, byte[] fingerprint, boolean isPreemptible)
+      implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writeHeader(writer, 1, id)
+          .writeVarint(leaseMs)
+          .writeBytes(fingerprint)
+          .writeBoolean(isPreemptible);
+    }
+  }
+
+  /** What a {@link Step} does. */
+  enum Action {
+    EXECUTE,
+    COMMIT,
+    ROLLBACK,
+    ABANDON
+  }
+
+  /** A request with the handle of an interactive transaction. */
+  record Step(
+      @Nullable String id, AttemptId attempt, Action action, int number, int timeoutMs, Work work)
+      implements CoordinatorRequest {
+    private static final Action[] ACTIONS = Action.values();
+
+    @Override
+    public Step withTimeoutMs(int newTimeoutMs) {
+      return new Step(id, attempt, action, number, newTimeoutMs, work);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      attempt.encode(writeHeader(writer, 2, id));
+      work.encode(writer.writeEnum(action).writeVarint(number).writeVarint(timeoutMs));
+    }
+  }
+
+  /** Aborts an id, unless it has an outcome. */
+  record Resolve(String id) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(3).writeString(id);
+    }
+  }
+
+  /** Gets the id's outcome or UNDECIDED. */
+  record GetOutcome(String id) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(4).writeString(id);
+    }
+  }
+
+  /**
+   * Stands for a request that cannot run under its id, because it only reads or does not fit the
+   * schemas. It waits for a commit in progress, and gets the id's outcome or UNDECIDED.
+   *
+   * @param attempt null for a one-shot request, which then conflicts with every logged request
+   * @param stepNumber that of an {@link Action#EXECUTE} step, or 0
+   */
+  record CheckId(@Nullable String id, @Nullable AttemptId attempt, int stepNumber)
+      implements CoordinatorRequest {
+    private static final byte[] UNMATCHED_FINGERPRINT = {1};
+
+    @Override
+    public byte[] fingerprint() {
+      return attempt == null ? UNMATCHED_FINGERPRINT : ANY_FINGERPRINT;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writeHeader(writer, 5, id).writeOptional(attempt, AttemptId::encode).writeVarint(stepNumber);
+    }
+  }
+
+  /** Makes the shard refuse work that is bound to a catalog older than {@code version}. */
+  record RequireCatalogVersion(long version) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(6).writeVarint(version);
+    }
+  }
+
+  /** Gives the id another cluster's outcome, unless it has a final one. */
+  record ImportOutcome(String id, Outcome outcome) implements CoordinatorRequest {
+    @Override
+    public byte[] fingerprint() {
+      return outcome.fingerprint();
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(7).writeString(id).writeBytes(outcome.toBytes());
+    }
+  }
+
+  /** Raises the expiry watermark to another cluster's. */
+  record ImportWatermark(long watermarkMs) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(8).writeLong(watermarkMs);
+    }
+  }
+
+  /** A call to the shard's part of the change feed. */
+  record Feed(int timeoutMs, FeedCall call) implements CoordinatorRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      call.encode(writer.writeByte(9).writeVarint(timeoutMs));
+    }
+  }
+
+  static CoordinatorRequest decode(ByteReader reader) {
+    int type = reader.readByte();
+    return switch (type) {
+      case 0 ->
+          new OneShot(
+              readId(reader), reader.readVarintAsInt(), Work.decode(reader), reader.readBoolean());
+      case 1 ->
+          new Begin(
+              readId(reader), reader.readVarintAsInt(), reader.readBytes(), reader.readBoolean());
+      case 2 ->
+          new Step(
+              readId(reader),
+              AttemptId.decode(reader),
+              reader.readEnum(Step.ACTIONS),
+              reader.readVarintAsInt(),
+              reader.readVarintAsInt(),
+              Work.decode(reader));
+      case 3 -> new Resolve(reader.readString());
+      case 4 -> new GetOutcome(reader.readString());
+      case 5 ->
+          new CheckId(
+              readId(reader), reader.readOptional(AttemptId::decode), reader.readVarintAsInt());
+      case 6 -> new RequireCatalogVersion(reader.readVarint());
+      case 7 ->
+          new ImportOutcome(
+              reader.readString(), Outcome.decode(new ByteReader(reader.readBytes())));
+      case 8 -> new ImportWatermark(reader.readLong());
+      case 9 -> new Feed(reader.readVarintAsInt(), FeedCall.decode(reader));
+      default -> throw new DecodingException("unknown coordinator request type " + type);
+    };
+  }
+
+  private static ByteWriter writeHeader(ByteWriter writer, int type, @Nullable String id) {
+    return writer.writeByte(type).writeOptional(id, (text, output) -> output.writeString(text));
+  }
+
+  private static @Nullable String readId(ByteReader reader) {
+    return reader.readOptional(ByteReader::readString);
   }
 }

@@ -3,7 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.Calls.Call;
-import io.twofold.coordinator.CoordinatorRequest.Kind;
+import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -61,46 +61,49 @@ final class InteractiveTransaction extends Transaction {
         coordinator,
         begin.key,
         begin.request().fingerprint().length == 0 ? NO_DESCRIPTION : begin.request().fingerprint());
-    leaseMs = begin.request().timeoutMs();
-    isPreemptible = begin.request().isPreemptible();
+    CoordinatorRequest.Begin request = (CoordinatorRequest.Begin) begin.request();
+    leaseMs = request.leaseMs();
+    isPreemptible = request.isPreemptible();
     renewLease();
   }
 
   /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
   void onCall(Call call) {
-    CoordinatorRequest request = call.request();
+    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.request();
     renewLease();
-    if (request.kind() == Kind.ROLLBACK && !isCommitting()) {
+    if (request.action() == Action.ROLLBACK && !isCommitting()) {
       rollBack(call);
-    } else if (request.kind() == Kind.ABANDON && !isCommitting()) {
+    } else if (request.action() == Action.ABANDON && !isCommitting()) {
       refuse(ABANDONED);
       call.reply(CoordinatorReply.ofError(Status.RETRY, ABANDONED));
     } else if (activeCall != null) {
       defer(call);
-    } else if (request.step() == lastStep + 1
-        || (request.step() == 0 && request.kind() == Kind.COMMIT)) {
+    } else if (request.number() == lastStep + 1
+        || (request.number() == 0 && request.action() == Action.COMMIT)) {
       runStep(call);
-    } else if (request.step() <= lastStep && request.kind() == Kind.EXECUTE) {
+    } else if (request.number() <= lastStep && request.action() == Action.EXECUTE) {
       repeatStep(call);
     } else {
       call.replyWithError(
           Status.INVALID,
           ErrorCode.MALFORMED,
-          "step is " + request.step() + ", expected " + (lastStep + 1));
+          "step is " + request.number() + ", expected " + (lastStep + 1));
     }
   }
 
   /** Returns whether the request names a step of this attempt that is running or has run. */
-  boolean hasStartedStep(CoordinatorRequest request) {
+  boolean hasStartedStep(CoordinatorRequest.CheckId check) {
     int startedCount = activeCall == null ? lastStep : lastStep + 1;
-    return attempt.id.equals(request.attempt())
-        && request.step() >= 1
-        && request.step() <= startedCount;
+    return attempt.id.equals(check.attempt())
+        && check.stepNumber() >= 1
+        && check.stepNumber() <= startedCount;
   }
 
   @Override
   boolean isCommitting() {
-    return activeCall != null && activeCall.request().kind() == Kind.COMMIT;
+    return activeCall != null
+        && activeCall.request() instanceof CoordinatorRequest.Step step
+        && step.action() == Action.COMMIT;
   }
 
   @Override
@@ -225,9 +228,9 @@ final class InteractiveTransaction extends Transaction {
   }
 
   private void repeatStep(Call call) {
-    CoordinatorRequest request = call.request();
+    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.request();
     for (CompletedStep step : completedSteps) {
-      if (step.number == request.step()
+      if (step.number == request.number()
           && Arrays.equals(step.workFingerprint, request.work().fingerprint())) {
         call.reply(CoordinatorReply.ofResults(Status.ACTIVE, step.results));
         return;
@@ -237,7 +240,7 @@ final class InteractiveTransaction extends Transaction {
         Status.INVALID,
         ErrorCode.MALFORMED,
         "step "
-            + request.step()
+            + request.number()
             + " already ran, with other operations or too long ago to repeat its reply; the next step is "
             + (lastStep + 1));
   }

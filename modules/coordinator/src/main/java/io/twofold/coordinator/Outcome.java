@@ -91,9 +91,9 @@ public record Outcome(
   /** Returns whether this outcome is pending, and {@code request} imports the same commit again. */
   boolean isReplacedBy(CoordinatorRequest request) {
     return isPending()
-        && request.kind() == CoordinatorRequest.Kind.IMPORT_OUTCOME
+        && request instanceof CoordinatorRequest.ImportOutcome imported
         && Arrays.equals(fingerprint, request.fingerprint())
-        && OutcomeImport.getOutcome(request).error == null;
+        && imported.outcome().error == null;
   }
 
   private boolean isPending() {
@@ -110,7 +110,7 @@ public record Outcome(
 
   /** Returns the reply to a request that arrives once this outcome is stored. */
   CoordinatorReply replyTo(CoordinatorRequest request) {
-    if (isPending() && request.kind() != CoordinatorRequest.Kind.IMPORT_OUTCOME) {
+    if (isPending() && !(request instanceof CoordinatorRequest.ImportOutcome)) {
       return CoordinatorReply.ofError(
           Status.UNKNOWN,
           ErrorCode.UNAVAILABLE,
@@ -135,8 +135,11 @@ public record Outcome(
       return createConflict(request);
     }
     boolean isSameAttempt = attempt != null && attempt.equals(request.attempt());
-    if (isSameAttempt && error == null && request.kind() == CoordinatorRequest.Kind.EXECUTE) {
-      if (stepDigests.contains(computeStepDigest(request.step(), request.work().fingerprint()))) {
+    if (isSameAttempt
+        && error == null
+        && request instanceof CoordinatorRequest.Step step
+        && step.action() == CoordinatorRequest.Action.EXECUTE) {
+      if (stepDigests.contains(computeStepDigest(step.number(), request.work().fingerprint()))) {
         return new CoordinatorReply(Status.COMMITTED, null, null, true, null, null);
       }
       return CoordinatorReply.ofError(
@@ -144,8 +147,8 @@ public record Outcome(
           ErrorCode.MALFORMED,
           "transaction " + request.id() + " has committed and takes no further step");
     }
-    if (request.kind() == CoordinatorRequest.Kind.RESOLVE
-        || request.kind() == CoordinatorRequest.Kind.GET_OUTCOME) {
+    if (request instanceof CoordinatorRequest.Resolve
+        || request instanceof CoordinatorRequest.GetOutcome) {
       return new CoordinatorReply(
           getStatus(), List.of(), error, false, null, null, commitTimeMs, false, null);
     }

@@ -9,19 +9,15 @@ import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The requests that carry an export's outcomes into a cluster, so that no id applies twice (R15,
- * R17). Their work has no parts, and holds the payload in place of a fingerprint.
+ * R17).
  */
 public final class OutcomeImport {
-  private static final int TIMEOUT_MS = 5_000;
-
   /** The catalog of an export, which turns the export's outcomes into imported ones. */
   public static final class Source {
     private final Outcome.Origin ownOrigin;
@@ -56,19 +52,8 @@ public final class OutcomeImport {
   /** The command line of release 0.2.0 sends a {@code storedOutcome} without an origin. */
   public static CoordinatorRequest createOutcomeRequest(String id, byte[] storedOutcome) {
     Outcome outcome = Outcome.decode(new ByteReader(storedOutcome));
-    return createRequest(
-        CoordinatorRequest.Kind.IMPORT_OUTCOME,
-        id,
-        outcome.fingerprint(),
-        outcome.origin() == null ? outcome.withOrigin(Outcome.Origin.UNKNOWN) : outcome);
-  }
-
-  public static CoordinatorRequest createWatermarkRequest(long watermarkMs) {
-    return createRequest(
-        CoordinatorRequest.Kind.IMPORT_WATERMARK,
-        null,
-        new byte[0],
-        writer -> writer.writeLong(watermarkMs));
+    return new CoordinatorRequest.ImportOutcome(
+        id, outcome.origin() == null ? outcome.withOrigin(Outcome.Origin.UNKNOWN) : outcome);
   }
 
   /** Hashes what fingerprints and results depend on. Outcomes store it, so it must not change. */
@@ -97,14 +82,6 @@ public final class OutcomeImport {
     return 2L * storeId + (isTable ? 1 : 0);
   }
 
-  static Outcome getOutcome(CoordinatorRequest request) {
-    return Outcome.decode(new ByteReader(request.work().fingerprint()));
-  }
-
-  static long getWatermarkMs(CoordinatorRequest request) {
-    return new ByteReader(request.work().fingerprint()).readLong();
-  }
-
   private static byte[] encodeDefinition(Catalog.Table table) {
     TableSchema schema = table.schema();
     ByteWriter writer = new ByteWriter().writeString(schema.name());
@@ -122,11 +99,5 @@ public final class OutcomeImport {
               (value, output) -> ValueCodec.encode(column.toStored(value), output));
     }
     return writer.toByteArray();
-  }
-
-  private static CoordinatorRequest createRequest(
-      CoordinatorRequest.Kind kind, @Nullable String id, byte[] fingerprint, Message payload) {
-    return new CoordinatorRequest(
-        kind, id, null, 0, TIMEOUT_MS, fingerprint, Work.createEmpty(0, payload.toBytes()));
   }
 }

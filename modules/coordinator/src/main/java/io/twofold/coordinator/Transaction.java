@@ -216,7 +216,7 @@ abstract sealed class Transaction implements Attempt.Listener
     coordinator.decisionLog.logOutcome(
         requireNonNull(key),
         Outcome.ofCommit(attempt.id, fingerprint, Work.NONE, List.of(), commitTimeMs, List.of()),
-        () -> finishCall(CoordinatorReply.ofResults(Status.COMMITTED, List.of())));
+        () -> finishCall(CoordinatorReply.COMMITTED));
   }
 
   /** Starts phase two and answers the client, once the decision is durable. */

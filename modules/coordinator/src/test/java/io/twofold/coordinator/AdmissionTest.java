@@ -64,9 +64,7 @@ class AdmissionTest {
   }
 
   private List<Call> submit(int count) {
-    CoordinatorRequest request =
-        new CoordinatorRequest(
-            CoordinatorRequest.Kind.ONE_SHOT, null, null, 0, 1_000, new byte[0], Work.NONE);
+    CoordinatorRequest request = new CoordinatorRequest.OneShot(null, 1_000, Work.NONE, false);
     List<Call> submitted =
         Stream.generate(() -> calls.add(request, _ -> {}, 0)).limit(count).toList();
     submitted.forEach(this::start);

@@ -3,6 +3,7 @@ package io.twofold.node;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.OutcomeImport;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
@@ -33,7 +34,7 @@ record OutcomeImporter(Topology topology, Gateway gateway) {
               + Instant.ofEpochMilli(watermarkMs)
               + ", which is ahead of this cluster's clock");
     }
-    return gateway.deliverToAllShards(OutcomeImport.createWatermarkRequest(watermarkMs));
+    return gateway.deliverToAllShards(new CoordinatorRequest.ImportWatermark(watermarkMs));
   }
 
   private CompletableFuture<?> addSource(@Nullable Catalog source) {

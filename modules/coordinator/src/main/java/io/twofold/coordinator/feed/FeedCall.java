@@ -8,7 +8,7 @@ import io.twofold.runtime.Message;
 import java.util.List;
 
 /** A request to a {@link FeedLog}. It may be repeated or delayed. */
-sealed interface FeedCall extends Message {
+public sealed interface FeedCall extends Message {
   /** Reports the feed of a catalog version. Answered by the shard's current {@link FeedState}. */
   record Sync(long catalogVersion, long feedId) implements FeedCall {
     static final Sync QUERY = new Sync(0, Catalog.NO_FEED);

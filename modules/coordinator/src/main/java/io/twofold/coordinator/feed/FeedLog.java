@@ -135,8 +135,8 @@ public final class FeedLog {
   }
 
   /** Answers an encoded {@link FeedCall}. */
-  public void handleCall(byte[] call, Consumer<Message> responder) {
-    switch (FeedCall.decode(new ByteReader(call))) {
+  public void handleCall(FeedCall call, Consumer<Message> responder) {
+    switch (call) {
       case FeedCall.Sync sync -> {
         adoptFeed(sync.catalogVersion(), sync.feedId());
         respondWithState(responder);

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.coordinator.Work;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
@@ -260,11 +259,8 @@ public final class FeedShards {
   }
 
   private CompletableFuture<ByteReader> callShard(ShardId shard, FeedCall call) {
-    CoordinatorRequest request =
-        new CoordinatorRequest(
-            CoordinatorRequest.Kind.FEED, null, null, 0, TIMEOUT_MS, call.toBytes(), Work.NONE);
     return transport
-        .apply(shard, request)
+        .apply(shard, new CoordinatorRequest.Feed(TIMEOUT_MS, call))
         .thenApply(
             reply -> {
               if (reply.error() != null) {

@@ -31,10 +31,7 @@ final class Backlog {
 
   /** Counts a request and returns true, unless it would start a transaction above the limit. */
   boolean tryAdd(CoordinatorRequest request) {
-    boolean startsTransaction =
-        request.kind() == CoordinatorRequest.Kind.ONE_SHOT
-            || request.kind() == CoordinatorRequest.Kind.BEGIN;
-    if (startsTransaction
+    if (request.startsTransaction()
         && requestCount.get()
             >= (request.isBatched() ? (long) BATCH_LIMIT_FACTOR * limit : limit)) {
       return false;

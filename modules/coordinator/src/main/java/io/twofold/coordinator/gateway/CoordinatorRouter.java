@@ -99,10 +99,7 @@ final class CoordinatorRouter {
       ShardId shard,
       CoordinatorRequest request,
       Consumer<CoordinatorReply> responder) {
-    boolean startsTransaction =
-        request.kind() == CoordinatorRequest.Kind.ONE_SHOT
-            || request.kind() == CoordinatorRequest.Kind.BEGIN;
-    if (startsTransaction && forwardedCount.get() >= maxForwardedCount) {
+    if (request.startsTransaction() && forwardedCount.get() >= maxForwardedCount) {
       responder.accept(
           CoordinatorReply.ofError(
               Status.RETRY,

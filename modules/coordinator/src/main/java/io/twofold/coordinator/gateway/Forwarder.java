@@ -6,7 +6,6 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.ShardRouter;
@@ -83,11 +82,7 @@ final class Forwarder {
       this.request = request;
       this.sendCount = wasSent ? 1 : 0;
       this.responder = responder;
-      int timeoutMs =
-          request.kind() == CoordinatorRequest.Kind.BEGIN
-              ? Limits.DEFAULT_TIMEOUT_MS
-              : request.timeoutMs();
-      this.deadlineMs = loop.nowMs() + timeoutMs + GRACE_MS;
+      this.deadlineMs = loop.nowMs() + request.timeoutMs() + GRACE_MS;
       deliveryCount++;
     }
 
@@ -121,7 +116,7 @@ final class Forwarder {
       sentInTerm = term;
       // A copy waits for the first one at the leader, and must not outlast it.
       CoordinatorRequest copy =
-          sendNumber == 1 || request.kind() == CoordinatorRequest.Kind.BEGIN
+          sendNumber == 1
               ? request
               : request.withTimeoutMs((int) Math.max(1, deadlineMs - GRACE_MS - loop.nowMs()));
       rpcClient.call(

@@ -117,7 +117,7 @@ public final class Gateway implements TransactionService {
 
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */
   public CompletableFuture<Void> requireCatalogVersion(long version) {
-    return deliverToAllShards(RequestBinder.createCatalogRequirement(version));
+    return deliverToAllShards(new CoordinatorRequest.RequireCatalogVersion(version));
   }
 
   /** Completes with the reply of the coordinator shard of the request's id. */
@@ -339,9 +339,7 @@ public final class Gateway implements TransactionService {
         return;
       }
       CoordinatorRequest sent = bound.request();
-      if (results == null
-          && sent.kind() == CoordinatorRequest.Kind.ONE_SHOT
-          && !sent.work().writes()) {
+      if (results == null && sent instanceof CoordinatorRequest.OneShot && !sent.work().writes()) {
         // It has changed nothing and has no logged outcome, so it can still be reported as aborted.
         refuse(Status.ABORTED, OVERSIZE_RESULTS);
         return;

@@ -4,7 +4,7 @@ import static io.twofold.model.Limits.DEFAULT_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.coordinator.CoordinatorRequest;
-import io.twofold.coordinator.CoordinatorRequest.Kind;
+import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.Work;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -26,10 +26,6 @@ import org.jspecify.annotations.Nullable;
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
 final class RequestBinder {
   private static final int DEFAULT_LEASE_MS = 5_000;
-  private static final byte[] ANY_FINGERPRINT = {};
-
-  /** Differs from the fingerprint of every logged request. */
-  private static final byte[] UNMATCHED_FINGERPRINT = {1};
 
   /**
    * A request that is ready to send.
@@ -55,15 +51,15 @@ final class RequestBinder {
       case Request.OneShot oneShot -> bindOneShot(oneShot, catalog, isBatched);
       case Request.Begin begin -> bindBegin(begin);
       case Request.Execute(String handle, int step, List<Operation> operations, int timeoutMs) ->
-          bindStep(Kind.EXECUTE, handle, step, operations, timeoutMs, catalog);
+          bindStep(Action.EXECUTE, handle, step, operations, timeoutMs, catalog);
       case Request.Commit(String handle, int step, List<Operation> operations, int timeoutMs) ->
-          bindStep(Kind.COMMIT, handle, step, operations, timeoutMs, catalog);
+          bindStep(Action.COMMIT, handle, step, operations, timeoutMs, catalog);
       case Request.Rollback(String handle) ->
-          bindStep(Kind.ROLLBACK, handle, 0, List.of(), 0, catalog);
+          bindStep(Action.ROLLBACK, handle, 0, List.of(), 0, catalog);
       case Request.Abandon(String handle) ->
-          bindStep(Kind.ABANDON, handle, 0, List.of(), 0, catalog);
-      case Request.Resolve(String id) -> bindQuery(Kind.RESOLVE, id);
-      case Request.GetOutcome(String id) -> bindQuery(Kind.GET_OUTCOME, id);
+          bindStep(Action.ABANDON, handle, 0, List.of(), 0, catalog);
+      case Request.Resolve(String id) -> bindQuery(new CoordinatorRequest.Resolve(id));
+      case Request.GetOutcome(String id) -> bindQuery(new CoordinatorRequest.GetOutcome(id));
       case Request.SnapshotRequest _, Request.FeedRequest _ ->
           throw new IllegalArgumentException("no coordinator shard serves " + request);
     };
@@ -85,35 +81,18 @@ final class RequestBinder {
         || operations.get(error.operationIndex()) instanceof Operation.RowOperation;
   }
 
-  /** Returns the {@link Kind#CHECK_ID} of a request whose id or handle is valid. */
+  /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
   static CoordinatorRequest createIdCheck(Request request) {
     return switch (request) {
-      case Request.OneShot oneShot -> createIdCheck(oneShot.id(), null, 0, UNMATCHED_FINGERPRINT);
+      case Request.OneShot oneShot -> new CoordinatorRequest.CheckId(oneShot.id(), null, 0);
       case Request.Execute execute -> createIdCheck(Handle.parse(execute.handle()), execute.step());
       case Request.Commit commit -> createIdCheck(Handle.parse(commit.handle()), 0);
       default -> throw new IllegalArgumentException("request has no operations: " + request);
     };
   }
 
-  static CoordinatorRequest createCatalogRequirement(long version) {
-    return new CoordinatorRequest(
-        Kind.REQUIRE_CATALOG_VERSION,
-        null,
-        null,
-        0,
-        DEFAULT_TIMEOUT_MS,
-        ANY_FINGERPRINT,
-        Work.createEmpty(version, ANY_FINGERPRINT));
-  }
-
   private static CoordinatorRequest createIdCheck(Handle handle, int step) {
-    return createIdCheck(handle.id(), toAttemptId(handle), step, ANY_FINGERPRINT);
-  }
-
-  private static CoordinatorRequest createIdCheck(
-      @Nullable String id, @Nullable AttemptId attempt, int step, byte[] fingerprint) {
-    return new CoordinatorRequest(
-        Kind.CHECK_ID, id, attempt, step, DEFAULT_TIMEOUT_MS, fingerprint, Work.NONE);
+    return new CoordinatorRequest.CheckId(handle.id(), toAttemptId(handle), step);
   }
 
   private static AttemptId toAttemptId(Handle handle) {
@@ -128,21 +107,12 @@ final class RequestBinder {
     return new BoundRequest(
         request.id(),
         request.operations(),
-        new CoordinatorRequest(
-            Kind.ONE_SHOT,
-            loggedId,
-            null,
-            0,
-            timeoutMs,
-            work.fingerprint(),
-            work,
-            isBatched,
-            false));
+        new CoordinatorRequest.OneShot(loggedId, timeoutMs, work, isBatched));
   }
 
   private static BoundRequest bindBegin(Request.Begin request) {
     validateId(request.id());
-    byte[] fingerprint = ANY_FINGERPRINT;
+    byte[] fingerprint = CoordinatorRequest.ANY_FINGERPRINT;
     if (request.fingerprint() != null) {
       // The prefix keeps a description from equalling the encoding of any list of operations.
       byte[] description = ("description:" + request.fingerprint()).getBytes(UTF_8);
@@ -152,20 +122,11 @@ final class RequestBinder {
     return new BoundRequest(
         request.id(),
         List.of(),
-        new CoordinatorRequest(
-            Kind.BEGIN,
-            request.id(),
-            null,
-            0,
-            leaseMs,
-            fingerprint,
-            Work.NONE,
-            false,
-            request.isPreemptible()));
+        new CoordinatorRequest.Begin(request.id(), leaseMs, fingerprint, request.isPreemptible()));
   }
 
   private BoundRequest bindStep(
-      Kind kind,
+      Action action,
       String handleText,
       int step,
       List<Operation> operations,
@@ -185,17 +146,16 @@ final class RequestBinder {
           new TransactionError(ErrorCode.UNAVAILABLE, "this node has not heard from its cluster"));
     }
     require(isOfThisCluster, "handle is not one that begin returned");
-    require(step >= (kind == Kind.EXECUTE ? 1 : 0), "step counts from 1");
+    require(step >= (action == Action.EXECUTE ? 1 : 0), "step counts from 1");
     return new BoundRequest(
         id,
         operations,
-        new CoordinatorRequest(
-            kind,
+        new CoordinatorRequest.Step(
             id,
             toAttemptId(handle),
+            action,
             step,
             Limits.resolveDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
-            ANY_FINGERPRINT,
             bindWork(id, operations, catalog).withStoreIds(listStoreIds(operations, catalog))));
   }
 
@@ -203,12 +163,9 @@ final class RequestBinder {
     return operations.stream().map(catalog::getStoreId).distinct().toList();
   }
 
-  private static BoundRequest bindQuery(Kind kind, String id) {
-    validateId(id);
-    return new BoundRequest(
-        id,
-        List.of(),
-        new CoordinatorRequest(kind, id, null, 0, DEFAULT_TIMEOUT_MS, ANY_FINGERPRINT, Work.NONE));
+  private static BoundRequest bindQuery(CoordinatorRequest query) {
+    validateId(query.id());
+    return new BoundRequest(query.id(), List.of(), query);
   }
 
   private Work bindWork(@Nullable String id, List<Operation> operations, Catalog catalog) {

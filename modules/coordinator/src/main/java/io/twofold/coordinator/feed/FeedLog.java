@@ -37,6 +37,7 @@ public final class FeedLog {
   private static final InternalLimit CHUNK_BYTES =
       new InternalLimit("feed_chunk_bytes", 32 << 10, 64);
   private static final int TICK_MS = 250;
+  private static final int MAX_RETENTION_CLOCK_SPEED = 2;
   private static final long MAX_DELETE_INTERVAL_MS = 600_000;
 
   /** Bounds the effect of a wrong wall clock, which every later stamp would inherit. */
@@ -65,6 +66,12 @@ public final class FeedLog {
   private long clusterTimeMs;
   private long deletedAtMs;
 
+  /**
+   * Follows the cluster's time from the first entry on, at a limited speed, so that a wrong clock
+   * cannot empty the feed.
+   */
+  private long retentionClockMs;
+
   public FeedLog(ReplicatedStore store, Supplier<Catalog> localCatalog, Retention.Policy policy) {
     this.store = store;
     this.loop = store.loop();
@@ -84,6 +91,7 @@ public final class FeedLog {
           if (isEnabled()) {
             beginEpoch();
           }
+          deletedAtMs = loop.nowMs();
           onTick();
           loop.scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
@@ -116,6 +124,7 @@ public final class FeedLog {
                 commitTimeMs,
                 clusterTimeMs - MAX_CLOCK_OFFSET_MS,
                 clusterTimeMs + MAX_CLOCK_OFFSET_MS);
+    retentionClockMs = retentionClockMs == 0 ? timeMs : retentionClockMs;
     watermark = Math.max(timeMs << COUNTER_BITS, Math.max(watermark, participantStamp) + 1);
     if (chunk.size() + writes.length > loop.getLimit(CHUNK_BYTES)) {
       writeChunk();
@@ -202,6 +211,7 @@ public final class FeedLog {
       feedId = newFeedId;
       startStamp = 0;
       newestStamp = 0;
+      retentionClockMs = 0;
       epochs = FeedEpochs.INITIAL;
       beginEpoch();
       scheduleWrite();
@@ -214,8 +224,17 @@ public final class FeedLog {
     clusterTimeMs = policy.getTimeMs();
     long intervalMs = Math.min(policy.getRetentionMs() / 8, MAX_DELETE_INTERVAL_MS);
     if (isEnabled() && loop.nowMs() - deletedAtMs >= intervalMs) {
+      advanceRetentionClock(loop.nowMs() - deletedAtMs);
       deletedAtMs = loop.nowMs();
-      deleteChunksBelow(Math.max(0, clusterTimeMs - policy.getRetentionMs()) << COUNTER_BITS);
+      deleteChunksBelow(Math.max(0, retentionClockMs - policy.getRetentionMs()) << COUNTER_BITS);
+    }
+  }
+
+  private void advanceRetentionClock(long elapsedMs) {
+    if (retentionClockMs != 0) {
+      long maxClockMs = retentionClockMs + MAX_RETENTION_CLOCK_SPEED * elapsedMs;
+      retentionClockMs = Math.clamp(clusterTimeMs, retentionClockMs, maxClockMs);
+      scheduleWrite();
     }
   }
 
@@ -269,6 +288,7 @@ public final class FeedLog {
         .writeLong(watermark)
         .writeLong(newestStamp)
         .writeVarint(lastChangeVersion)
+        .writeVarint(retentionClockMs)
         .writeRaw(epochs.toBytes())
         .toByteArray();
   }
@@ -287,7 +307,10 @@ public final class FeedLog {
     newestStamp = reader.readLong();
     if (version > 1) {
       lastChangeVersion = reader.readVarint();
+      retentionClockMs = reader.readVarint();
       epochs = FeedEpochs.decode(reader);
+    } else {
+      retentionClockMs = newestStamp >> COUNTER_BITS;
     }
   }
 

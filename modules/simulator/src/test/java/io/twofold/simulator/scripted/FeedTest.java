@@ -212,6 +212,17 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void wrongClockDeletesNoEntryEarly() {
+    startFeed(StoreKind.ROWS, "feed_retention=30s");
+    String id = commitOn(AHEAD, first.increment());
+
+    cluster.hosts().forEach(host -> host.machine().setWallClockOffsetMs(86_400_000));
+    world.runFor(10_000);
+
+    assertThat(readIds(start)).containsExactly(id);
+  }
+
+  @Test
   void disablingExpiresCursorsAndItsDelayedCopySparesTheNextFeed() {
     startFeed(StoreKind.ROWS);
     commit(first.increment());

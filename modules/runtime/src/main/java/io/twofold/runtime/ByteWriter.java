@@ -48,6 +48,22 @@ public final class ByteWriter {
     size = Objects.checkIndex(newSize, size + 1);
   }
 
+  /** Discards everything, and frees the array if a burst has grown it past {@code maxCapacity}. */
+  public void clear(int maxCapacity) {
+    size = 0;
+    if (buffer.length > maxCapacity) {
+      buffer = new byte[0];
+    }
+  }
+
+  /** Gives up the backing array, and continues with a copy of its first {@code newSize} bytes. */
+  public byte[] detachArray(int newSize) {
+    byte[] detached = buffer;
+    truncate(newSize);
+    buffer = toByteArray();
+    return detached;
+  }
+
   public ByteWriter writeByte(int value) {
     reserve(1);
     buffer[size++] = (byte) value;

@@ -4,9 +4,7 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.MessageHandler;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
@@ -14,9 +12,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The node's table of addresses, which splits a batch of messages among the loops. Thread-safe.
  *
- * <p>A batch is a sequence of address (4 bytes), length (4 bytes) and payload.
+ * <p>A batch is a sequence of runs: address (4 bytes), length (4 bytes) and messages. A message is
+ * its length (4 bytes) and payload.
  */
 final class AddressTable {
+  static final int RUN_HEADER_BYTES = 2 * Integer.BYTES;
+
   private static final int ADDRESS_COUNT = 1 << 20;
 
   /** A registration. It is a class because equal ones must stay distinct. */
@@ -53,11 +54,9 @@ final class AddressTable {
     return address >= 0 && address < ADDRESS_COUNT ? routes.get(address) : null;
   }
 
-  /** Moves a batch to the inboxes, wakes their loops, and returns the count of messages. */
-  int dispatch(int senderNodeId, ByteReader batch) {
-    int messageCount = 0;
-    List<SystemEventLoop> receivers = new ArrayList<>();
-    for (; batch.hasRemaining(); messageCount++) {
+  /** Moves a batch to the inboxes and wakes their loops. */
+  void dispatch(int senderNodeId, ByteReader batch) {
+    while (batch.hasRemaining()) {
       int address = batch.readInt();
       int length = batch.readInt();
       int offset = batch.skip(length);
@@ -69,12 +68,10 @@ final class AddressTable {
       if (route == null
           || !route.inbox.offer(senderNodeId, address, batch.array(), offset, length)) {
         dropCounter.increment();
-      } else if (!receivers.contains(route.loop)) {
-        receivers.add(route.loop);
+      } else {
+        route.loop.wakeUp();
       }
     }
-    receivers.forEach(SystemEventLoop::wakeUp);
-    return messageCount;
   }
 
   /** Moves a complete large message to its inbox, without copying it. */

@@ -10,7 +10,6 @@ final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
   private static final int MESSAGES_PER_CLOCK_READ = 64;
-  private static final ByteReader EMPTY_BATCH = new ByteReader(new byte[0]);
 
   /** Receives the messages of a drain. */
   interface Receiver {
@@ -25,11 +24,19 @@ final class Inbox {
   private volatile boolean isEmpty = true;
 
   /** The part of {@link #draining} that the loop has not handled yet. */
-  private ByteReader batch = EMPTY_BATCH;
+  private final ByteReader batch = new ByteReader(new byte[0]);
+
+  private final ByteReader payload = new ByteReader(new byte[0]);
+
+  /** The run that {@link #batch} is in. */
+  private int runSenderNodeId;
+
+  private int runAddress;
+  private int runEnd;
 
   private @Nullable LargeMessage drainingLarge;
 
-  /** Adds a message, or returns false if the inbox is full. */
+  /** Adds a run of messages, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
     if (filling.size() > MAX_BYTES) {
       return false;
@@ -71,14 +78,19 @@ final class Inbox {
       if (count % MESSAGES_PER_CLOCK_READ == 0 && LoopThread.readClockNs() >= deadlineNs) {
         return;
       }
-      int senderNodeId = batch.readInt();
-      int address = batch.readInt();
+      if (batch.position() == runEnd) {
+        runSenderNodeId = batch.readInt();
+        runAddress = batch.readInt();
+        int runLength = batch.readInt();
+        runEnd = batch.position() + runLength;
+      }
       int length = batch.readInt();
       receiver.onMessage(
-          senderNodeId, address, new ByteReader(batch.array(), batch.skip(length), length));
+          runSenderNodeId, runAddress, payload.wrap(batch.array(), batch.skip(length), length));
     }
-    batch = EMPTY_BATCH;
-    draining = clearBuffer(draining);
+    draining.clear(MAX_IDLE_CAPACITY);
+    batch.wrap(draining.array(), 0, 0);
+    payload.wrap(draining.array(), 0, 0);
     LargeMessage large = drainingLarge;
     if (large != null) {
       drainingLarge = null;
@@ -90,14 +102,9 @@ final class Inbox {
     ByteWriter full = filling;
     filling = draining;
     draining = full;
-    batch = new ByteReader(full.array(), 0, full.size());
+    batch.wrap(full.array(), 0, full.size());
+    runEnd = 0;
     drainingLarge = largeMessages.poll();
     isEmpty = largeMessages.isEmpty();
-  }
-
-  /** Returns an empty buffer: {@code buffer} itself, unless a burst has made it large. */
-  static ByteWriter clearBuffer(ByteWriter buffer) {
-    buffer.truncate(0);
-    return buffer.array().length > MAX_IDLE_CAPACITY ? new ByteWriter() : buffer;
   }
 }

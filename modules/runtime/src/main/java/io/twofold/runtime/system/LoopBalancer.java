@@ -21,7 +21,7 @@ final class LoopBalancer {
   private static final double MIN_GAIN = 0.1;
 
   /** The consecutive measurements for which fewer threads must suffice before they are used. */
-  private static final int SHRINK_DELAY = 6;
+  private static final int SHRINK_DELAY = 20;
 
   private int[] threadIndexes;
   private int threadCount;
@@ -46,18 +46,21 @@ final class LoopBalancer {
   void rebalance(double socketLoad, double[] loopLoads) {
     int[] planned = new int[loopLoads.length];
     int plannedCount = 1;
+    double peakLoad = computePeakLoad(threadIndexes, socketLoad, loopLoads);
+    boolean isOverloaded = peakLoad > MAX_LOAD;
     if (computePeakLoad(planned, socketLoad, loopLoads) > TARGET_LOAD) {
+      // Loops that wait for a saturated one look less busy than they are, so keep their threads.
+      plannedCount = isOverloaded ? Math.max(1, threadCount - 1) : 1;
       double limit = Math.max(TARGET_LOAD, Arrays.stream(loopLoads).max().orElseThrow());
       do {
         planned = distributeLoops(loopLoads, ++plannedCount);
       } while (computePeakLoad(planned, 0, loopLoads) > limit);
     }
-    double peakLoad = computePeakLoad(threadIndexes, socketLoad, loopLoads);
     boolean relievesOverload =
-        peakLoad > MAX_LOAD
+        isOverloaded
             && (plannedCount > threadCount
                 || computePeakLoad(planned, socketLoad, loopLoads) < peakLoad - MIN_GAIN);
-    underloadCount = plannedCount < threadCount ? underloadCount + 1 : 0;
+    underloadCount = plannedCount < threadCount && !isOverloaded ? underloadCount + 1 : 0;
     if (relievesOverload || underloadCount >= SHRINK_DELAY) {
       threadIndexes = planned;
       threadCount = plannedCount;

@@ -77,8 +77,10 @@ final class LoopScheduler {
     }
     double[] loopLoads = new double[loops.size()];
     for (int index = 0; index < loopLoads.length; index++) {
-      long busyNs = loops.get(index).getBusyNs();
-      loopLoads[index] = (busyNs - loopBusyNsAtWindowStart[index]) / elapsedNs;
+      // Without its running iteration, an overloaded loop would look idle.
+      long busyNs =
+          loops.get(index).getBusyNs() + loops.get(index).measureRunningIterationNs(nowNs);
+      loopLoads[index] = Math.clamp((busyNs - loopBusyNsAtWindowStart[index]) / elapsedNs, 0, 1);
       loopBusyNsAtWindowStart[index] = busyNs;
     }
     balancer.rebalance((socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs, loopLoads);

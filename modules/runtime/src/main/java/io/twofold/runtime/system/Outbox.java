@@ -5,12 +5,16 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The messages of one loop's current iteration, as a {@link AddressTable} batch for each node. */
+/**
+ * The messages of one loop's current iteration, as an {@link AddressTable} run for each node and
+ * address. A receiver thus routes and copies them together, and handles one shard's in a row.
+ */
 final class Outbox {
   /** The largest message: a log entry of 64 MiB with room for what surrounds it. */
   static final int MAX_MESSAGE_BYTES = 72 << 20;
@@ -20,21 +24,28 @@ final class Outbox {
 
   private static final Logger LOG = LoggerFactory.getLogger(Outbox.class);
 
-  private static final class Batch {
-    final int nodeId;
-    ByteWriter buffer = new ByteWriter();
+  private static final int MAX_IDLE_RUN_BYTES = 128 << 10;
 
-    Batch(int nodeId) {
+  /** The runs for one node. */
+  private static final class Target {
+    final int nodeId;
+    final List<ByteWriter> filledRuns = new ArrayList<>();
+    int byteCount;
+
+    Target(int nodeId) {
       this.nodeId = nodeId;
     }
   }
+
+  private record Run(Target target, ByteWriter buffer) {}
 
   private final int localNodeId;
   private final AddressTable addresses;
   private final PeerTransport transport;
   private final Counter dropCounter;
-  private final Int2ObjectOpenHashMap<Batch> batchesByNodeId = new Int2ObjectOpenHashMap<>();
-  private final List<Batch> filledBatches = new ArrayList<>();
+  private final Int2ObjectOpenHashMap<Target> targetsByNodeId = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Run> runsByDestination = new Long2ObjectOpenHashMap<>();
+  private final List<Target> filledTargets = new ArrayList<>();
 
   Outbox(int localNodeId, AddressTable addresses, PeerTransport transport, Counter dropCounter) {
     this.localNodeId = localNodeId;
@@ -44,34 +55,45 @@ final class Outbox {
   }
 
   void add(int nodeId, int address, Message message) {
-    Batch batch = batchesByNodeId.get(nodeId);
-    if (batch == null) {
-      batch = new Batch(nodeId);
-      batchesByNodeId.put(nodeId, batch);
-    }
-    ByteWriter buffer = batch.buffer;
-    int start = buffer.size();
-    if (start > MAX_QUEUED_BYTES) {
+    Run run = getOrCreateRun(nodeId, address);
+    Target target = run.target;
+    if (target.byteCount > MAX_QUEUED_BYTES) {
       dropCounter.increment();
       return;
     }
-    int payloadStart = buffer.writeInt(address).writeInt(0).size();
+    ByteWriter buffer = run.buffer;
+    int start = buffer.size();
+    if (start == 0) {
+      buffer.writeInt(address).writeInt(0);
+    }
+    int payloadStart = buffer.writeInt(0).size();
     message.encode(buffer);
     int length = buffer.size() - payloadStart;
     if (length > MAX_MESSAGE_BYTES) {
       LOG.error("Dropping a message of {} bytes; the limit is {}", length, MAX_MESSAGE_BYTES);
-      buffer.truncate(start);
-      return;
+      buffer.detachArray(start);
+    } else if (length > Fragments.MAX_UNFRAGMENTED_BYTES && !message.keepsOrder()) {
+      sendLarge(nodeId, Fragments.wrap(address, buffer.detachArray(start), payloadStart, length));
+    } else {
+      buffer.setInt(payloadStart - Integer.BYTES, length);
+      if (target.byteCount == 0) {
+        filledTargets.add(target);
+      }
+      if (start == 0) {
+        target.filledRuns.add(buffer);
+      }
+      target.byteCount += buffer.size() - start;
     }
-    if (length > Fragments.MAX_UNFRAGMENTED_BYTES && !message.keepsOrder()) {
-      batch.buffer = new ByteWriter().writeRaw(buffer.array(), 0, start);
-      sendLarge(nodeId, Fragments.wrap(address, buffer.array(), payloadStart, length));
-      return;
+  }
+
+  private Run getOrCreateRun(int nodeId, int address) {
+    long destination = (long) nodeId << Integer.SIZE | address;
+    Run run = runsByDestination.get(destination);
+    if (run == null) {
+      run = new Run(targetsByNodeId.computeIfAbsent(nodeId, Target::new), new ByteWriter());
+      runsByDestination.put(destination, run);
     }
-    buffer.setInt(payloadStart - Integer.BYTES, length);
-    if (start == 0) {
-      filledBatches.add(batch);
-    }
+    return run;
   }
 
   private void sendLarge(int nodeId, Fragments message) {
@@ -83,16 +105,23 @@ final class Outbox {
   }
 
   void flush() {
-    for (Batch batch : filledBatches) {
-      ByteWriter buffer = batch.buffer;
-      if (batch.nodeId == localNodeId) {
-        addresses.dispatch(localNodeId, new ByteReader(buffer.array(), 0, buffer.size()));
-      } else if (!transport.enqueue(batch.nodeId, buffer)) {
+    for (Target target : filledTargets) {
+      for (ByteWriter run : target.filledRuns) {
+        run.setInt(Integer.BYTES, run.size() - AddressTable.RUN_HEADER_BYTES);
+        if (target.nodeId == localNodeId) {
+          addresses.dispatch(localNodeId, new ByteReader(run.array(), 0, run.size()));
+        }
+      }
+      if (target.nodeId != localNodeId && !transport.enqueue(target.nodeId, target.filledRuns)) {
         dropCounter.increment();
       }
-      batch.buffer = Inbox.clearBuffer(buffer);
+      for (ByteWriter run : target.filledRuns) {
+        run.clear(MAX_IDLE_RUN_BYTES);
+      }
+      target.filledRuns.clear();
+      target.byteCount = 0;
     }
-    filledBatches.clear();
+    filledTargets.clear();
     transport.requestFlush();
   }
 }

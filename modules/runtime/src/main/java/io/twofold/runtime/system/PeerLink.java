@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteWriter;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -55,14 +56,16 @@ final class PeerLink implements FlushScheduler.Link {
     address = newAddress;
   }
 
-  /** Adds a batch to the next frame, or returns false if that frame is full. */
-  synchronized boolean enqueue(ByteWriter batch) {
+  /** Adds runs to the next frame, or returns false if that frame is full. */
+  synchronized boolean enqueue(List<ByteWriter> runs) {
     if (frame == null) {
-      beginFrame(Math.max(expectedFrameSize, batch.size()));
+      beginFrame(expectedFrameSize);
     } else if (queuedBytes > Outbox.MAX_QUEUED_BYTES) {
       return false;
     }
-    queuedBytes = requireNonNull(frame).writeBytes(batch.array(), 0, batch.size()).writerIndex();
+    for (ByteWriter run : runs) {
+      queuedBytes = requireNonNull(frame).writeBytes(run.array(), 0, run.size()).writerIndex();
+    }
     return true;
   }
 
@@ -148,7 +151,8 @@ final class PeerLink implements FlushScheduler.Link {
   private synchronized @Nullable ByteBuf takeFrame() {
     ByteBuf taken = frame;
     frame = null;
-    expectedFrameSize = Math.min(queuedBytes * 5 / 4, MAX_INITIAL_FRAME_SIZE);
+    expectedFrameSize =
+        Math.min(Math.max(queuedBytes * 5 / 4, expectedFrameSize * 7 / 8), MAX_INITIAL_FRAME_SIZE);
     queuedBytes = 0;
     if (!largeMessages.isEmpty()) {
       largeMessages.getFirst().writeNext(requireNonNull(taken));

@@ -24,6 +24,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
@@ -57,7 +58,6 @@ final class PeerTransport {
 
   private final Counter frameCounter;
   private final Counter byteCounter;
-  private final Counter messageCounter;
   private final Counter rejectionCounter;
   private final byte[] scratch = new byte[1 << 20];
   private volatile Set<Integer> blockedNodeIds = Set.of();
@@ -71,7 +71,6 @@ final class PeerTransport {
     this.scheduler = new FlushScheduler(options.getFramesPerSecond(), LoopThread.readClockNs());
     this.frameCounter = options.meters().counter("twofold.network.sent.frames");
     this.byteCounter = options.meters().counter("twofold.network.sent.bytes");
-    this.messageCounter = options.meters().counter("twofold.network.received.messages");
     this.rejectionCounter = options.meters().counter("twofold.network.rejections");
     this.ioLoop = new ManualIoEventLoop(null, NioIoHandler.newFactory());
     this.channels = new DefaultChannelGroup(ioLoop);
@@ -154,10 +153,10 @@ final class PeerTransport {
     blockedNodeIds = Set.copyOf(nodeIds);
   }
 
-  /** Queues a batch, or returns false if the peer is unknown or too much awaits it. */
-  boolean enqueue(int nodeId, ByteWriter batch) {
+  /** Queues runs, or returns false if the peer is unknown or too much awaits it. */
+  boolean enqueue(int nodeId, List<ByteWriter> runs) {
     PeerLink link = links.get(nodeId);
-    return link != null && !blockedNodeIds.contains(nodeId) && link.enqueue(batch);
+    return link != null && !blockedNodeIds.contains(nodeId) && link.enqueue(runs);
   }
 
   boolean enqueue(int nodeId, Fragments message) {
@@ -216,7 +215,7 @@ final class PeerTransport {
   }
 
   void onFrameReceived(int senderNodeId, ByteBuf frame) {
-    messageCounter.increment(addresses.dispatch(senderNodeId, Frames.readBody(frame, scratch)));
+    addresses.dispatch(senderNodeId, Frames.readBody(frame, scratch));
   }
 
   void countSentFrame(int size) {

@@ -57,6 +57,11 @@ final class SystemEventLoop implements EventLoop {
   /** The end of the last slice if that left a backlog, or else 0. */
   private long backlogSinceNs;
 
+  private long messageCount;
+
+  /** The start of the running iteration, or 0. */
+  private volatile long iterationStartNs;
+
   private volatile @Nullable LoopThread owner;
   private volatile @Nullable LoopThread nextOwner;
 
@@ -127,9 +132,20 @@ final class SystemEventLoop implements EventLoop {
     return handler instanceof UrgentHandler ? urgentInbox : inbox;
   }
 
-  /** Returns the time spent in iterations. Thread-safe. */
+  /** Returns the time spent in finished iterations. Thread-safe. */
   long getBusyNs() {
     return busyNs.get();
+  }
+
+  /** Returns for how long the running iteration has lasted, or 0. Thread-safe. */
+  long measureRunningIterationNs(long nowNs) {
+    long startNs = iterationStartNs;
+    return startNs == 0 ? 0 : Math.max(0, nowNs - startNs);
+  }
+
+  /** Returns the number of handled messages, which may be stale on another thread. */
+  long getMessageCount() {
+    return messageCount;
   }
 
   /** Has the loop move to {@code thread} before its next iteration. */
@@ -174,7 +190,9 @@ final class SystemEventLoop implements EventLoop {
     }
     nowMs = startNs / NS_PER_MS;
     runningThread = Thread.currentThread();
+    iterationStartNs = startNs;
     runDueWork();
+    iterationStartNs = 0;
     runningThread = null;
     long durationNs = LoopThread.readClockNs() - startNs;
     busyNs.lazySet(busyNs.get() + durationNs);
@@ -213,6 +231,7 @@ final class SystemEventLoop implements EventLoop {
   private void deliver(int senderNodeId, int address, ByteReader payload) {
     AddressTable.Route route = addresses.findRoute(address);
     if (route != null && route.loop.equals(this)) {
+      messageCount++;
       route.handler.onMessage(senderNodeId, payload);
     }
   }

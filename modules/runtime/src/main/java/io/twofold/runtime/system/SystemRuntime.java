@@ -123,6 +123,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           .register(options.meters);
       systemLoops.add(loop);
     }
+    FunctionCounter.builder(
+            "twofold.network.received.messages",
+            systemLoops,
+            all -> all.stream().mapToLong(SystemEventLoop::getMessageCount).sum())
+        .register(options.meters);
     this.scheduler =
         new LoopScheduler(systemLoops, transport, options, createThreadFactory("loop"));
   }

@@ -2,6 +2,7 @@ package io.twofold.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -9,15 +10,34 @@ import org.junit.jupiter.api.Test;
 
 class InboxTest {
   @Test
+  void runContinuesInTheNextSlice() {
+    Inbox inbox = new Inbox();
+    ByteWriter run = new ByteWriter();
+    IntStream.range(0, 200).forEach(number -> run.writeInt(Integer.BYTES).writeInt(number));
+    inbox.offer(7, 9, run.array(), 0, run.size());
+    List<List<Integer>> received = new ArrayList<>();
+
+    while (!inbox.isEmpty()) {
+      inbox.drainTo(
+          (sender, address, payload) -> received.add(List.of(sender, address, payload.readInt())),
+          0);
+    }
+
+    assertThat(received)
+        .isEqualTo(IntStream.range(0, 200).mapToObj(number -> List.of(7, 9, number)).toList());
+  }
+
+  @Test
   void backlogIsDeliveredInSlicesAndInOrder() {
     Inbox inbox = new Inbox();
     List<Integer> addresses = new ArrayList<>();
     Runnable drainSlice = () -> inbox.drainTo((_, address, _) -> addresses.add(address), 0);
-    IntStream.range(0, 1_000).forEach(address -> inbox.offer(1, address, new byte[3], 0, 3));
+    byte[] run = new ByteWriter().writeInt(3).writeRaw(new byte[3]).toByteArray();
+    IntStream.range(0, 1_000).forEach(address -> inbox.offer(1, address, run, 0, run.length));
     drainSlice.run();
     assertThat(addresses).hasSizeBetween(1, 100);
 
-    inbox.offer(1, 1_000, new byte[0], 0, 0);
+    inbox.offer(1, 1_000, new byte[Integer.BYTES], 0, Integer.BYTES);
     while (!inbox.isEmpty()) {
       drainSlice.run();
     }

@@ -26,7 +26,16 @@ class LoopBalancerTest {
   }
 
   @Test
+  void keepsItsThreadsWhileOneIsSaturated() {
+    measureRepeatedly(0.1, 1.0, 0.2, 0.2, 0.2);
+
+    assertThat(listThreadIndexes()).containsExactly(1, 2, 3, 4);
+  }
+
+  @Test
   void givesASaturatedLoopAThreadOfItsOwn() {
+    measureRepeatedly(0, 0, 0, 0, 0);
+
     measureRepeatedly(0.1, 0.1, 1.0, 0.1, 0.1);
 
     assertThat(listThreadIndexes()).containsExactly(2, 1, 2, 2);

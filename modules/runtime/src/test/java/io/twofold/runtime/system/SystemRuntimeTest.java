@@ -240,9 +240,10 @@ class SystemRuntimeTest {
   void dropsMessagesForALoopThatIsStuck() {
     Inbox inbox = new Inbox();
     byte[] payload = new byte[8 << 20];
+    byte[] run = new ByteWriter().writeInt(payload.length).writeRaw(payload).toByteArray();
 
     int acceptedCount = 0;
-    while (inbox.offer(1, ADDRESS, payload, 0, payload.length)) {
+    while (inbox.offer(1, ADDRESS, run, 0, run.length)) {
       acceptedCount++;
     }
 
@@ -250,7 +251,7 @@ class SystemRuntimeTest {
     inbox.drainTo((_, _, reader) -> lengths.add(reader.remaining()), Long.MAX_VALUE);
     assertThat(acceptedCount).isBetween(15, 19);
     assertThat(lengths).hasSize(acceptedCount).containsOnly(payload.length);
-    assertThat(inbox.offer(1, ADDRESS, payload, 0, payload.length)).isTrue();
+    assertThat(inbox.offer(1, ADDRESS, run, 0, run.length)).isTrue();
   }
 
   @Test

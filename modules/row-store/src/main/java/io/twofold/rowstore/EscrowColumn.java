@@ -73,6 +73,12 @@ final class EscrowColumn {
     }
   }
 
+  /** Returns whether no value overflows if {@code added} is reserved too. */
+  boolean fitsLong(Reservation added) {
+    return !isSumOverflowing(lowestValue, added.lowestSum)
+        && !isSumOverflowing(highestValue, added.highestSum);
+  }
+
   /** Returns whether a pending add can change the value. */
   boolean hasPendingAdd() {
     return lowestValue != highestValue;

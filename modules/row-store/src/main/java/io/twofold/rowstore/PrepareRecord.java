@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -118,25 +117,22 @@ final class PrepareRecord {
 
   /**
    * Makes the reservations of a restored hold count, once its row is loaded. An external database
-   * may have lost the value of a column that {@code layout} has dropped.
+   * may meanwhile have lost the row or a column, or hold a value that cannot take the add. The add
+   * is then ordered before that change, which overwrote it (R27).
    */
-  static void restoreReservations(
-      Hold hold, PendingWrite.Adds storedAdds, @Nullable TableLayout layout) {
+  static void restoreReservations(Hold hold, PendingWrite.Adds storedAdds) {
     LockedRow row = LockedRow.getOrCreate(hold);
     PendingWrite.Adds adds = new PendingWrite.Adds();
     for (Reservation stored = storedAdds.getFirst(); stored != null; stored = stored.next) {
-      if (layout != null
-          && layout.isDropped(stored.columnIndex)
-          && row.findEscrowColumn(stored.columnIndex) == null) {
-        continue;
+      EscrowColumn column = row.findEscrowColumn(stored.columnIndex);
+      if (column != null && column.fitsLong(stored)) {
+        Reservation reservation = adds.getOrAddReservation(stored.columnIndex);
+        column.reserve(reservation, stored.lowestSum);
+        column.reserve(reservation, stored.highestSum);
+        column.reserve(reservation, stored.sum);
       }
-      EscrowColumn column = row.getEscrowColumn(stored.columnIndex);
-      Reservation reservation = adds.getOrAddReservation(stored.columnIndex);
-      column.reserve(reservation, stored.lowestSum);
-      column.reserve(reservation, stored.highestSum);
-      column.reserve(reservation, stored.sum);
     }
-    hold.setStoreState(adds);
+    hold.setStoreState(adds.getFirst() == null ? null : adds);
   }
 
   private static void encodeHold(Hold hold, ByteWriter writer) {

@@ -1,7 +1,5 @@
 package io.twofold.rowstore;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
@@ -52,7 +50,7 @@ public final class PreparedWrite {
     return switch (write) {
       case PendingWrite.AfterImage image -> image.row();
       case PendingWrite.Adds adds ->
-          adds.applyTo(RowCodec.encode(layout.decodeValues(requireNonNull(row))));
+          row == null ? null : adds.applyTo(RowCodec.encode(layout.decodeValues(row)));
     };
   }
 }

@@ -159,14 +159,8 @@ final class RowParticipant implements Participant<RowBranch> {
         store.get(
             hold.getLock().getKey().bytes(),
             storedRow -> {
-              if (storedRow == null && findLayout(hold.getLock().getKey().bytes()) == null) {
-                // An external database drops a table without waiting for its prepared attempts.
-                hold.setStoreState(null);
-              } else {
-                LockedRow.getOrCreate(hold).load(storedRow);
-                PrepareRecord.restoreReservations(
-                    hold, adds, findLayout(hold.getLock().getKey().bytes()));
-              }
+              LockedRow.getOrCreate(hold).load(storedRow);
+              PrepareRecord.restoreReservations(hold, adds);
               onReadDone.run();
             });
       }

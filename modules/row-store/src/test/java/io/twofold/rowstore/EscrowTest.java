@@ -1,4 +1,11 @@
 package io.twofold.rowstore;
+import org.junit.jupiter.params.provider.NullSource;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteKey;
 
 import static io.twofold.rowstore.TestTables.DEPOTS;
 import static io.twofold.rowstore.TestTables.addStock;
@@ -130,6 +137,53 @@ class EscrowTest {
   }
 
   @Test
+  void preparedAddPrecedesAnOutsideDeletionOfItsRow() {
+    Transaction prepared = shard.begin().prepare(addStock(1, -4), putDepot(2, 4));
+    shard.durableData.remove(findFirstRowKey());
+    shard.failOver();
+
+    prepared.commit();
+
+    assertThat(shard.commit(getDepot(1))).containsExactly(Result.NONE);
+    assertThat(readStock(shard, 2)).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(longs = Long.MAX_VALUE)
+  void preparedAddPrecedesAnOutsideValueThatCannotTakeIt(Long total) {
+    Value outsideValue = total == null ? Value.NULL : Value.of(total);
+    Transaction prepared = shard.begin().prepare(addToDepot(1, "stock", -4, "total", 4));
+    shard.durableData.put(
+        findFirstRowKey(), RowCodec.encode(new Value[] {Value.of(20), outsideValue}));
+    shard.failOver();
+
+    prepared.commit();
+
+    assertThat(readStock(shard, 1)).isEqualTo(16);
+    assertThat(readDepotColumn(shard, 1, "total")).isEqualTo(outsideValue);
+  }
+
+  @Test
+  void snapshotSettlesAPreparedAddOnARowThatChangedOutside() {
+    shard.begin().prepare(addToDepot(1, "stock", -4, "total", 4));
+    List<Entry> stored =
+        shard.durableData.entrySet().stream()
+            .filter(entry -> entry.getKey().bytes()[0] == RowKeys.PREPARE_KEYSPACE)
+            .map(entry -> new Entry(entry.getKey().bytes(), entry.getValue()))
+            .toList();
+    Entry record = TransientLog.decodeRecords(RowKeys.PREPARE_KEYSPACE, stored).getFirst();
+    PreparedWrite write = PreparedWrite.decodeAll(record.key(), record.value()).getFirst();
+    TableLayout layout = new TableLayout(shard.catalog.getTable("depots"));
+
+    assertThat(write.applyTo(null, layout)).isNull();
+    for (Value total : List.of(Value.NULL, Value.of(Long.MAX_VALUE))) {
+      byte[] settled = write.applyTo(RowCodec.encode(new Value[] {Value.of(20), total}), layout);
+      assertThat(layout.decodeValues(settled)).startsWith(Value.of(16), total);
+    }
+  }
+
+  @Test
   void waitingAddReservesNoneOfItsColumns() {
     shard.begin().prepare(addToDepot(1, "total", Long.MAX_VALUE));
     Transaction waiting = shard.begin().prepare(addToDepot(1, "stock", -10, "total", 1));
@@ -210,6 +264,10 @@ class EscrowTest {
 
     assertThat(rejectionCount).isPositive();
     assertThat(readStock(shard, 1)).isEqualTo(stock);
+  }
+
+  private ByteKey findFirstRowKey() {
+    return shard.durableData.ceilingKey(new ByteKey(new byte[] {RowKeys.ROW_KEYSPACE}));
   }
 
   private static boolean isInBounds(long stock) {

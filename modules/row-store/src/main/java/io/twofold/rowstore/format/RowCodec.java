@@ -47,7 +47,7 @@ public final class RowCodec {
     return reader.hasRemaining() ? ValueCodec.decode(reader) : null;
   }
 
-  /** Returns a row with each delta that is not 0 added to the stored int64 of the same index. */
+  /** Returns a row with each delta added to the column of its index, if that is an int64 and fits. */
   public static byte[] addToColumns(byte[] row, long[] deltas) {
     ByteReader reader = openRow(row);
     ByteWriter writer = new ByteWriter(row.length + 16);
@@ -55,9 +55,9 @@ public final class RowCodec {
     for (long delta : deltas) {
       int start = reader.position();
       Value value = ValueCodec.decode(reader);
-      if (delta != 0) {
+      if (value instanceof Value.Int64(long number) && (delta < 0) == (number + delta < number)) {
         writer.writeRaw(row, copiedLength, start - copiedLength);
-        ValueCodec.encodeInt64(Math.addExact(value.asLong(), delta), writer);
+        ValueCodec.encodeInt64(number + delta, writer);
         copiedLength = reader.position();
       }
     }

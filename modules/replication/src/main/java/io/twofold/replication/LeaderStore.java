@@ -3,6 +3,8 @@ package io.twofold.replication;
 import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -10,12 +12,9 @@ import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
 import io.twofold.storage.ScanOrder;
-import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.Lookup;
-import io.twofold.storage.memory.ReadCache;
-import io.twofold.storage.memory.Slice;
+import io.twofold.storage.memory.ReadResult;
+import io.twofold.storage.state.LeaderState;
 import io.twofold.storage.state.LocalStore;
-import io.twofold.storage.state.MutationBatch;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,10 +42,8 @@ final class LeaderStore implements ReplicatedStore {
   private final RaftGroup raft;
   private final LocalStore localStore;
   private final BooleanSupplier isLogCongested;
-  private final ReadCache cache;
-  private final LeaderReads reads;
-  private final UnappliedWrites unappliedWrites = new UnappliedWrites();
-  private final MutationBatch batch = new MutationBatch();
+  private final LeaderState state;
+  private final Runnable batchProposer = this::proposeBatch;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final ArrayDeque<Runnable> batchEndWriters = new ArrayDeque<>();
   private final List<Runnable> closeCallbacks = new ArrayList<>();
@@ -75,8 +72,7 @@ final class LeaderStore implements ReplicatedStore {
     this.raft = raft;
     this.localStore = localStore;
     this.isLogCongested = isLogCongested;
-    this.cache = localStore.enableCache();
-    this.reads = new LeaderReads(this.loop, localStore, unappliedWrites);
+    this.state = localStore.beginLeadership();
   }
 
   @Override
@@ -103,39 +99,46 @@ final class LeaderStore implements ReplicatedStore {
 
   @Override
   public void put(byte[] key, byte[] value) {
+    put(ByteSlice.of(key), ByteSlice.of(value));
+  }
+
+  @Override
+  public void put(ByteSlice key, ByteSlice value) {
     if (openBatch()) {
-      batch.put(key, value);
-      unappliedWrites.addValue(lastBatchNumber, key, value);
+      state.put(key, value);
     }
   }
 
   @Override
   public void delete(byte[] key) {
     if (openBatch()) {
-      batch.delete(key);
-      unappliedWrites.addValue(lastBatchNumber, key, null);
+      state.delete(ByteSlice.of(key));
     }
   }
 
   @Override
   public void append(byte[] key, byte[] suffix) {
+    append(ByteSlice.of(key), ByteSlice.of(suffix));
+  }
+
+  @Override
+  public void append(ByteSlice key, ByteSlice suffix) {
     if (openBatch()) {
-      batch.append(key, suffix);
-      unappliedWrites.addSuffix(lastBatchNumber, key, suffix);
+      state.append(key, suffix);
     }
   }
 
   @Override
   public void putTransient(byte[] key, byte[] value) {
     if (openBatch()) {
-      batch.putTransient(key, value);
+      state.putTransient(ByteSlice.of(key), ByteSlice.of(value));
     }
   }
 
   @Override
   public void deleteTransient(byte[] key) {
     if (openBatch()) {
-      batch.deleteTransient(key);
+      state.deleteTransient(ByteSlice.of(key));
     }
   }
 
@@ -150,31 +153,38 @@ final class LeaderStore implements ReplicatedStore {
   public void deleteRange(byte[] fromKey, byte[] toKey) {
     KeyRange range = new KeyRange(fromKey, toKey).intersect(KeyRange.USER_KEYS);
     if (!range.isEmpty() && openBatch()) {
-      batch.deleteRange(range);
-      unappliedWrites.addDeletedRange(lastBatchNumber, range);
+      state.deleteRange(range);
     }
   }
 
   @Override
   public void excludeFromCache(byte keyspace) {
     if (!closed) {
-      cache.excludeKeyspace(keyspace & 0xFF);
+      state.excludeFromCache(keyspace & 0xFF);
     }
   }
 
   @Override
   public void preload(List<byte[]> keys) {
     if (!closed) {
-      localStore.preload(keys);
-      unappliedWrites.preload(keys);
+      state.preload(keys);
     }
   }
 
   @Override
   public void get(byte[] key, Consumer<byte @Nullable []> callback) {
     if (!closed) {
-      reads.get(Key.of(key), callback);
+      state.get(key, callback);
     }
+  }
+
+  @Override
+  public Presence readFromMemory(ByteSlice key, ByteWriter output) {
+    return switch (closed ? ReadResult.UNKNOWN : state.readFromMemory(key, output)) {
+      case PRESENT -> Presence.PRESENT;
+      case ABSENT -> Presence.ABSENT;
+      case UNKNOWN -> Presence.UNKNOWN;
+    };
   }
 
   @Override
@@ -241,17 +251,13 @@ final class LeaderStore implements ReplicatedStore {
     return new ValueCache() {
       @Override
       public byte @Nullable [] find(byte[] key) {
-        Lookup lookup = new Lookup(Key.of(key));
-        if (!closed) {
-          cache.lookUp(lookup);
-        }
-        return lookup.getValue();
+        return closed ? null : state.findCached(key);
       }
 
       @Override
       public void put(byte[] key, byte[] value) {
         if (!closed) {
-          cache.put(Key.of(key), Slice.of(value));
+          state.putCached(key, value);
         }
       }
     };
@@ -266,8 +272,8 @@ final class LeaderStore implements ReplicatedStore {
   public boolean isCongested() {
     boolean hasBacklog = lastBatchNumber - appliedBatchNumber > MAX_UNCOUNTED_BATCHES;
     return (hasBacklog && unappliedBytes > loop.getLimit(MAX_UNAPPLIED_BYTES))
-        || batch.getByteCount() > Limits.MAX_REQUEST_BYTES
-        || reads.getPendingCount() > loop.getLimit(MAX_PENDING_READ_COUNT)
+        || state.getOpenBatchBytes() > Limits.MAX_REQUEST_BYTES
+        || state.getPendingReadCount() > loop.getLimit(MAX_PENDING_READ_COUNT)
         || localStore.isCongested()
         || isLogCongested.getAsBoolean();
   }
@@ -277,7 +283,7 @@ final class LeaderStore implements ReplicatedStore {
     unappliedBytes -= byteCount;
     Invariants.check(unappliedBytes >= 0, "a leader applies only the batches that it proposed");
     appliedBatchNumber++;
-    reads.onBatchApplied();
+    state.onBatchApplied();
     while (!waiters.isEmpty() && waiters.getFirst().batchNumber() <= appliedBatchNumber) {
       waiters.removeFirst().callback().run();
     }
@@ -286,8 +292,7 @@ final class LeaderStore implements ReplicatedStore {
   void close() {
     closed = true;
     waiters.clear();
-    reads.close();
-    localStore.disableCache();
+    localStore.endLeadership();
     closeCallbacks.forEach(Runnable::run);
     loop.close();
   }
@@ -297,7 +302,7 @@ final class LeaderStore implements ReplicatedStore {
     if (!closed && !isBatchOpen) {
       isBatchOpen = true;
       lastBatchNumber++;
-      loop.runAtIterationEnd(this::proposeBatch);
+      loop.runAtIterationEnd(batchProposer);
     }
     return !closed;
   }
@@ -307,7 +312,7 @@ final class LeaderStore implements ReplicatedStore {
       batchEndWriters.remove().run();
     }
     isBatchOpen = false;
-    unappliedBytes += batch.getByteCount();
-    raft.propose(batch.drain());
+    unappliedBytes += state.getOpenBatchBytes();
+    raft.propose(state.closeBatch());
   }
 }

@@ -6,7 +6,6 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.StateMachine;
 import io.twofold.runtime.EventLoop;
-import io.twofold.storage.state.BatchCodec;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.SnapshotInstaller;
 import io.twofold.storage.state.SnapshotReader;
@@ -57,9 +56,9 @@ final class ShardStateMachine implements StateMachine {
 
   @Override
   public void apply(long index, byte[] command) {
-    localStore.apply(command);
+    int byteCount = localStore.apply(command);
     if (leaderStore != null) {
-      leaderStore.onBatchApplied(BatchCodec.getMutationBytes(command));
+      leaderStore.onBatchApplied(byteCount);
     }
   }
 

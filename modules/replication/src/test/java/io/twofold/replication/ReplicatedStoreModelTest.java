@@ -3,8 +3,11 @@ package io.twofold.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ReplicatedStore.Presence;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.KeyRange;
@@ -60,6 +63,9 @@ class ReplicatedStoreModelTest {
     view = null;
     random = new SplittableRandom(seed);
     world = new SimulatedWorld(seed);
+    if (seed % 2 == 1) {
+      world.setLimits(InternalLimit::smallValue);
+    }
     replica = new ScriptedReplica(world, 0, engine, SETTINGS);
     replica.checkpointAll();
     for (int step = 0; step < STEP_COUNT; step++) {
@@ -136,6 +142,9 @@ class ReplicatedStoreModelTest {
 
   private void startGet() {
     byte[] key = createKey();
+    if (random.nextBoolean()) {
+      checkReadFromMemory(key);
+    }
     pendingGetCount++;
     replica
         .getStore()
@@ -145,6 +154,19 @@ class ReplicatedStoreModelTest {
               pendingGetCount--;
               assertThat(value).as("value of %s", new ByteKey(key)).isEqualTo(model.get(key));
             });
+  }
+
+  private void checkReadFromMemory(byte[] key) {
+    byte[] paddedKey = new ByteWriter().writeByte(7).writeRaw(key).writeByte(7).toByteArray();
+    ByteWriter output = new ByteWriter().writeByte(7);
+    Presence presence =
+        replica.getStore().readFromMemory(new ByteSlice().wrap(paddedKey, 1, key.length), output);
+    if (presence != Presence.UNKNOWN) {
+      assertThat(presence == Presence.PRESENT).isEqualTo(model.containsKey(key));
+    }
+    byte[] expected = presence == Presence.PRESENT ? model.get(key) : new byte[0];
+    assertThat(output.toByteArray())
+        .isEqualTo(new ByteWriter().writeByte(7).writeRaw(expected).toByteArray());
   }
 
   private void awaitGets() {

@@ -13,6 +13,10 @@ public final class ByteSlice {
   private int offset;
   private int length;
 
+  public static ByteSlice of(byte[] array) {
+    return new ByteSlice().wrap(array);
+  }
+
   public ByteSlice wrap(byte[] newArray, int newOffset, int newLength) {
     array = newArray;
     offset = newOffset;

@@ -131,6 +131,15 @@ public final class ByteWriter {
     return writeRaw(source, 0, source.length);
   }
 
+  /**
+   * Adds {@code byteCount} bytes that the caller fills in {@link #array}, and returns their offset.
+   */
+  public int extend(int byteCount) {
+    reserve(byteCount);
+    size += byteCount;
+    return size - byteCount;
+  }
+
   /** Writes bytes with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
     return writeVarint(value.length).writeRaw(value);

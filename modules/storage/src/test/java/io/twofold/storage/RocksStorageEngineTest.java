@@ -4,12 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
-import io.twofold.storage.memory.Slice;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -108,9 +108,10 @@ class RocksStorageEngineTest {
   void keysAboveAllStoredOnesGetAFileOfTheirOwn() throws IOException {
     Memtable memtable = new Memtable(new SlabPool(Runnable::run), 1);
     for (int i = 0; i < 270_000; i++) {
-      memtable.put(Key.of(new ByteWriter().writeByte(1).writeInt(i).toByteArray()), Slice.EMPTY);
+      memtable.put(
+          Key.of(new ByteWriter().writeByte(1).writeInt(i).toByteArray()), new ByteSlice());
     }
-    memtable.put(Key.of(new byte[] {2}), Slice.EMPTY);
+    memtable.put(Key.of(new byte[] {2}), new ByteSlice());
 
     try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
       memtable.writeTo(writer, List.of(new byte[0], new byte[] {1, 0, 0, 0, 9}, new byte[0]));

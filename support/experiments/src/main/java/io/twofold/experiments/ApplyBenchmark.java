@@ -1,5 +1,6 @@
 package io.twofold.experiments;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
@@ -16,8 +17,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Measures the loop time that a row node spends on the three mutations of a row update, for 16
- * replicas whose memtables exceed the CPU caches. Arguments: {@code follower} or {@code leader}.
+ * Measures the time that a row node spends on the three mutations of a row update, for 16 replicas
+ * whose memtables exceed the CPU caches.
  */
 public final class ApplyBenchmark {
   private static final int SHARD_COUNT = 16;
@@ -28,10 +29,10 @@ public final class ApplyBenchmark {
   private ApplyBenchmark() {}
 
   public static void main(String[] arguments) {
-    new SimulatedWorld(1).addNode(0, runtime -> run(runtime, arguments[0].equals("leader")));
+    new SimulatedWorld(1).addNode(0, runtime -> run(runtime));
   }
 
-  private static void run(NodeRuntime runtime, boolean isLeader) {
+  private static void run(NodeRuntime runtime) {
     StorageResources resources = new StorageResources(runtime, Settings.DEFAULTS);
     List<LocalStore> stores = new ArrayList<>();
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
@@ -41,9 +42,6 @@ public final class ApplyBenchmark {
             new LocalStore("row", database, runtime.loops().getFirst(), resources, runtime::halt));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
-      }
-      if (isLeader) {
-        stores.getLast().enableCache();
       }
     }
     List<byte[]> batches = createBatches();
@@ -69,16 +67,17 @@ public final class ApplyBenchmark {
             random.nextBoolean()
                 ? 33 * random.nextInt(ROWS_PER_SHARD / 33)
                 : random.nextInt(ROWS_PER_SHARD);
-        batch.putTransient(createKey(2, attempt), new byte[45]);
+        batch.putTransient(createKey(2, attempt), ByteSlice.of(new byte[45]));
         batch.deleteTransient(createKey(2, attempt - 5 * UPDATES_PER_BATCH));
-        batch.put(createKey(1, row), new byte[25]);
+        batch.put(createKey(1, row), ByteSlice.of(new byte[25]));
       }
-      batches.add(batch.drain());
+      batches.add(batch.encode());
+      batch.clear();
     }
     return batches;
   }
 
-  private static byte[] createKey(int keyspace, long number) {
-    return new ByteWriter(9).writeByte(keyspace).writeLong(number).array();
+  private static ByteSlice createKey(int keyspace, long number) {
+    return new ByteSlice().wrap(new ByteWriter(9).writeByte(keyspace).writeLong(number));
   }
 }

@@ -1,5 +1,6 @@
 package io.twofold.experiments;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
@@ -14,7 +15,6 @@ import io.twofold.storage.StorageEngine;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
-import io.twofold.storage.memory.Slice;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
@@ -208,8 +208,8 @@ public final class CheckpointBenchmark {
         new ByteWriter().writeByte(3).writeLong(checkpointNumber).writeInt(index).toByteArray());
   }
 
-  private Slice createReading(int vehicle) {
-    return Slice.of(
+  private ByteSlice createReading(int vehicle) {
+    return ByteSlice.of(
         toBytes(
             "{\"id\":\"89kse1d-"
                 + vehicle
@@ -228,10 +228,10 @@ public final class CheckpointBenchmark {
                 + "}"));
   }
 
-  private Slice createValue(int randomLength, int length) {
+  private ByteSlice createValue(int randomLength, int length) {
     byte[] randomPart = new byte[randomLength];
     random.nextBytes(randomPart);
-    return Slice.of(Arrays.copyOf(randomPart, length));
+    return ByteSlice.of(Arrays.copyOf(randomPart, length));
   }
 
   private static byte[] toBytes(String text) {

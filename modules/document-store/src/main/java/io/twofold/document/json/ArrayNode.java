@@ -1,7 +1,6 @@
 package io.twofold.document.json;
 
 import io.twofold.runtime.ByteWriter;
-import io.twofold.storage.memory.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

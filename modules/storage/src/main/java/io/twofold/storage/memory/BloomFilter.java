@@ -52,13 +52,13 @@ public final class BloomFilter {
   }
 
   private int getIndex(Key key) {
-    return key.hashCode() & (words.length() - 1);
+    return (int) key.getHash() & (words.length() - 1);
   }
 
   private static long getBits(Key key) {
     long bits = 0;
     for (int i = 0; i < BITS_PER_KEY; i++) {
-      bits |= 1L << (key.getLongHash() >>> (Integer.SIZE + 6 * i));
+      bits |= 1L << (key.getHash() >>> (Integer.SIZE + 6 * i));
     }
     return bits;
   }

@@ -2,49 +2,70 @@ package io.twofold.storage.memory;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.storage.KeyRange;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** A key with its hash, which is computed once for all the tables that a lookup visits. */
-public final class Key extends Slice {
+/** A movable view of a key, with a hash that is computed once for all the tables that it visits. */
+public final class Key {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  private byte[] array = {};
+  private int offset;
+  private int length;
   private long hash;
 
-  private Key(byte[] array, int offset, int length) {
-    super(array, offset, length);
-    hash = HASHER.hashBytesToLong(array, offset, length);
-  }
-
   public static Key of(byte[] array) {
-    return new Key(array, 0, array.length);
+    return new Key().wrap(array, 0, array.length);
   }
 
-  @Override
-  public void moveTo(byte[] newArray, int newOffset, int newLength) {
-    super.moveTo(newArray, newOffset, newLength);
+  public Key wrap(byte[] newArray, int newOffset, int newLength) {
+    array = newArray;
+    offset = newOffset;
+    length = newLength;
     hash = HASHER.hashBytesToLong(newArray, newOffset, newLength);
+    return this;
   }
 
-  public int getKeyspace() {
-    return array()[offset()] & 0xFF;
+  public Key wrap(ByteSlice bytes) {
+    return wrap(bytes.array(), bytes.offset(), bytes.length());
   }
 
-  long getLongHash() {
+  public byte[] array() {
+    return array;
+  }
+
+  int offset() {
+    return offset;
+  }
+
+  int length() {
+    return length;
+  }
+
+  public long getHash() {
     return hash;
   }
 
+  public int getKeyspace() {
+    return array[offset] & 0xFF;
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(array, offset, offset + length);
+  }
+
+  public boolean contentEquals(Key other) {
+    return Arrays.equals(
+        array, offset, offset + length, other.array, other.offset, other.offset + other.length);
+  }
+
+  /** Compares in unsigned lexicographic order. */
+  public boolean isAbove(byte[] other) {
+    return Arrays.compareUnsigned(array, offset, offset + length, other, 0, other.length) > 0;
+  }
+
   public boolean isIn(KeyRange range) {
-    return range.contains(array(), offset(), length());
-  }
-
-  @Override
-  public boolean equals(@Nullable Object other) {
-    return other instanceof Key key && hash == key.hash && compareBytes(key) == 0;
-  }
-
-  @Override
-  public int hashCode() {
-    return (int) hash;
+    return range.contains(array, offset, length);
   }
 }

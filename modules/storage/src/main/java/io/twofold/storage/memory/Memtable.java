@@ -2,6 +2,7 @@ package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.CheckpointWriter;
 import io.twofold.storage.KeyRange;
@@ -61,9 +62,9 @@ public final class Memtable {
         if (bytes == null) {
           merged.delete(change.getKey());
         } else if (change.isComplete()) {
-          merged.put(change.getKey(), Slice.of(bytes));
+          merged.put(change.getKey(), ByteSlice.of(bytes));
         } else {
-          merged.append(change.getKey(), Slice.of(bytes));
+          merged.append(change.getKey(), ByteSlice.of(bytes));
         }
       }
     }
@@ -102,15 +103,15 @@ public final class Memtable {
     return keys.preload(table);
   }
 
-  public void put(Key key, Slice value) {
+  public void put(Key key, ByteSlice value) {
     overwrite(key, VALUE, value);
   }
 
   public void delete(Key key) {
-    overwrite(key, TOMBSTONE, Slice.EMPTY);
+    overwrite(key, TOMBSTONE, RecordArena.NO_VALUE);
   }
 
-  public void append(Key key, Slice suffix) {
+  public void append(Key key, ByteSlice suffix) {
     int slot = table.findSlot(key);
     addRecord(slot, key, SUFFIX, suffix, getVisibleAddress(slot));
   }
@@ -185,7 +186,7 @@ public final class Memtable {
     }
   }
 
-  private void overwrite(Key key, int tag, Slice value) {
+  private void overwrite(Key key, int tag, ByteSlice value) {
     int slot = table.findSlot(key);
     int address = getVisibleAddress(slot);
     if (address == NONE || !arena.tryOverwrite(address, tag, value, NONE)) {
@@ -193,7 +194,7 @@ public final class Memtable {
     }
   }
 
-  private void addRecord(int slot, Key key, int tag, Slice value, int link) {
+  private void addRecord(int slot, Key key, int tag, ByteSlice value, int link) {
     int address = arena.allocate(key, tag, value, link);
     if (table.getAddress(slot) == NONE) {
       getOrderedIndex(key.getKeyspace()).add(address);

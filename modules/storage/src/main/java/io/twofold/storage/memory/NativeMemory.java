@@ -1,5 +1,6 @@
 package io.twofold.storage.memory;
 
+import io.twofold.runtime.ByteSlice;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -123,9 +124,12 @@ final class NativeMemory {
     return bytes;
   }
 
-  static void write(long address, Slice source) {
-    MemorySegment.copy(
-        source.array(), source.offset(), ALL, ValueLayout.JAVA_BYTE, address, source.length());
+  static void write(long address, byte[] source, int offset, int length) {
+    MemorySegment.copy(source, offset, ALL, ValueLayout.JAVA_BYTE, address, length);
+  }
+
+  static void write(long address, ByteSlice source) {
+    write(address, source.array(), source.offset(), source.length());
   }
 
   private static MethodHandle link(String name, FunctionDescriptor descriptor) {

@@ -16,7 +16,7 @@ public final class Preloader {
   }
 
   public void add(Key key) {
-    hashes[count++] = key.getLongHash();
+    hashes[count++] = key.getHash();
   }
 
   public void clear() {

@@ -2,6 +2,8 @@ package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ReadCache {
   private static final int MAX_VALUE_BYTES = 16 << 10;
+  private static final int PRELOAD_COUNT = 64;
   private static final int ABSENT = 1;
   private static final int REFERENCED = 2;
 
@@ -37,6 +40,12 @@ public final class ReadCache {
   private final List<KeyRange> removedRanges = new ArrayList<>();
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
+  private final Preloader preloader = new Preloader(PRELOAD_COUNT);
+  private final Key preloadedKey = new Key();
+
+  @SuppressWarnings("UnusedVariable") // See Preloader.
+  private long preloadChecksum;
+
   private RecordTable table;
   private int clockHand;
 
@@ -66,28 +75,35 @@ public final class ReadCache {
     excludedKeyspaces.set(keyspace);
   }
 
-  public long preload(Preloader keys) {
-    return keys.preload(table);
+  /** Loads the slots and records of {@code keys} into the CPU cache. */
+  public void preload(List<byte[]> keys) {
+    for (int start = 0; start < keys.size(); start += PRELOAD_COUNT) {
+      for (int i = start; i < Math.min(keys.size(), start + PRELOAD_COUNT); i++) {
+        preloader.add(preloadedKey.wrap(keys.get(i), 0, keys.get(i).length));
+      }
+      preloadChecksum += preloader.preload(table);
+      preloader.clear();
+    }
   }
 
-  /** Completes {@code lookup} if its key is cached. */
-  public void lookUp(Lookup lookup) {
-    if (isExcluded(lookup.getKey())) {
-      return;
+  /** Appends a key's value to {@code output} if it is cached. */
+  public ReadResult read(Key key, ByteWriter output) {
+    int address = isExcluded(key) ? NONE : table.getAddress(table.findSlot(key));
+    if (address == NONE || !isCurrent(address, key)) {
+      return ReadResult.UNKNOWN;
     }
-    int address = table.getAddress(table.findSlot(lookup.getKey()));
-    if (address != NONE && isCurrent(address, lookup.getKey())) {
-      RecordArena arena = table.getArena();
-      int tag = arena.getTag(address);
-      if ((tag & REFERENCED) == 0) {
-        arena.setTag(address, tag | REFERENCED);
-      }
-      lookup.complete((tag & ABSENT) != 0 ? null : arena.getValue(address));
+    RecordArena arena = table.getArena();
+    int tag = arena.getTag(address);
+    if ((tag & REFERENCED) == 0) {
+      arena.setTag(address, tag | REFERENCED);
     }
+    int offset = output.extend(arena.getValueLength(address));
+    arena.copyValue(address, output.array(), offset);
+    return (tag & ABSENT) == 0 ? ReadResult.PRESENT : ReadResult.ABSENT;
   }
 
   /** Records a key's current value, or null for its absence. */
-  public void put(Key key, @Nullable Slice value) {
+  public void put(Key key, @Nullable ByteSlice value) {
     if (isExcluded(key)) {
       return;
     }
@@ -99,7 +115,7 @@ public final class ReadCache {
     int slot = table.findSlot(key);
     int referenced = table.getAddress(slot) == NONE ? 0 : REFERENCED;
     if (value == null) {
-      table.store(slot, key, referenced | ABSENT, Slice.EMPTY, removedRanges.size());
+      table.store(slot, key, referenced | ABSENT, RecordArena.NO_VALUE, removedRanges.size());
     } else {
       table.store(slot, key, referenced, value, removedRanges.size());
     }

@@ -1,5 +1,6 @@
 package io.twofold.storage.memory;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -18,6 +19,8 @@ import java.util.BitSet;
 final class RecordArena {
   /** No record has this address. */
   static final int NONE = 0;
+
+  static final ByteSlice NO_VALUE = new ByteSlice();
 
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
@@ -76,7 +79,7 @@ final class RecordArena {
     return usedBytes;
   }
 
-  int allocate(Key key, int tag, Slice value, int link) {
+  int allocate(Key key, int tag, ByteSlice value, int link) {
     int capacity = roundUpCapacity(HEADER_BYTES + key.length() + value.length());
     int address = reserve(capacity);
     long record = locate(address);
@@ -84,7 +87,7 @@ final class RecordArena {
     NativeMemory.setInt(record + LINK, link);
     NativeMemory.setInt(record + TAG, key.length() << 8 | tag);
     NativeMemory.setInt(record + VALUE_LENGTH, value.length());
-    NativeMemory.write(record + HEADER_BYTES, key);
+    NativeMemory.write(record + HEADER_BYTES, key.array(), key.offset(), key.length());
     NativeMemory.write(record + HEADER_BYTES + key.length(), value);
     usedBytes += capacity;
     return address;
@@ -146,7 +149,7 @@ final class RecordArena {
   }
 
   /** Replaces a record's tag, value and link, if the value fits. */
-  boolean tryOverwrite(int address, int tag, Slice value, int link) {
+  boolean tryOverwrite(int address, int tag, ByteSlice value, int link) {
     long record = locate(address);
     int keyLength = readKeyLength(record);
     if (HEADER_BYTES + keyLength + value.length() > NativeMemory.getInt(record)) {
@@ -221,22 +224,22 @@ final class RecordArena {
   boolean hasKey(int address, Key key) {
     long record = locate(address);
     return readKeyLength(record) == key.length()
-        && findMismatch(record + HEADER_BYTES, key, key.length()) == key.length();
+        && findMismatch(record + HEADER_BYTES, key.array(), key.offset(), key.length())
+            == key.length();
   }
 
   /** Compares a record's key with {@code key} in unsigned lexicographic order. */
-  int compareKey(int address, Slice key) {
+  int compareKey(int address, byte[] key) {
     int keyLength = getKeyLength(address);
-    int commonLength = Math.min(keyLength, key.length());
-    int index = findMismatch(locate(address) + HEADER_BYTES, key, commonLength);
+    int commonLength = Math.min(keyLength, key.length);
+    int index = findMismatch(locate(address) + HEADER_BYTES, key, 0, commonLength);
     return index == commonLength
-        ? keyLength - key.length()
-        : getKeyByte(address, index) - (key.array()[key.offset() + index] & 0xFF);
+        ? keyLength - key.length
+        : getKeyByte(address, index) - (key[index] & 0xFF);
   }
 
   boolean hasKeyIn(int address, KeyRange range) {
-    return compareKey(address, Slice.of(range.from())) >= 0
-        && compareKey(address, Slice.of(range.to())) < 0;
+    return compareKey(address, range.from()) >= 0 && compareKey(address, range.to()) < 0;
   }
 
   int getKeyLength(int address) {
@@ -347,15 +350,13 @@ final class RecordArena {
   }
 
   /** Returns the index of the first of {@code length} bytes that differs, or {@code length}. */
-  private static int findMismatch(long bytes, Slice key, int length) {
+  private static int findMismatch(long bytes, byte[] key, int offset, int length) {
     int index = 0;
     while (index + Long.BYTES <= length
-        && NativeMemory.getLong(bytes + index)
-            == (long) LONG.get(key.array(), key.offset() + index)) {
+        && NativeMemory.getLong(bytes + index) == (long) LONG.get(key, offset + index)) {
       index += Long.BYTES;
     }
-    while (index < length
-        && NativeMemory.getByte(bytes + index) == key.array()[key.offset() + index]) {
+    while (index < length && NativeMemory.getByte(bytes + index) == key[offset + index]) {
       index++;
     }
     return index;

@@ -2,6 +2,8 @@ package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.ByteSlice;
+
 /**
  * A hash table from keys to the records of an arena. A slot holds a key's hash beside its address,
  * so a probe reads a record only when it almost certainly matches.
@@ -46,7 +48,7 @@ final class RecordTable {
 
   /** Returns the key's slot, or the empty one where it belongs. Valid until the next change. */
   int findSlot(Key key) {
-    int hash = reduceHash(key.getLongHash());
+    int hash = reduceHash(key.getHash());
     for (int slot = slots.getFirstSlot(hash); ; slot = slots.getNextSlot(slot)) {
       long content = slots.get(slot);
       if (content == 0
@@ -88,7 +90,7 @@ final class RecordTable {
 
   /** Points the slot that {@link #findSlot} returned for {@code key} at a record. */
   void setAddress(int slot, Key key, int address) {
-    long content = HashIndex.createContent(reduceHash(key.getLongHash()), address);
+    long content = HashIndex.createContent(reduceHash(key.getHash()), address);
     if (slots.get(slot) == 0) {
       keyCount++;
       slots.insert(slot, content);
@@ -98,7 +100,7 @@ final class RecordTable {
   }
 
   /** Stores a value in the slot that {@link #findSlot} returned, reusing or freeing its record. */
-  void store(int slot, Key key, int tag, Slice value, int link) {
+  void store(int slot, Key key, int tag, ByteSlice value, int link) {
     int address = getAddress(slot);
     if (address != NONE) {
       if (arena.tryOverwrite(address, tag, value, link)) {

@@ -9,12 +9,11 @@ record SortedRun(RecordArena arena, int[] addresses) {
   }
 
   int countKeysBelow(byte[] key) {
-    Slice bound = Slice.of(key);
     int low = 0;
     int high = addresses.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (arena.compareKey(addresses[middle], bound) < 0) {
+      if (arena.compareKey(addresses[middle], key) < 0) {
         low = middle + 1;
       } else {
         high = middle;

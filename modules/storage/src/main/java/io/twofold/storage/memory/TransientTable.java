@@ -2,6 +2,7 @@ package io.twofold.storage.memory;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.storage.KeyRange;
 import java.util.BitSet;
 
@@ -48,14 +49,10 @@ public final class TransientTable {
   /** Registers a record that a checkpoint holds. */
   public void addSpilled(Key key) {
     keyspaces.set(key.getKeyspace());
-    table.store(table.findSlot(key), key, SPILLED, Slice.EMPTY, NONE);
+    table.store(table.findSlot(key), key, SPILLED, RecordArena.NO_VALUE, NONE);
   }
 
-  public long preload(Preloader keys) {
-    return keys.preload(table);
-  }
-
-  public void put(Key key, Slice value) {
+  public void put(Key key, ByteSlice value) {
     keyspaces.set(key.getKeyspace());
     int slot = table.findSlot(key);
     int address = table.getAddress(slot);
@@ -93,7 +90,7 @@ public final class TransientTable {
     RecordArena arena = table.getArena();
     for (int address : table.getAddresses()) {
       if (arena.getTag(address) != SPILLED) {
-        memtable.put(Key.of(arena.getKey(address)), Slice.of(arena.getValue(address)));
+        memtable.put(Key.of(arena.getKey(address)), ByteSlice.of(arena.getValue(address)));
         arena.setTag(address, SPILLED);
       }
     }

@@ -17,7 +17,7 @@ import net.jpountz.lz4.LZ4SafeDecompressor;
  * format 2 | size of the mutations (varint) | the mutations as an LZ4 block
  * </pre>
  */
-public final class BatchCodec {
+final class BatchCodec {
   /** Compressing more would occupy the loop for over half a millisecond. */
   static final int MAX_COMPRESSED_BYTES = 256 << 10;
 
@@ -39,7 +39,7 @@ public final class BatchCodec {
   private BatchCodec() {}
 
   /** Returns the uncompressed size of the mutations in {@code entry}. */
-  public static int getMutationBytes(byte[] entry) {
+  static int getMutationBytes(byte[] entry) {
     ByteReader reader = new ByteReader(entry);
     return readFormat(reader) == PLAIN_FORMAT ? reader.remaining() : reader.readVarintAsInt();
   }

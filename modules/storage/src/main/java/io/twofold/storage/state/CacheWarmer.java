@@ -6,11 +6,8 @@ import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
 import io.twofold.storage.Page;
 import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.ReadCache;
-import io.twofold.storage.memory.Slice;
 import java.util.BitSet;
-import java.util.function.BiConsumer;
 
 /**
  * Fills a new leader's read cache by scanning, which is much cheaper than reading key by key. It
@@ -26,20 +23,27 @@ final class CacheWarmer {
 
   private final ReadCache cache;
   private final EventLoop loop;
-  private final PageReader reader;
+  private final LocalStore store;
+  private final Filler filler;
   private final ReadRates readRates;
   private final BitSet scannedKeyspaces = new BitSet();
   private boolean closed;
 
-  /** Reads a page of the checkpoint, and passes it on with all later writes. */
-  interface PageReader {
-    void read(KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback);
+  /** Caches a key's newest value, given its value in a checkpoint and the writes since then. */
+  interface Filler {
+    void fill(Key key, byte[] storedValue, MemtableChain laterWrites);
   }
 
-  CacheWarmer(ReadCache cache, EventLoop loop, StorageResources resources, PageReader reader) {
+  CacheWarmer(
+      ReadCache cache,
+      EventLoop loop,
+      StorageResources resources,
+      LocalStore store,
+      Filler filler) {
     this.cache = cache;
     this.loop = loop;
-    this.reader = reader;
+    this.store = store;
+    this.filler = filler;
     this.readRates = new ReadRates(loop, resources);
   }
 
@@ -66,7 +70,7 @@ final class CacheWarmer {
     if (closed || remainingBytes <= 0 || cache.getUsedBytes() > cache.getCapacityBytes() / 2) {
       return;
     }
-    reader.read(
+    store.readPage(
         range,
         loop.getLimit(PAGE_ENTRY_COUNT),
         PAGE_BYTES,
@@ -85,11 +89,7 @@ final class CacheWarmer {
     for (KeyValue entry : page.getEntries()) {
       byteCount += entry.key().length + entry.value().length;
       if (entry.value().length <= MAX_VALUE_BYTES) {
-        Lookup lookup = new Lookup(Key.of(entry.key()));
-        laterWrites.lookUp(lookup);
-        lookup.complete(entry.value());
-        byte[] value = lookup.getValue();
-        cache.put(lookup.getKey(), value == null ? null : Slice.of(value));
+        filler.fill(Key.of(entry.key()), entry.value(), laterWrites);
       }
     }
     return byteCount;

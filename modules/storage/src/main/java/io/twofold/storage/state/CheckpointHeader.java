@@ -7,7 +7,6 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.Slice;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.Collections;
@@ -55,6 +54,6 @@ record CheckpointHeader(
 
   /** Returns false if the checkpoint holds no key of this keyspace at or above {@code key}. */
   boolean mayContain(Key key) {
-    return key.compareBytes(Slice.of(highestKeys.get(key.getKeyspace()))) <= 0;
+    return !key.isAbove(highestKeys.get(key.getKeyspace()));
   }
 }

@@ -1,7 +1,5 @@
 package io.twofold.storage.state;
 
-import static java.util.Objects.requireNonNull;
-
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -16,11 +14,9 @@ import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.ReadCache;
-import io.twofold.storage.memory.Slice;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -39,6 +35,10 @@ public final class LocalStore {
   private static final InternalLimit MAX_FROZEN_COUNT =
       new InternalLimit("frozen_memtable_count", 8, 1);
 
+  /** A worker takes pending batches in chunks of this size, which apply in about 0.2 ms. */
+  private static final InternalLimit CHUNK_BYTES =
+      new InternalLimit("apply_chunk_bytes", 128 << 10, 128);
+
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
@@ -52,12 +52,8 @@ public final class LocalStore {
   private final Counter diskReadCounter;
 
   private SharedCheckpoint checkpoint;
-  private TransientTable transients;
-  private final List<byte[]> pendingBatches = new ArrayList<>();
-  private int pendingBytes;
-
-  private @Nullable ReadCache cache;
-  private @Nullable CacheWarmer warmer;
+  private ActiveTables tables;
+  private @Nullable LeaderState leaderState;
 
   /** Everything since {@link #checkpoint}: frozen memtables, if any, and the active one. */
   private MemtableChain memtables;
@@ -98,9 +94,9 @@ public final class LocalStore {
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
     this.diskReadCounter = resources.getMeters().counter("twofold.storage.disk.reads");
     this.checkpoint = SharedCheckpoint.open(database);
-    this.transients = createTransientTable(checkpoint.loadTransientKeys());
     this.memtables = new MemtableChain(createMemtable());
     this.active = memtables;
+    this.tables = createTables(checkpoint.loadTransientKeys());
     this.checkpointFraction = loop.random().nextDouble(0.2, 0.8);
     resources.addStores(1);
   }
@@ -110,40 +106,29 @@ public final class LocalStore {
     return checkpoint.getHeader().metadata();
   }
 
-  /**
-   * Applies the result of {@link MutationBatch#drain}. It may stay pending, to be applied in bulk.
-   */
-  public void apply(byte[] batch) {
-    pendingBatches.add(batch);
-    pendingBytes += BatchCodec.getMutationBytes(batch);
-    if (pendingBytes >= loop.getLimit(MutationApplier.MAX_PENDING_BYTES)) {
-      flushBatches();
-    }
+  /** Applies a log entry of {@link MutationBatch#encode}, and returns the size of its mutations. */
+  public int apply(byte[] batch) {
+    int byteCount = BatchCodec.getMutationBytes(batch);
+    long chunkBytes = Math.min(loop.getLimit(CHUNK_BYTES), resources.getMemtableShare() / 16);
+    tables.add(batch, byteCount, (int) chunkBytes);
+    appliedBytes += byteCount;
+    reportUsedBytes();
+    return byteCount;
   }
 
-  /**
-   * Returns how many of the newest batches are pending. Point reads do not see those, so their
-   * caller supplies them as a newer layer. Scans, views and checkpoints include them.
-   */
-  public int getPendingBatchCount() {
-    return pendingBatches.size();
-  }
-
-  /** Caches recently read and written values until {@link #disableCache}. For a leader. */
-  public ReadCache enableCache() {
-    flushBatches();
+  /** Returns the state of a new leader, which is valid until {@link #endLeadership}. */
+  public LeaderState beginLeadership() {
     filters.enable();
-    cache = resources.acquireCache(filters, loop.random().nextLong());
-    warmer = new CacheWarmer(cache, loop, resources, this::readPage);
-    return cache;
+    ReadCache cache = resources.acquireCache(filters, loop.random().nextLong());
+    leaderState = new LeaderState(this, loop, cache, resources);
+    return leaderState;
   }
 
-  public void disableCache() {
-    if (cache != null) {
+  public void endLeadership() {
+    if (leaderState != null) {
       filters.disable();
-      requireNonNull(warmer).close();
-      resources.releaseCache(cache);
-      cache = null;
+      resources.releaseCache(leaderState.close());
+      leaderState = null;
     }
   }
 
@@ -154,12 +139,12 @@ public final class LocalStore {
 
   /** Returns whether a checkpoint is due, assuming that none is in progress. */
   public boolean needsCheckpoint() {
-    flushBatches();
+    reportUsedBytes();
     return reportedBytes > resources.getMemtableShare() * checkpointFraction
         || reclaimer.isCheckpointRequested()
         || (!memtables.equals(active)
             && memtables.listFrozen().size() > loop.getLimit(MAX_FROZEN_COUNT))
-        || active.getMemtable().getDeletedRanges().size() > loop.getLimit(MAX_DELETED_RANGE_COUNT);
+        || tables.getDeletedRangeCount() > loop.getLimit(MAX_DELETED_RANGE_COUNT);
   }
 
   /** Returns whether checkpoints are behind or the disk is full, so new work should be refused. */
@@ -172,69 +157,39 @@ public final class LocalStore {
     return !resources.isOverBudget(reportedBytes, HARD_LIMIT_FRACTION);
   }
 
-  /** Loads into the CPU cache what lookups of {@code keys} will read first. For a leader. */
-  public void preload(List<byte[]> keys) {
-    MutationApplier.getInstance().preloadReads(keys, active.getMemtable(), requireNonNull(cache));
-  }
-
-  /** Completes {@code lookup} if that needs no disk read, and otherwise leaves it unchanged. */
-  public void lookUpInMemory(Lookup lookup) {
-    if (cache != null) {
-      cache.lookUp(lookup);
-    }
-    if (!lookup.isComplete()) {
-      Lookup applied = new Lookup(lookup.getKey());
-      memtables.lookUp(applied);
-      if (applied.isComplete() || !mayBeStored(lookup.getKey())) {
-        cacheAndComplete(applied, lookup);
-      }
+  /** Contributes the applied state to {@code lookup}, and completes it unless it needs the disk. */
+  void lookUpInMemory(Lookup lookup) {
+    lookUpInMemtables(memtables, lookup);
+    Key key = lookup.getKey();
+    if (!lookup.isComplete()
+        && !(checkpoint.getHeader().mayContain(key) && filters.mayContain(key))) {
+      lookup.complete(null);
     }
   }
 
-  private boolean mayBeStored(Key key) {
-    return checkpoint.getHeader().mayContain(key) && filters.mayContain(key);
+  void lookUpInMemtables(MemtableChain chain, Lookup lookup) {
+    tables.flush();
+    chain.lookUp(lookup);
   }
 
-  /** Reads {@code keys} on a worker. The callback completes its lookups from the result. */
-  public void readFromDisk(List<byte[]> keys, Consumer<DiskRead> callback) {
+  /** Reads {@code keys} from the checkpoint, and passes their values on with all later writes. */
+  void readFromDisk(
+      List<byte[]> keys, BiConsumer<List<byte @Nullable []>, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
     diskReadCounter.increment(keys.size());
-    diskTasks.read(
-        checkpoint,
-        () -> data.getAll(keys),
-        withLaterWrites(
-            (values, laterWrites) ->
-                callback.accept(
-                    (keyIndex, lookup) -> {
-                      Lookup applied = new Lookup(lookup.getKey());
-                      laterWrites.lookUp(applied);
-                      applied.complete(values.get(keyIndex));
-                      recordDiskRead(lookup.getKey(), values.get(keyIndex));
-                      cacheAndComplete(applied, lookup);
-                    })));
+    diskTasks.read(checkpoint, () -> data.getAll(keys), withLaterWrites(callback));
   }
 
-  private void recordDiskRead(Key key, byte @Nullable [] value) {
-    if (value == null) {
-      filters.onAbsentRead(key.getKeyspace());
-    } else {
-      requireNonNull(warmer).onValueRead(key, value.length);
-    }
-  }
-
-  private void cacheAndComplete(Lookup applied, Lookup target) {
-    byte[] value = applied.getValue();
-    if (cache != null) {
-      cache.put(applied.getKey(), value == null ? null : Slice.of(value));
-    }
-    target.complete(value);
+  /** Takes note of a leader's disk read that found nothing. */
+  void onAbsentRead(Key key) {
+    filters.onAbsentRead(key.getKeyspace());
   }
 
   /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
   public void scan(
       KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
     RangeScan scan = new RangeScan(range, order, maxCount, maxBytes, loop::getLimit);
-    flushBatches();
+    TransientTable transients = tables.getTransients();
     if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
       transients.spillTo(active.getMemtable());
     }
@@ -247,6 +202,7 @@ public final class LocalStore {
         scan.prepareStep(checkpoint.getData(), memtables.listMemtables()),
         withLaterWrites(
             (step, laterWrites) -> {
+              tables.flush();
               if (scan.finishStep(step, laterWrites.listMemtables())) {
                 callback.accept(scan.getPage());
               } else {
@@ -255,7 +211,8 @@ public final class LocalStore {
             }));
   }
 
-  private void readPage(
+  /** Reads a page of the checkpoint, and passes it on with all later writes. */
+  void readPage(
       KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
     diskTasks.scan(
@@ -302,7 +259,7 @@ public final class LocalStore {
             checkpoint.getHeader(),
             memtables.listFrozen(),
             metadata,
-            transients.getKeyspaces(),
+            tables.getTransients().getKeyspaces(),
             openViewCount == 0);
     checkpointFraction = loop.random().nextDouble(0.5, 0.8);
     whenCompactionAllows(
@@ -316,27 +273,12 @@ public final class LocalStore {
                 }));
   }
 
-  private void flushBatches() {
-    if (getPendingBatchCount() > 0) {
-      MutationApplier.getInstance()
-          .applyBatches(pendingBatches, active.getMemtable(), transients, cache);
-      appliedBytes += pendingBytes;
-      clearPendingBatches();
-      reportUsedBytes();
-    }
-  }
-
-  private void clearPendingBatches() {
-    pendingBatches.clear();
-    pendingBytes = 0;
-  }
-
   private void freezeActiveMemtable() {
-    flushBatches();
     Memtable memtable = active.getMemtable();
-    transients.spillTo(memtable);
+    tables.getTransients().spillTo(memtable);
     if (memtable.getKeyCount() > 0 || !memtable.getDeletedRanges().isEmpty()) {
       active = active.extend(createMemtable());
+      tables.replaceMemtable(active.getMemtable());
     }
   }
 
@@ -365,8 +307,8 @@ public final class LocalStore {
   /** Releases the store's memory budget. No callback follows. */
   public void stop() {
     diskTasks.close();
-    disableCache();
-    transients.release();
+    endLeadership();
+    tables.release();
     retireLinksBefore(null);
     retiredLinks.forEach(link -> link.getMemtable().release());
     retiredLinks.clear();
@@ -375,11 +317,10 @@ public final class LocalStore {
   }
 
   private void replaceState(SharedCheckpoint installed, List<byte[]> transientKeys) {
-    Invariants.check(cache == null, "a leader installs no snapshot");
-    clearPendingBatches();
-    transients.release();
-    transients = createTransientTable(transientKeys);
+    Invariants.check(leaderState == null, "a leader installs no snapshot");
+    tables.release();
     active = new MemtableChain(createMemtable());
+    tables = createTables(transientKeys);
     switchToCheckpoint(installed, active);
   }
 
@@ -408,14 +349,14 @@ public final class LocalStore {
     return new Memtable(resources.getPool(), loop.random().nextLong());
   }
 
-  private TransientTable createTransientTable(List<byte[]> storedKeys) {
-    TransientTable table = new TransientTable(resources.getPool(), loop.random().nextLong());
-    storedKeys.forEach(key -> table.addSpilled(Key.of(key)));
-    return table;
+  private ActiveTables createTables(List<byte[]> storedTransientKeys) {
+    TransientTable transients = new TransientTable(resources.getPool(), loop.random().nextLong());
+    storedTransientKeys.forEach(key -> transients.addSpilled(Key.of(key)));
+    return new ActiveTables(active.getMemtable(), transients, resources.getAppliers());
   }
 
   private void reportUsedBytes() {
-    long usedBytes = memtables.getUsedBytes();
+    long usedBytes = memtables.getFrozenBytes() + tables.getUsedBytes();
     if (usedBytes != reportedBytes) {
       resources.addMemtableBytes(usedBytes - reportedBytes);
       reportedBytes = usedBytes;

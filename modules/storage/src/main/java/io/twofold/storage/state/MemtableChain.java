@@ -59,8 +59,9 @@ final class MemtableChain {
     return all;
   }
 
-  long getUsedBytes() {
-    return memtable.getUsedBytes() + (next == null ? 0 : next.getUsedBytes());
+  /** Returns the size of the memtables that take no more writes. */
+  long getFrozenBytes() {
+    return next == null ? 0 : memtable.getUsedBytes() + next.getFrozenBytes();
   }
 
   void lookUp(Lookup lookup) {

@@ -1,9 +1,10 @@
 package io.twofold.storage.state;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
-import io.twofold.storage.memory.Slice;
+import io.twofold.storage.memory.Lookup;
 
 /** A reusable view of one write in an encoded {@link MutationBatch}. */
 final class Mutation {
@@ -20,10 +21,10 @@ final class Mutation {
   private static final Type[] TYPES = Type.values();
   private static final byte[] NO_BYTES = {};
 
-  final Key key = Key.of(NO_BYTES);
+  final Key key = new Key();
 
   /** For a range deletion, its end key. */
-  final Slice value = Slice.of(NO_BYTES);
+  final ByteSlice value = new ByteSlice();
 
   private byte typeOrdinal;
 
@@ -31,16 +32,16 @@ final class Mutation {
     Type type = reader.readEnum(TYPES);
     typeOrdinal = (byte) type.ordinal();
     int keyLength = reader.readVarintAsInt();
-    key.moveTo(reader.array(), reader.skip(keyLength), keyLength);
+    key.wrap(reader.array(), reader.skip(keyLength), keyLength);
     boolean hasValue = type != Type.DELETE && type != Type.DELETE_TRANSIENT;
     int valueLength = hasValue ? reader.readVarintAsInt() : 0;
-    value.moveTo(reader.array(), reader.skip(valueLength), valueLength);
+    value.wrap(reader.array(), reader.skip(valueLength), valueLength);
   }
 
   /** Lets go of the batch, which may be large. */
   void clear() {
-    key.moveTo(NO_BYTES, 0, 0);
-    value.moveTo(NO_BYTES, 0, 0);
+    key.wrap(NO_BYTES, 0, 0);
+    value.wrap(NO_BYTES, 0, 0);
   }
 
   Type getType() {
@@ -49,6 +50,18 @@ final class Mutation {
 
   boolean isTransient() {
     return getType() == Type.PUT_TRANSIENT || getType() == Type.DELETE_TRANSIENT;
+  }
+
+  /** Contributes this write to a lookup if it has the same key. */
+  void contributeTo(Lookup lookup) {
+    if (key.contentEquals(lookup.getKey())) {
+      switch (getType()) {
+        case PUT -> lookup.complete(value.toByteArray());
+        case APPEND -> lookup.addEarlierSuffix(value.toByteArray());
+        case DELETE, DELETE_RANGE -> lookup.complete(null);
+        case PUT_TRANSIENT, DELETE_TRANSIENT -> {}
+      }
+    }
   }
 
   KeyRange getRange() {

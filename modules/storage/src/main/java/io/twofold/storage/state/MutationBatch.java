@@ -1,5 +1,7 @@
 package io.twofold.storage.state;
 
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
@@ -9,63 +11,59 @@ import io.twofold.storage.KeyRange;
  * key if it has one.
  */
 public final class MutationBatch {
-
   private static final int MAX_KEY_BYTES = 1 << 20;
-  private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
 
-  private ByteWriter writer = new ByteWriter();
-
-  public boolean isEmpty() {
-    return writer.size() == 0;
-  }
+  private final ByteWriter writer = new ByteWriter(1 << 10);
 
   public int getByteCount() {
     return writer.size();
   }
 
-  public void put(byte[] key, byte[] value) {
+  public void put(ByteSlice key, ByteSlice value) {
     beginWrite(Mutation.Type.PUT, key).writeBytes(value);
   }
 
-  public void delete(byte[] key) {
+  public void delete(ByteSlice key) {
     beginWrite(Mutation.Type.DELETE, key);
   }
 
-  public void append(byte[] key, byte[] suffix) {
+  public void append(ByteSlice key, ByteSlice suffix) {
     beginWrite(Mutation.Type.APPEND, key).writeBytes(suffix);
   }
 
-  public void putTransient(byte[] key, byte[] value) {
+  public void putTransient(ByteSlice key, ByteSlice value) {
     beginWrite(Mutation.Type.PUT_TRANSIENT, key).writeBytes(value);
   }
 
-  public void deleteTransient(byte[] key) {
+  public void deleteTransient(ByteSlice key) {
     beginWrite(Mutation.Type.DELETE_TRANSIENT, key);
   }
 
   /** Deletes a non-empty range of user keys. */
   public void deleteRange(KeyRange range) {
-    beginWrite(Mutation.Type.DELETE_RANGE, range.from()).writeBytes(range.to());
+    beginWrite(Mutation.Type.DELETE_RANGE, ByteSlice.of(range.from())).writeBytes(range.to());
   }
 
-  /** Returns the encoded writes and empties the batch. */
-  public byte[] drain() {
-    byte[] encoded = BatchCodec.encode(writer);
-    if (encoded.length > MAX_RETAINED_BUFFER_BYTES) {
-      writer = new ByteWriter();
-    } else {
-      writer.truncate(0);
-    }
-    return encoded;
+  /** Returns the log entry. */
+  public byte[] encode() {
+    return BatchCodec.encode(writer);
   }
 
-  private ByteWriter beginWrite(Mutation.Type type, byte[] key) {
+  public void clear() {
+    writer.truncate(0);
+  }
+
+  /** Moves {@code reader} to the writes from {@code offset} on. */
+  ByteReader read(int offset, ByteReader reader) {
+    return reader.wrap(writer.array(), offset, writer.size() - offset);
+  }
+
+  private ByteWriter beginWrite(Mutation.Type type, ByteSlice key) {
     Invariants.check(
-        key.length > 0
-            && key.length <= MAX_KEY_BYTES
-            && key[0] != (byte) KeyRange.RESERVED_KEYSPACE,
+        key.length() > 0
+            && key.length() <= MAX_KEY_BYTES
+            && key.array()[key.offset()] != (byte) KeyRange.RESERVED_KEYSPACE,
         "a key has 1 byte to 1 MiB and is outside the reserved keyspace");
-
     return writer.writeEnum(type).writeBytes(key);
   }
 }

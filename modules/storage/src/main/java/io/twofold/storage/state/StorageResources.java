@@ -16,6 +16,7 @@ public final class StorageResources {
   /** Reads beyond the page cache block, so this is the node's queue depth on its disk. */
   private static final int READER_THREAD_COUNT = 16;
 
+  private static final int APPLIER_THREAD_COUNT = 2;
   private static final int SCANNER_THREAD_COUNT = 4;
   private static final int WRITER_THREAD_COUNT = 1;
 
@@ -25,6 +26,7 @@ public final class StorageResources {
   /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
+  private final Executor appliers;
   private final Executor readers;
   private final Executor scanners;
   private final Executor writers;
@@ -40,6 +42,7 @@ public final class StorageResources {
 
   public StorageResources(NodeRuntime runtime, Settings settings) {
     LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
+    appliers = runtime.createWorker("storage-applier", APPLIER_THREAD_COUNT);
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
     scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
     writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
@@ -83,6 +86,10 @@ public final class StorageResources {
 
   public SlabPool getPool() {
     return pool;
+  }
+
+  Executor getAppliers() {
+    return appliers;
   }
 
   Executor getReaders() {

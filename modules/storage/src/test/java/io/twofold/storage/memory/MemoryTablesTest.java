@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.KeyRange;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class MemoryTablesTest {
-  private static final Slice VALUE = Slice.of(new byte[25]);
+  private static final ByteSlice VALUE = ByteSlice.of(new byte[25]);
 
   private final SlabPool pool = new SlabPool(Runnable::run);
   private final SplittableRandom random = new SplittableRandom(1);
@@ -59,13 +60,13 @@ class MemoryTablesTest {
     for (int length = 0; length < 80_000; length += 1 + length / 50) {
       byte[] value = new byte[length];
       random.nextBytes(value);
-      int address = arena.allocate(createKey(length), 0, Slice.of(value), RecordArena.NONE);
+      int address = arena.allocate(createKey(length), 0, ByteSlice.of(value), RecordArena.NONE);
       long reservedBytes = arena.getReservedBytes();
       arena.free(address);
       liveValues.put(
-          arena.allocate(createKey(length), 0, Slice.of(value), RecordArena.NONE), value);
+          arena.allocate(createKey(length), 0, ByteSlice.of(value), RecordArena.NONE), value);
       assertThat(arena.getReservedBytes()).isEqualTo(reservedBytes);
-      arena.free(arena.allocate(createKey(length), 0, Slice.of(value), RecordArena.NONE));
+      arena.free(arena.allocate(createKey(length), 0, ByteSlice.of(value), RecordArena.NONE));
     }
 
     liveValues.forEach((address, value) -> assertThat(arena.getValue(address)).isEqualTo(value));
@@ -94,14 +95,14 @@ class MemoryTablesTest {
     AtomicLong capacity = new AtomicLong(4 << 20);
     ReadCache cache = new ReadCache(pool, 0, capacity::get);
     byte[] hotValue = {42};
-    cache.put(createKey(0), Slice.of(hotValue));
+    cache.put(createKey(0), ByteSlice.of(hotValue));
     for (int i = 1; i < 100_000; i++) {
       capacity.addAndGet(-40);
-      cache.put(createKey(i), Slice.of(new byte[random.nextInt(200)]));
+      cache.put(createKey(i), ByteSlice.of(new byte[random.nextInt(200)]));
 
-      Lookup lookup = new Lookup(createKey(0));
-      cache.lookUp(lookup);
-      assertThat(lookup.getValue()).isEqualTo(hotValue);
+      ByteWriter output = new ByteWriter();
+      cache.read(createKey(0), output);
+      assertThat(output.toByteArray()).isEqualTo(hotValue);
       assertThat(cache.getUsedBytes()).isLessThanOrEqualTo(capacity.get());
     }
   }
@@ -110,7 +111,7 @@ class MemoryTablesTest {
   void lastReferenceReturnsAMemtablesMemoryAndEndsAccess() {
     Memtable memtable = new Memtable(pool, 0);
     for (int i = 0; i < 20_000; i++) {
-      memtable.put(createKey(i), i % 1000 == 0 ? Slice.of(new byte[100_000]) : VALUE);
+      memtable.put(createKey(i), i % 1000 == 0 ? ByteSlice.of(new byte[100_000]) : VALUE);
     }
     assertThat(memtable.tryRetain()).isTrue();
 
@@ -128,7 +129,8 @@ class MemoryTablesTest {
   void compactedTableKeepsItsRecordsInLessMemory() {
     RecordTable table = new RecordTable(pool, 0);
     for (int i = 0; i < 10_000; i++) {
-      table.store(table.findSlot(createKey(i)), createKey(i), 0, createKey(-i), 0);
+      table.store(
+          table.findSlot(createKey(i)), createKey(i), 0, ByteSlice.of(createKey(-i).array()), 0);
     }
     for (int i = 1000; i < 10_000; i++) {
       table.remove(table.findSlot(createKey(i)));
@@ -161,7 +163,7 @@ class MemoryTablesTest {
       if (random.nextInt(10) < 7) {
         byte[] value = new byte[random.nextInt(step % 5000 == 0 ? 20_000 : 100)];
         random.nextBytes(value);
-        table.store(slot, key, 0, Slice.of(value), 0);
+        table.store(slot, key, 0, ByteSlice.of(value), 0);
         expected.put(number, value);
       } else if (expected.remove(number) != null) {
         table.remove(slot);
@@ -184,9 +186,8 @@ class MemoryTablesTest {
     cache.put(createKey(299), VALUE);
 
     for (int i = 0; i < 300; i++) {
-      Lookup lookup = new Lookup(createKey(i));
-      cache.lookUp(lookup);
-      assertThat(lookup.isComplete()).isEqualTo(i == 299);
+      assertThat(cache.read(createKey(i), new ByteWriter()))
+          .isEqualTo(i == 299 ? ReadResult.PRESENT : ReadResult.UNKNOWN);
     }
   }
 

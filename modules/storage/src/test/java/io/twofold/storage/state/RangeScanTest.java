@@ -2,6 +2,7 @@ package io.twofold.storage.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Settings;
@@ -13,7 +14,6 @@ import io.twofold.storage.StorageEngine;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
-import io.twofold.storage.memory.Slice;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ class RangeScanTest {
   @BeforeEach
   void fillMemtable() {
     for (int i = 0; i <= KEY_COUNT; i++) {
-      memtable.put(Key.of(createKey(i)), Slice.EMPTY);
+      memtable.put(Key.of(createKey(i)), new ByteSlice());
     }
   }
 

@@ -5,6 +5,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayDeque;
@@ -142,6 +143,21 @@ public final class SimulatedStore implements ReplicatedStore {
     } else {
       loop.schedule(loop.random().nextInt(3), read);
     }
+  }
+
+  /** Misses as often as {@link #get} is asynchronous. */
+  @Override
+  public Presence readFromMemory(ByteSlice key, ByteWriter output) {
+    if (loop.random().nextBoolean()) {
+      return Presence.UNKNOWN;
+    }
+    readCountsByKeyspace[Byte.toUnsignedInt(key.array()[key.offset()])]++;
+    byte[] value = visible.get(new ByteKey(key.toByteArray()));
+    if (value == null) {
+      return Presence.ABSENT;
+    }
+    output.writeRaw(value);
+    return Presence.PRESENT;
   }
 
   @Override

@@ -1,0 +1,126 @@
+package io.twofold.storage.state;
+
+import io.twofold.storage.memory.Memtable;
+import io.twofold.storage.memory.TransientTable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * The tables that take a store's committed batches, and the batches that they do not hold yet.
+ *
+ * <p>Batches are pending until a reader needs them. If they fill a chunk first, as on a follower or
+ * on a leader whose cache answers every read, a worker applies them. So the loop may use the tables
+ * only between {@link #flush} and the next {@link #add}.
+ */
+final class ActiveTables {
+  /** With more chunks queued, the loop applies one itself. */
+  private static final int MAX_QUEUED_CHUNK_COUNT = 4;
+
+  private final Executor worker;
+  private final Runnable chunkApplier = this::applyOldestChunk;
+  private final Queue<Chunk> chunks = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final TransientTable transients;
+  private Memtable memtable;
+  private List<byte[]> batches = new ArrayList<>();
+  private int batchBytes;
+  private boolean isWorkerInvolved;
+  private volatile long memtableBytes;
+  private volatile int deletedRangeCount;
+
+  private record Chunk(List<byte[]> batches, int byteCount) {}
+
+  ActiveTables(Memtable memtable, TransientTable transients, Executor worker) {
+    this.memtable = memtable;
+    this.transients = transients;
+    this.worker = worker;
+  }
+
+  /** Takes a log entry, and passes the pending ones to the worker at {@code chunkBytes}. */
+  void add(byte[] batch, int byteCount, int chunkBytes) {
+    batches.add(batch);
+    batchBytes += byteCount;
+    if (batchBytes >= chunkBytes) {
+      if (chunks.size() >= MAX_QUEUED_CHUNK_COUNT) {
+        applyOldestChunk();
+      }
+      queuedBytes.addAndGet(batchBytes);
+      chunks.add(new Chunk(batches, batchBytes));
+      batches = new ArrayList<>(batches.size());
+      batchBytes = 0;
+      isWorkerInvolved = true;
+      worker.execute(chunkApplier);
+    }
+  }
+
+  /** Applies all pending batches. It may wait for the worker to finish one chunk. */
+  void flush() {
+    if (isWorkerInvolved) {
+      isWorkerInvolved = false;
+      applyAllChunks();
+    }
+    if (!batches.isEmpty()) {
+      applyBatches(batches);
+      batches.clear();
+      batchBytes = 0;
+    }
+  }
+
+  TransientTable getTransients() {
+    flush();
+    return transients;
+  }
+
+  /** Directs all later batches to {@code successor}, which is empty. */
+  void replaceMemtable(Memtable successor) {
+    flush();
+    memtable = successor;
+    publishSizes();
+  }
+
+  /** Returns the size of the memtable and of the pending batches. */
+  long getUsedBytes() {
+    return memtableBytes + queuedBytes.get() + batchBytes;
+  }
+
+  /** Does not count the pending batches. */
+  int getDeletedRangeCount() {
+    return deletedRangeCount;
+  }
+
+  /** Drops the pending batches and the transient records. The worker uses no table after it. */
+  synchronized void release() {
+    chunks.clear();
+    batches.clear();
+    transients.release();
+  }
+
+  private synchronized void applyAllChunks() {
+    while (!chunks.isEmpty()) {
+      applyOldestChunk();
+    }
+  }
+
+  private synchronized void applyOldestChunk() {
+    Chunk chunk = chunks.peek();
+    if (chunk != null) {
+      applyBatches(chunk.batches());
+      queuedBytes.addAndGet(-chunk.byteCount());
+      chunks.remove();
+    }
+  }
+
+  private void applyBatches(List<byte[]> committed) {
+    MutationApplier.getInstance().applyBatches(committed, memtable, transients);
+    publishSizes();
+  }
+
+  private void publishSizes() {
+    memtableBytes = memtable.getUsedBytes();
+    deletedRangeCount = memtable.getDeletedRanges().size();
+  }
+}

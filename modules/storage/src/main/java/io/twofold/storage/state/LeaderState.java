@@ -1,0 +1,213 @@
+package io.twofold.storage.state;
+
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.storage.KeyRange;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Lookup;
+import io.twofold.storage.memory.ReadCache;
+import io.twofold.storage.memory.ReadResult;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A store as its leader sees it during one term, with the writes that are not yet committed.
+ *
+ * <p>A write goes to the open batch and through the cache, so a cached value is always the newest.
+ * Any other read consults the unapplied writes, the memtables and last the disk, to which the
+ * misses of one loop iteration go in batches.
+ */
+public final class LeaderState {
+  /** Larger batches would leave reader threads idle while one of them waits for the disk. */
+  private static final InternalLimit MAX_BATCH_KEY_COUNT =
+      new InternalLimit("disk_read_key_count", 32, 1);
+
+  private final LocalStore store;
+  private final EventLoop loop;
+  private final ReadCache cache;
+  private final CacheWarmer warmer;
+  private final UnappliedWrites unappliedWrites = new UnappliedWrites();
+  private final Key key = new Key();
+  private final ByteWriter valueBuffer = new ByteWriter();
+  private List<Miss> misses = new ArrayList<>();
+  private int pendingReadCount;
+  private boolean closed;
+
+  private record Miss(byte[] key, Consumer<byte @Nullable []> callback) {}
+
+  LeaderState(LocalStore store, EventLoop loop, ReadCache cache, StorageResources resources) {
+    this.store = store;
+    this.loop = loop;
+    this.cache = cache;
+    this.warmer = new CacheWarmer(cache, loop, resources, store, this::completeRead);
+  }
+
+  public void put(ByteSlice keyBytes, ByteSlice value) {
+    unappliedWrites.getOpenBatch().put(keyBytes, value);
+    cache.put(key.wrap(keyBytes), value);
+  }
+
+  public void delete(ByteSlice keyBytes) {
+    unappliedWrites.getOpenBatch().delete(keyBytes);
+    cache.put(key.wrap(keyBytes), null);
+  }
+
+  public void append(ByteSlice keyBytes, ByteSlice suffix) {
+    unappliedWrites.getOpenBatch().append(keyBytes, suffix);
+    cache.remove(key.wrap(keyBytes));
+  }
+
+  public void putTransient(ByteSlice keyBytes, ByteSlice value) {
+    unappliedWrites.getOpenBatch().putTransient(keyBytes, value);
+  }
+
+  public void deleteTransient(ByteSlice keyBytes) {
+    unappliedWrites.getOpenBatch().deleteTransient(keyBytes);
+  }
+
+  public void deleteRange(KeyRange range) {
+    unappliedWrites.getOpenBatch().deleteRange(range);
+    cache.removeRange(range);
+  }
+
+  public int getOpenBatchBytes() {
+    return unappliedWrites.getOpenBatch().getByteCount();
+  }
+
+  /** Returns the log entry of the writes since the last call. */
+  public byte[] closeBatch() {
+    return unappliedWrites.closeBatch();
+  }
+
+  /** Signals that the store has taken the oldest closed batch. */
+  public void onBatchApplied() {
+    unappliedWrites.removeOldestBatch();
+  }
+
+  public void excludeFromCache(int keyspace) {
+    cache.excludeKeyspace(keyspace);
+  }
+
+  /** Loads into the CPU cache what reads of {@code keys} will need first. */
+  public void preload(List<byte[]> keys) {
+    cache.preload(keys);
+  }
+
+  /** Appends a value to {@code output} if that needs no disk read. */
+  public ReadResult readFromMemory(ByteSlice keyBytes, ByteWriter output) {
+    ReadResult cached = cache.read(key.wrap(keyBytes), output);
+    if (cached != ReadResult.UNKNOWN) {
+      return cached;
+    }
+    Lookup lookup = lookUpUncached(key);
+    if (!lookup.isComplete()) {
+      return ReadResult.UNKNOWN;
+    }
+    byte[] value = cacheValue(lookup);
+    if (value == null) {
+      return ReadResult.ABSENT;
+    }
+    output.writeRaw(value);
+    return ReadResult.PRESENT;
+  }
+
+  /** Reads a value or null, at once if it is in memory. */
+  public void get(byte[] keyBytes, Consumer<byte @Nullable []> callback) {
+    valueBuffer.truncate(0);
+    ReadResult cached = cache.read(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
+    if (cached != ReadResult.UNKNOWN) {
+      callback.accept(cached == ReadResult.PRESENT ? valueBuffer.toByteArray() : null);
+      return;
+    }
+    Lookup lookup = lookUpUncached(key);
+    if (lookup.isComplete()) {
+      callback.accept(cacheValue(lookup));
+      return;
+    }
+    if (misses.isEmpty()) {
+      loop.runAtIterationEnd(this::readMisses);
+    }
+    misses.add(new Miss(keyBytes, callback));
+    pendingReadCount++;
+  }
+
+  /** Returns the number of reads that wait for the disk. */
+  public int getPendingReadCount() {
+    return pendingReadCount;
+  }
+
+  /** Returns a value of {@link #putCached} that is not evicted yet, or null. */
+  public byte @Nullable [] findCached(byte[] keyBytes) {
+    valueBuffer.truncate(0);
+    ReadResult cached = cache.read(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
+    return cached == ReadResult.PRESENT ? valueBuffer.toByteArray() : null;
+  }
+
+  /** Caches a value of a keyspace that is never read from the store. */
+  public void putCached(byte[] keyBytes, byte[] value) {
+    cache.put(key.wrap(keyBytes, 0, keyBytes.length), ByteSlice.of(value));
+  }
+
+  /** Drops all pending reads, and returns the cache, which nothing uses from now on. */
+  ReadCache close() {
+    closed = true;
+    warmer.close();
+    return cache;
+  }
+
+  private Lookup lookUpUncached(Key uncachedKey) {
+    Lookup lookup = new Lookup(uncachedKey);
+    unappliedWrites.lookUp(lookup);
+    if (!lookup.isComplete()) {
+      store.lookUpInMemory(lookup);
+    }
+    return lookup;
+  }
+
+  private byte @Nullable [] cacheValue(Lookup lookup) {
+    byte[] value = lookup.getValue();
+    cache.put(lookup.getKey(), value == null ? null : ByteSlice.of(value));
+    return value;
+  }
+
+  private void readMisses() {
+    List<Miss> all = misses;
+    misses = new ArrayList<>();
+    int batchKeyCount = loop.getLimit(MAX_BATCH_KEY_COUNT);
+    for (int start = 0; start < all.size() && !closed; start += batchKeyCount) {
+      List<Miss> batch = all.subList(start, Math.min(all.size(), start + batchKeyCount));
+      List<byte[]> keys = new ArrayList<>(batch.size());
+      batch.forEach(miss -> keys.add(miss.key()));
+      store.readFromDisk(keys, (values, laterWrites) -> completeMisses(batch, values, laterWrites));
+    }
+  }
+
+  private void completeMisses(
+      List<Miss> batch, List<byte @Nullable []> storedValues, MemtableChain laterWrites) {
+    for (int i = 0; i < batch.size() && !closed; i++) {
+      pendingReadCount--;
+      Key missedKey = Key.of(batch.get(i).key());
+      byte[] storedValue = storedValues.get(i);
+      if (storedValue == null) {
+        store.onAbsentRead(missedKey);
+      } else {
+        warmer.onValueRead(missedKey, storedValue.length);
+      }
+      batch.get(i).callback().accept(completeRead(missedKey, storedValue, laterWrites));
+    }
+  }
+
+  /** Caches and returns a key's newest value, given its value in a checkpoint. */
+  private byte @Nullable [] completeRead(
+      Key readKey, byte @Nullable [] storedValue, MemtableChain laterWrites) {
+    Lookup lookup = new Lookup(readKey);
+    unappliedWrites.lookUp(lookup);
+    store.lookUpInMemtables(laterWrites, lookup);
+    lookup.complete(storedValue);
+    return cacheValue(lookup);
+  }
+}

@@ -3,14 +3,13 @@ package io.twofold.api;
 import io.grpc.netty.shaded.io.netty.channel.SingleThreadEventLoop;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.model.Limits;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Hands items from any thread to one I/O thread in batches.
@@ -19,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * for a {@link BatchInterval} after each pass over its sockets and this queue. Neither a producer
  * nor an arriving packet then wakes it, and each read and write carries many requests.
  *
- * <p>An I/O thread has at most one batcher. Its owner bounds the number of items.
+ * <p>Urgent items precede all others. An I/O thread has at most one batcher, whose owner bounds the
+ * number of items.
  */
 public final class Batcher<T> {
   /** The largest gRPC message of either side: a request or result at its limit, and framing. */
@@ -46,9 +46,13 @@ public final class Batcher<T> {
     }
   }
 
-  private final List<T> batch = new ArrayList<>();
-  private final Queue<T> queue = new ConcurrentLinkedQueue<>();
+  /** Both queues are guarded by {@code this}. */
+  private final Queue<T> items = new ArrayDeque<>();
+
+  private final Queue<T> urgentItems = new ArrayDeque<>();
   private final AtomicBoolean isDrainScheduled = new AtomicBoolean();
+
+  private final List<T> batch = new ArrayList<>();
   private final SingleThreadEventLoop ioThread;
   private final Sink<T> sink;
   private final BatchInterval interval = new BatchInterval(System.nanoTime());
@@ -64,9 +68,19 @@ public final class Batcher<T> {
     interval.recordLatency(latencyNanos);
   }
 
-  /** Adds an item. Once the I/O thread has stopped, the item stays queued. */
+  /** Adds an item. Once the I/O thread has stopped, the item stays queued. Thread-safe. */
   public void add(T item) {
-    queue.add(item);
+    synchronized (this) {
+      items.add(item);
+    }
+    requestDrain();
+  }
+
+  /** Like {@link #add}, for an item that must not wait for a backlog. */
+  public void addUrgent(T item) {
+    synchronized (this) {
+      urgentItems.add(item);
+    }
     requestDrain();
   }
 
@@ -81,15 +95,28 @@ public final class Batcher<T> {
     }
   }
 
-  /** Removes one item without passing it to the sink, so that a closed owner can fail the rest. */
-  public @Nullable T poll() {
-    return queue.poll();
+  /** Removes the items that have not reached the sink, so that a closed owner can fail them. */
+  public List<T> removeAll() {
+    List<T> removedItems = new ArrayList<>();
+    moveItems(removedItems, Integer.MAX_VALUE);
+    return removedItems;
+  }
+
+  private synchronized void moveItems(List<T> target, int maxCount) {
+    for (T item; target.size() < maxCount && (item = urgentItems.poll()) != null; ) {
+      target.add(item);
+    }
+    for (T item; target.size() < maxCount && (item = items.poll()) != null; ) {
+      target.add(item);
+    }
+  }
+
+  private synchronized boolean hasItems() {
+    return !items.isEmpty() || !urgentItems.isEmpty();
   }
 
   private void drain() {
-    for (T item; batch.size() < MAX_ITEMS_PER_DRAIN && (item = queue.poll()) != null; ) {
-      batch.add(item);
-    }
+    moveItems(batch, MAX_ITEMS_PER_DRAIN);
     boolean isFull = batch.size() == MAX_ITEMS_PER_DRAIN;
     try {
       interval.recordBatch(sink.accept(batch));
@@ -105,7 +132,7 @@ public final class Batcher<T> {
     long intervalNanos = interval.getNanos(nowNanos);
     if (ioThread.isShuttingDown() || (intervalNanos == 0 && !isBehind)) {
       isDrainScheduled.set(false);
-      if (!queue.isEmpty()) {
+      if (hasItems()) {
         requestDrain();
       }
       return;

@@ -268,9 +268,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void failSubmittedCalls() {
-    for (Call call; (call = submittedCalls.poll()) != null; ) {
-      failUnsent(call, CLOSED);
-    }
+    submittedCalls.removeAll().forEach(call -> failUnsent(call, CLOSED));
   }
 
   private void failUnsent(Call call, TransactionError cause) {

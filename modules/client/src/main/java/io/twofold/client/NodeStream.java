@@ -16,6 +16,7 @@ import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ final class NodeStream {
   private final EventLoop loop;
   private final Listener listener;
   private final ManagedChannel channel;
-  private final StreamObserver<byte[]> sender;
+  private final StreamObserver<InputStream> sender;
   private final CallTable calls = new CallTable();
   private final WireWriter batch = new WireWriter(1024);
   private long earliestDeadlineNanos = System.nanoTime();
@@ -70,7 +71,7 @@ final class NodeStream {
     CallOptions options = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracerFactory());
     sender =
         ClientCalls.asyncBidiStreamingCall(
-            channel.newCall(StreamWire.METHOD, options), new Receiver());
+            channel.newCall(StreamWire.CLIENT_METHOD, options), new Receiver());
     sendPing();
   }
 
@@ -111,7 +112,7 @@ final class NodeStream {
     if (batch.size() == 0 || isClosed) {
       return false;
     }
-    sender.onNext(batch.takeBytes());
+    batch.sendTo(sender);
     return true;
   }
 
@@ -167,7 +168,7 @@ final class NodeStream {
   }
 
   private void sendPing() {
-    sender.onNext(new byte[0]);
+    new WireWriter(0).sendTo(sender);
   }
 
   private final class Receiver implements StreamObserver<byte[]>, StreamWire.ReplyVisitor {

@@ -2,17 +2,15 @@ package io.twofold.api.wire;
 
 import static java.util.Objects.requireNonNull;
 
-import io.grpc.Drainable;
+import com.google.protobuf.CodedOutputStream;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 
 /**
@@ -22,6 +20,10 @@ public final class StreamWire {
   /** The call {@code Stream}, with its messages left as bytes. */
   public static final MethodDescriptor<byte[], byte[]> METHOD =
       TwofoldGrpc.getStreamMethod().toBuilder(new BytesMarshaller(), new BytesMarshaller()).build();
+
+  /** The same call for a client, which sends with {@link WireWriter#sendTo}. */
+  public static final MethodDescriptor<InputStream, byte[]> CLIENT_METHOD =
+      METHOD.toBuilder(new StreamMarshaller(), new BytesMarshaller()).build();
 
   private static final int ENTRIES = 1;
   private static final int TAG = 1;
@@ -42,10 +44,12 @@ public final class StreamWire {
   private StreamWire() {}
 
   public static void addRequest(WireWriter batch, long tag, byte[] encodedRequest) {
-    int start = batch.beginMessage(ENTRIES);
+    batch.beginMessage(
+        ENTRIES,
+        CodedOutputStream.computeUInt64Size(TAG, tag)
+            + CodedOutputStream.computeByteArraySize(PAYLOAD, encodedRequest));
     batch.writeVarint(TAG, tag);
     batch.writeBytes(PAYLOAD, encodedRequest);
-    batch.endMessage(start);
   }
 
   public static void addReply(WireWriter batch, long tag, Reply reply) {
@@ -131,10 +135,22 @@ public final class StreamWire {
     visitor.onReply(tag, requireNonNull(reply, "TaggedReply has no reply"));
   }
 
+  private static final class StreamMarshaller implements MethodDescriptor.Marshaller<InputStream> {
+    @Override
+    public InputStream stream(InputStream message) {
+      return message;
+    }
+
+    @Override
+    public InputStream parse(InputStream message) {
+      return message;
+    }
+  }
+
   private static final class BytesMarshaller implements MethodDescriptor.Marshaller<byte[]> {
     @Override
     public InputStream stream(byte[] bytes) {
-      return new DrainableBytes(bytes);
+      return new DrainableBytes(bytes, bytes.length);
     }
 
     @Override
@@ -149,19 +165,6 @@ public final class StreamWire {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-    }
-  }
-
-  /** Lets gRPC copy the bytes to the socket's buffer directly. */
-  private static final class DrainableBytes extends ByteArrayInputStream
-      implements Drainable, KnownLength {
-    DrainableBytes(byte[] bytes) {
-      super(bytes);
-    }
-
-    @Override
-    public int drainTo(OutputStream target) throws IOException {
-      return (int) transferTo(target);
     }
   }
 }

@@ -10,6 +10,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 
 /** The messages {@code Value} and {@code Field}. */
 public final class ValueWire {
@@ -37,15 +38,28 @@ public final class ValueWire {
 
   /** Writes a repeated {@code Field}. */
   static void writeColumns(WireWriter writer, int field, Map<String, Value> columns) {
-    columns.forEach(
-        (name, value) -> {
-          int fieldStart = writer.beginMessage(field);
-          writer.writeString(Proto.Field.NAME_FIELD_NUMBER, name);
-          int valueStart = writer.beginMessage(Proto.Field.VALUE_FIELD_NUMBER);
-          writeValue(writer, value);
-          writer.endMessage(valueStart);
-          writer.endMessage(fieldStart);
-        });
+    writer.columnWriter.field = field;
+    columns.forEach(writer.columnWriter);
+  }
+
+  /** Writes one {@code Field}. A writer reuses one, because a lambda would cost an allocation. */
+  static final class ColumnWriter implements BiConsumer<String, Value> {
+    private final WireWriter writer;
+    private int field;
+
+    ColumnWriter(WireWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void accept(String name, Value value) {
+      int fieldStart = writer.beginMessage(field);
+      writer.writeString(Proto.Field.NAME_FIELD_NUMBER, name);
+      int valueStart = writer.beginMessage(Proto.Field.VALUE_FIELD_NUMBER);
+      writeValue(writer, value);
+      writer.endMessage(valueStart);
+      writer.endMessage(fieldStart);
+    }
   }
 
   /** Reads one {@code Field}, and returns {@code columns}, or a larger map, with it added. */

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.WireFormat;
+import io.grpc.stub.StreamObserver;
 import io.twofold.api.Batcher;
 import io.twofold.model.Limits;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class WireWriter {
   private static final int MAX_HEADER_BYTES = 16;
 
+  final ValueWire.ColumnWriter columnWriter = new ValueWire.ColumnWriter(this);
   private final int maxRetainedBytes;
   private byte[] buffer;
   private int size;
@@ -46,6 +49,17 @@ public final class WireWriter {
     return bytes;
   }
 
+  /** Sends the bytes as one message without copying them, and empties the writer. */
+  public void sendTo(StreamObserver<InputStream> sender) {
+    DrainableBytes message = new DrainableBytes(buffer, size);
+    sender.onNext(message);
+    if (message.available() > 0) {
+      // gRPC has queued the message unread, and keeps the buffer.
+      buffer = new byte[MAX_HEADER_BYTES];
+    }
+    clear();
+  }
+
   /** Empties the writer, which keeps its buffer unless that is large. */
   void clear() {
     size = 0;
@@ -58,6 +72,12 @@ public final class WireWriter {
   int beginMessage(int field) {
     writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
     return ++size;
+  }
+
+  /** Starts a field of a known length, which needs no {@link #endMessage}. */
+  void beginMessage(int field, int length) {
+    writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
+    putVarint(length);
   }
 
   void endMessage(int start) {
@@ -103,8 +123,7 @@ public final class WireWriter {
   }
 
   void writeBytes(int field, byte[] bytes) {
-    writeTag(field, WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    putVarint(bytes.length);
+    beginMessage(field, bytes.length);
     writeFields(bytes, 0, bytes.length);
   }
 
@@ -117,13 +136,32 @@ public final class WireWriter {
 
   /** Writes nothing for null. Refuses an unpaired surrogate, which UTF-8 would turn into '?'. */
   void writeString(int field, @Nullable String text) {
-    if (text != null) {
+    if (text != null && !writeAscii(field, text)) {
       byte[] bytes = text.getBytes(UTF_8);
       if (containsQuestionMark(bytes)) {
         Limits.requireWellFormed(text, "a string");
       }
       writeBytes(field, bytes);
     }
+  }
+
+  /** Writes {@code text} without a temporary array, or returns false unless it is ASCII. */
+  private boolean writeAscii(int field, String text) {
+    int fieldStart = size;
+    int length = text.length();
+    beginMessage(field, length);
+    reserve(length);
+    // The loop has no branch and reads no field, which makes it several times faster.
+    byte[] target = buffer;
+    int offset = size;
+    int bits = 0;
+    for (int i = 0; i < length; i++) {
+      char character = text.charAt(i);
+      bits |= character;
+      target[offset + i] = (byte) character;
+    }
+    size = bits < 0x80 ? offset + length : fieldStart;
+    return bits < 0x80;
   }
 
   private static boolean containsQuestionMark(byte[] bytes) {
@@ -142,11 +180,20 @@ public final class WireWriter {
   }
 
   private void putVarint(long value) {
-    while ((value & ~0x7FL) != 0) {
-      buffer[size++] = (byte) (value | 0x80);
-      value >>>= 7;
+    if ((value & ~0x7FL) == 0) {
+      buffer[size++] = (byte) value;
+    } else {
+      putLongVarint(value);
     }
-    buffer[size++] = (byte) value;
+  }
+
+  private void putLongVarint(long value) {
+    int offset = size;
+    for (; (value & ~0x7FL) != 0; value >>>= 7) {
+      buffer[offset++] = (byte) (value | 0x80);
+    }
+    buffer[offset] = (byte) value;
+    size = offset + 1;
   }
 
   private void reserve(int byteCount) {

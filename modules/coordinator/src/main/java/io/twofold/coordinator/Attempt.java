@@ -319,8 +319,8 @@ final class Attempt {
           enlistment.hasWithheldResults && rejection == null);
     }
     int timeoutMs = (int) Math.max(1, deadlineMs - loop.nowMs());
-    ParticipantRequest.Execute header =
-        new ParticipantRequest.Execute(
+    return new ParticipantRequest.Execute()
+        .set(
             id,
             requestNumber,
             enlistment.lockToken,
@@ -328,12 +328,8 @@ final class Attempt {
             startTimeMs,
             catalogVersion,
             timeoutMs,
-            List.of(),
-            listener.isPreemptible());
-    return writer -> {
-      header.encodeHeader(writer);
-      enlistment.encodeCommands(writer);
-    };
+            listener.isPreemptible(),
+            enlistment.getCommands());
   }
 
   private Mode getMode(Enlistment enlistment) {

@@ -67,7 +67,7 @@ final class CommitDelivery {
     }
 
     ParticipantRequest createRequest(Delivery delivery, long number) {
-      return new ParticipantRequest.Commit(
+      return ParticipantRequest.Commit.create(
           delivery.commit.getAttempt(),
           delivery.commit.getVoteToken(participant),
           number,
@@ -146,7 +146,7 @@ final class CommitDelivery {
           long number = getStream(participant).deliveries.add(delivery);
           links.send(
               participant,
-              new ParticipantRequest.Commit(commit.getAttempt(), token, number, commit.stamp));
+              ParticipantRequest.Commit.create(commit.getAttempt(), token, number, commit.stamp));
         });
   }
 

@@ -3,7 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
-import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import java.util.List;
@@ -35,12 +35,10 @@ final class Enlistment {
     this.participant = participant;
   }
 
-  void encodeCommands(ByteWriter writer) {
-    if (part == null) {
-      writer.writeVarint(0);
-    } else {
-      writer.writeRaw(part.array(), part.offset(), part.length());
-    }
+  ByteSlice getCommands() {
+    return part == null
+        ? Command.encodeList(List.of())
+        : new ByteSlice().wrap(part.array(), part.offset(), part.length());
   }
 
   /** Ends the step, and adds its results that are not empty to {@code stepResults}. */

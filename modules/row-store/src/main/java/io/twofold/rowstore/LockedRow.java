@@ -109,11 +109,6 @@ final class LockedRow {
     return encodedRow;
   }
 
-  int preload() {
-    return (encodedRow == null ? 0 : encodedRow.length)
-        + (firstEscrowColumn == null ? 0 : firstEscrowColumn.index);
-  }
-
   void releaseAdds(PendingWrite.Adds adds) {
     for (Reservation own = adds.getFirst(); own != null; own = own.next) {
       getEscrowColumn(own.columnIndex).release(own);

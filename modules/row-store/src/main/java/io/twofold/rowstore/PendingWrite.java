@@ -52,15 +52,6 @@ sealed interface PendingWrite {
     };
   }
 
-  /** Reads what a commit of the hold uses, and returns a checksum. */
-  static int preload(Hold hold) {
-    int checksum = hold.getLock().getStoreState() instanceof LockedRow row ? row.preload() : 0;
-    return checksum
-        + (hold.getStoreState() instanceof Adds adds && adds.first != null
-            ? adds.first.columnIndex
-            : 0);
-  }
-
   /** Discards the holder's change, if it has one. */
   static void discardWrite(Hold hold) {
     if (hold.getStoreState() instanceof Adds adds) {

@@ -3,7 +3,6 @@ package io.twofold.rowstore;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Limits;
-import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -12,7 +11,6 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.LockToken;
-import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
@@ -65,29 +63,20 @@ final class PrepareRecord {
    * Adopts a stored attempt and takes its locks. Its reservations are attached to its holds, but do
    * not count until {@link #restoreReservations}.
    */
-  static RowBranch restoreBranch(
-      ReplicatedStore.Entry entry, ShardId shard, ParticipantServer<RowBranch> server) {
+  static RowBranch restoreBranch(ReplicatedStore.Entry entry, ParticipantServer<RowBranch> server) {
     Stored stored = decode(entry.key(), entry.value());
     byte[] token = stored.token();
-    ParticipantResponse.Executed vote =
+    long lockToken = LockToken.decode(new ByteReader(token));
+    RowBranch branch =
         stored.results() == null
-            ? null
-            : new ParticipantResponse.Executed(
-                stored.id(),
-                shard,
-                stored.requestNumber(),
-                LockToken.decode(new ByteReader(token)),
-                token,
-                false,
-                stored.results(),
-                null,
-                0,
-                0);
-    RowBranch branch = server.adoptPrepared(stored.id(), vote);
-    branch.voteToken = LockToken.decode(new ByteReader(token));
+            ? server.adoptPrepared(stored.id())
+            : server.adoptVote(stored.id(), stored.requestNumber(), lockToken, stored.results());
+    branch.voteToken = lockToken;
     for (StoredHold storedHold : stored.holds()) {
       Hold hold =
-          server.getLockTable().acquire(branch, storedHold.key(), storedHold.mode(), () -> {});
+          server
+              .getLockTable()
+              .acquire(branch, storedHold.key().bytes(), storedHold.mode(), () -> {});
       requireNonNull(hold, "the locks of prepared attempts conflict")
           .setStoreState(storedHold.write());
     }
@@ -136,7 +125,7 @@ final class PrepareRecord {
   }
 
   private static void encodeHold(Hold hold, ByteWriter writer) {
-    writer.writeBytes(hold.getLock().getKey().bytes()).writeEnum(hold.getMode());
+    writer.writeBytes(hold.getLock().getKey()).writeEnum(hold.getMode());
     switch ((PendingWrite) hold.getStoreState()) {
       case null -> writer.writeByte(NO_WRITE);
       case PendingWrite.Adds adds -> encodeAdds(adds, writer.writeByte(ADDS));

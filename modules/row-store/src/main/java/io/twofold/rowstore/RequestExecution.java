@@ -88,10 +88,10 @@ final class RequestExecution implements Runnable {
         if (result == null) {
           return;
         }
-        boolean isKept = branch.addResult(result.length);
+        boolean isKept = branch.reserveResult(result.length);
         requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
         requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-        long lockedBytes = branch.lockedBytes + (long) BYTES_PER_LOCK * branch.getHolds().size();
+        long lockedBytes = branch.lockedBytes + (long) BYTES_PER_LOCK * branch.getHoldCount();
         requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
         if (lockedBytes > branch.getDataBytes()
             && !branch.reserveData(lockedBytes - branch.getDataBytes())) {
@@ -178,7 +178,7 @@ final class RequestExecution implements Runnable {
     int nextIndex = results.size() + 1;
     boolean isUsedNext =
         nextIndex < commands.length
-            && Arrays.equals(commands[nextIndex].key(), hold.getLock().getKey().bytes());
+            && Arrays.equals(commands[nextIndex].key(), hold.getLock().getKey());
     if (hold.getStoreState() == null && !isUsedNext) {
       branch.lockedBytes -=
           LockedRow.getOrCreate(hold).unloadIfLarger(store.loop().getLimit(MAX_RETAINED_ROW_BYTES));
@@ -195,14 +195,14 @@ final class RequestExecution implements Runnable {
       if (layout.isClustered()) {
         ByteKey partition =
             new ByteKey(Arrays.copyOf(keyBytes, layout.getPartitionPrefixLength(keyBytes)));
-        if (lockTable.acquire(branch, partition, LockMode.INTENTION, this) == null) {
+        if (lockTable.acquire(branch, partition.bytes(), LockMode.INTENTION, this) == null) {
           return null;
         }
       }
     }
     ByteKey key = new ByteKey(keyBytes);
     LockMode mode = upgradedKeys.contains(key) ? LockMode.EXCLUSIVE : command.getLockMode();
-    return lockTable.acquire(branch, key, mode, this);
+    return lockTable.acquire(branch, keyBytes, mode, this);
   }
 
   private static boolean needsStoredRow(RowCommand command) {
@@ -218,7 +218,7 @@ final class RequestExecution implements Runnable {
     LockedRow row = LockedRow.getOrCreate(hold);
     if (!row.isLoaded()) {
       store.get(
-          hold.getLock().getKey().bytes(),
+          hold.getLock().getKey(),
           storedRow -> {
             row.load(storedRow);
             branch.lockedBytes += storedRow == null ? 0 : storedRow.length;
@@ -236,7 +236,7 @@ final class RequestExecution implements Runnable {
       throws Rejection {
     if (newRow != null) {
       String defect =
-          participant.getRestrictions().findDefect(layout, hold.getLock().getKey().bytes(), newRow);
+          participant.getRestrictions().findDefect(layout, hold.getLock().getKey(), newRow);
       if (defect != null) {
         throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
       }
@@ -252,7 +252,7 @@ final class RequestExecution implements Runnable {
   }
 
   private static int measureWrite(Hold hold, byte @Nullable [] row) {
-    return hold.getLock().getKey().bytes().length + (row == null ? 0 : row.length);
+    return hold.getLock().getKey().length + (row == null ? 0 : row.length);
   }
 
   private byte @Nullable [] addUnderEscrow(TableLayout layout, RowCommand.Add add, Hold hold)

@@ -3,10 +3,7 @@ package io.twofold.rowstore;
 import io.twofold.replication.TransientLog;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
-import io.twofold.transaction.Participant;
 import io.twofold.transaction.lock.Hold;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** An attempt on a row shard. Its writes are the {@link PendingWrite}s of its holds. */
 final class RowBranch extends Branch {
@@ -15,9 +12,6 @@ final class RowBranch extends Branch {
 
   /** The token of its prepare record. */
   long voteToken = LockToken.NONE;
-
-  /** Takes its vote once the prepare record is durable. */
-  @Nullable Consumer<Participant.Vote> onPrepared;
 
   /** The bytes of its after-images, which bound its prepare record. */
   long writtenBytes;

@@ -1,7 +1,5 @@
 package io.twofold.rowstore;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -11,11 +9,10 @@ import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloading;
-import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
@@ -24,11 +21,9 @@ import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +69,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
-        new DurabilityQueue<>(
-            store,
-            new Preloading<>(RowParticipant::preloadVotes, RowParticipant::castVote)::handleAll);
+        new DurabilityQueue<>(store, branches -> branches.forEach(RowParticipant::castVote));
   }
 
   void start() {
@@ -105,7 +98,7 @@ final class RowParticipant implements Participant<RowBranch> {
     Set<Integer> tableIds = new TreeSet<>();
     for (RowBranch branch : server.getBranches()) {
       for (Hold hold : branch.getHolds()) {
-        tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey().bytes()));
+        tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey()));
       }
     }
     return tableIds;
@@ -138,7 +131,7 @@ final class RowParticipant implements Participant<RowBranch> {
     writtenCatalogVersion.recover(onReadDone);
     prepareLog.recover(
         (entry, handle) -> {
-          RowBranch branch = PrepareRecord.restoreBranch(entry, store.shard(), server);
+          RowBranch branch = PrepareRecord.restoreBranch(entry, server);
           branch.prepareHandle = handle;
           restoreScannedRanges(branch);
           loadEscrowRows(branch, onReadDone);
@@ -157,7 +150,7 @@ final class RowParticipant implements Participant<RowBranch> {
       if (hold.getStoreState() instanceof PendingWrite.Adds adds) {
         pendingRecoveryReadCount++;
         store.get(
-            hold.getLock().getKey().bytes(),
+            hold.getLock().getKey(),
             storedRow -> {
               LockedRow.getOrCreate(hold).load(storedRow);
               PrepareRecord.restoreReservations(hold, adds);
@@ -173,13 +166,13 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public void execute(RowBranch branch, List<Command> commands, Consumer<Execution> onExecuted) {
+  public void execute(RowBranch branch) {
     TransactionError outage = restrictions.findOutage();
     if (outage != null) {
       branch.refuse(outage);
       return;
     }
-    new RequestExecution(this, branch, commands, onExecuted).run();
+    new RequestExecution(this, branch, branch.listCommands(), branch::complete).run();
   }
 
   private void refuseUnpreparedBranches(TransactionError error) {
@@ -191,61 +184,41 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public void confirm(RowBranch branch, Runnable onConfirmed) {
-    store.confirmTerm(onConfirmed);
+  public void confirm(RowBranch branch) {
+    store.confirmTerm(branch::completeConfirmation);
   }
 
   @Override
-  public void prepare(RowBranch branch, List<byte[]> results, Consumer<Vote> onPrepared) {
+  public void prepare(RowBranch branch) {
     branch.voteToken = branch.getLockToken();
     branch.prepareHandle =
         prepareLog.add(
-            branch.getId(), writer -> PrepareRecord.encodeValue(branch, results, writer));
-    branch.onPrepared = onPrepared;
+            branch.getId(),
+            writer -> PrepareRecord.encodeValue(branch, branch.getResults(), writer));
     preparing.add(branch);
   }
 
-  private static int preloadVotes(List<RowBranch> branches) {
-    int checksum = 0;
-    for (RowBranch branch : branches) {
-      checksum += branch.getId().coordinatorShard() + Preloading.readHeader(branch.onPrepared);
-    }
-    return checksum;
-  }
-
   private static void castVote(RowBranch branch) {
-    requireNonNull(branch.onPrepared).accept(new Vote(LockToken.toBytes(branch.voteToken), false));
-    branch.onPrepared = null;
+    branch.completePrepare(false);
   }
 
   @Override
-  public long guessLockToken(byte[] voteToken) {
-    return LockToken.decode(new ByteReader(voteToken));
+  public void encodeVoteToken(RowBranch branch, ByteWriter writer) {
+    LockToken.encode(branch.voteToken, writer);
   }
 
   @Override
-  public void preloadValues(List<Command> commands) {
-    List<byte[]> keys = new ArrayList<>(commands.size());
-    for (Command command : commands) {
-      keys.add(RowCommand.decodeKey(command.bytes()));
-    }
-    store.preload(keys);
-    getLockTable().preload(keys);
+  public void awaitDurability(Runnable onDurable) {
+    store.whenDurable(onDurable);
   }
 
   @Override
-  public int preload(RowBranch branch) {
-    return branch.getHolds().isEmpty()
-        ? 0
-        : PendingWrite.preload(branch.getHolds().getLast()) + (int) branch.prepareHandle;
-  }
-
-  @Override
-  public void commit(RowBranch branch, byte[] voteToken, Runnable onDurable) {
-    if (LockToken.decode(new ByteReader(voteToken)) != branch.voteToken) {
+  public void commit(RowBranch branch, ByteSlice voteToken) {
+    ByteReader token = new ByteReader(voteToken.array(), voteToken.offset(), voteToken.length());
+    if (LockToken.decode(token) != branch.voteToken) {
       // The named prepare was committed earlier, unless this leader is stale and never saw it (R4).
       abort(branch);
-      store.confirmLeadership(onDurable);
+      store.confirmLeadership(branch::acknowledgeCommit);
       return;
     }
     commitCount++;
@@ -256,7 +229,7 @@ final class RowParticipant implements Participant<RowBranch> {
     }
     prepareLog.remove(branch.prepareHandle);
     branch.end();
-    store.whenDurable(onDurable);
+    branch.acknowledgeCommit();
   }
 
   private void applyWrite(Hold hold, PendingWrite write) {
@@ -264,7 +237,7 @@ final class RowParticipant implements Participant<RowBranch> {
         hold.getMode()
             .covers(write instanceof PendingWrite.Adds ? LockMode.ESCROW : LockMode.EXCLUSIVE),
         "a write is applied under its lock");
-    byte[] key = hold.getLock().getKey().bytes();
+    byte[] key = hold.getLock().getKey();
     LockedRow row = LockedRow.getOrCreate(hold);
     switch (write) {
       case PendingWrite.Adds adds -> store.put(key, row.commitAdds(adds));
@@ -289,8 +262,8 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public boolean addsData(Command command) {
-    RowCommand decoded = RowCommand.decode(new ByteReader(command.bytes()));
+  public boolean addsData(ByteSlice command) {
+    RowCommand decoded = RowCommand.decode(new ByteReader(command.toByteArray()));
     return decoded.isWrite() && !(decoded instanceof RowCommand.Delete);
   }
 
@@ -300,29 +273,29 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public boolean isLeafKey(ByteKey key) {
-    TableLayout layout = findLayout(key.bytes());
+  public boolean isLeafKey(byte[] key) {
+    TableLayout layout = findLayout(key);
     return layout != null
-        && !RowKeys.isRangeLockKey(key.bytes())
-        && layout.decodeKey(key.bytes()).size() == layout.getKeyColumns().size();
+        && !RowKeys.isRangeLockKey(key)
+        && layout.decodeKey(key).size() == layout.getKeyColumns().size();
   }
 
   @Override
-  public String describeKey(ByteKey key) {
-    TableLayout layout = findLayout(key.bytes());
+  public String describeKey(byte[] key) {
+    TableLayout layout = findLayout(key);
     if (layout == null) {
       return "a key of a dropped table";
     }
-    return RowKeys.isRangeLockKey(key.bytes())
+    return RowKeys.isRangeLockKey(key)
         ? "a scanned range of table " + layout.getName()
-        : layout.describeKey(key.bytes());
+        : layout.describeKey(key);
   }
 
   private void restoreScannedRanges(RowBranch branch) {
     for (Hold hold : branch.getHolds()) {
-      ByteKey lockKey = hold.getLock().getKey();
-      if (RowKeys.isRangeLockKey(lockKey.bytes()) && hold.getMode() == LockMode.SHARED) {
-        scannedRanges.restore(branch, lockKey, RowKeys.openRangeLockKey(lockKey.bytes()));
+      byte[] lockKey = hold.getLock().getKey();
+      if (RowKeys.isRangeLockKey(lockKey) && hold.getMode() == LockMode.SHARED) {
+        scannedRanges.restore(branch, lockKey, RowKeys.openRangeLockKey(lockKey));
       }
     }
   }

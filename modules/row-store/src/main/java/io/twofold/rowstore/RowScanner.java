@@ -20,7 +20,7 @@ final class RowScanner {
       ReplicatedStore store, RowBranch branch, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
     NavigableMap<byte[], Hold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
     for (Hold hold : branch.getHolds()) {
-      byte[] key = hold.getLock().getKey().bytes();
+      byte[] key = hold.getLock().getKey();
       if (hold.getStoreState() != null
           && Arrays.compareUnsigned(key, scan.fromKey()) >= 0
           && Arrays.compareUnsigned(key, scan.toKey()) < 0) {

@@ -25,7 +25,7 @@ final class ScanExecution {
   private final Runnable continuation;
 
   /** Null until a table scan has found the end of its page. */
-  private @Nullable ByteKey lockKey;
+  private byte @Nullable [] lockKey;
 
   private byte[] endKey;
   private @Nullable ScanPage page;
@@ -46,13 +46,13 @@ final class ScanExecution {
     this.endKey = scan.toKey();
     ByteKey prefix = new ByteKey(scan.key());
 
-    this.lockKey = prefix.equals(layout.getPrefix()) ? null : prefix;
+    this.lockKey = prefix.equals(layout.getPrefix()) ? null : scan.key();
   }
 
   /** Returns the range of a whole table, whose lock key is the table's prefix. */
   static ScannedRanges.Range getTableRange(int tableId) {
     byte[] prefix = RowKeys.encodeTablePrefix(tableId);
-    return new ScannedRanges.Range(prefix, KeyCodec.getPrefixEnd(prefix), new ByteKey(prefix));
+    return new ScannedRanges.Range(prefix, KeyCodec.getPrefixEnd(prefix), prefix);
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */

@@ -1,11 +1,4 @@
 package io.twofold.rowstore;
-import org.junit.jupiter.params.provider.NullSource;
-import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.replication.TransientLog;
-import io.twofold.rowstore.format.TableLayout;
-import io.twofold.rowstore.format.RowCodec;
-import io.twofold.rowstore.format.RowKeys;
-import io.twofold.runtime.ByteKey;
 
 import static io.twofold.rowstore.TestTables.DEPOTS;
 import static io.twofold.rowstore.TestTables.addStock;
@@ -21,7 +14,13 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Value;
+import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.RowShardFixture.Transaction;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Settings;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EscrowTest {

@@ -13,6 +13,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.runtime.Settings;
+import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
@@ -69,7 +70,7 @@ class ParticipantProtocolTest {
 
     shard.send(transaction.lastRequest);
     assertThat(transaction.getReply().voteToken()).isNotEqualTo(firstToken);
-    shard.send(new ParticipantRequest.Commit(transaction.id, firstToken, 0, 0));
+    shard.send(ParticipantRequest.Commit.create(transaction.id, firstToken, 0, 0));
 
     assertThat(transaction.listResponses(Committed.class)).hasSize(2);
     assertThat(readStock(shard, 1)).isEqualTo(9);
@@ -108,7 +109,7 @@ class ParticipantProtocolTest {
     Transaction unseen = shard.begin();
 
     reader.confirm();
-    shard.send(new ParticipantRequest.Commit(unseen.id, new byte[] {2, 0}, 0, 0));
+    shard.send(ParticipantRequest.Commit.create(unseen.id, new byte[] {2, 0}, 0, 0));
 
     assertThat(shard.begin().prepare(putDepot(2, 1)).isWaiting()).isTrue();
     assertThat(reader.listResponses(Confirmed.class)).isEmpty();
@@ -120,7 +121,7 @@ class ParticipantProtocolTest {
     Transaction transaction = shard.begin().prepare(addStock(1, -1));
     shard.store.loseQuorum();
     ParticipantRequest commit =
-        new ParticipantRequest.Commit(transaction.id, transaction.getReply().voteToken(), 0, 0);
+        ParticipantRequest.Commit.create(transaction.id, transaction.getReply().voteToken(), 0, 0);
     shard.send(commit);
     shard.send(commit);
     assertThat(transaction.listResponses(Committed.class)).isEmpty();
@@ -179,16 +180,17 @@ class ParticipantProtocolTest {
     Catalog newCatalog = oldCatalog.apply(new SchemaChange.CreateTable(EVENTS));
     Transaction transaction = shard.begin();
     ParticipantRequest request =
-        new ParticipantRequest.Execute(
-            transaction.id,
-            0,
-            LockToken.NONE,
-            ParticipantRequest.Mode.LOCK,
-            0,
-            newCatalog.version(),
-            1000,
-            List.of(),
-            false);
+        new ParticipantRequest.Execute()
+            .set(
+                transaction.id,
+                0,
+                LockToken.NONE,
+                ParticipantRequest.Mode.LOCK,
+                0,
+                newCatalog.version(),
+                1000,
+                false,
+                Command.encodeList(List.of()));
 
     shard.send(request);
     assertThat(transaction.isWaiting()).isTrue();

@@ -152,7 +152,7 @@ final class RowShardFixture implements ShardRouter {
     }
 
     void commit() {
-      send(new ParticipantRequest.Commit(id, getReply().voteToken(), 0, 0));
+      send(ParticipantRequest.Commit.create(id, getReply().voteToken(), 0, 0));
       assertThat(listResponses(ParticipantResponse.Committed.class)).isNotEmpty();
     }
 
@@ -206,16 +206,17 @@ final class RowShardFixture implements ShardRouter {
                   index -> new Command(index, binder.bind(operations[index], catalog).command()))
               .toList();
       lastRequest =
-          new ParticipantRequest.Execute(
-              id,
-              ++requestNumber,
-              getLockToken(),
-              mode,
-              id.sequence(),
-              catalog.version(),
-              60_000,
-              commands,
-              false);
+          new ParticipantRequest.Execute()
+              .set(
+                  id,
+                  ++requestNumber,
+                  getLockToken(),
+                  mode,
+                  id.sequence(),
+                  catalog.version(),
+                  60_000,
+                  false,
+                  Command.encodeList(commands));
       send(lastRequest);
       return this;
     }

@@ -1,33 +1,30 @@
 package io.twofold.transaction;
 
-import io.twofold.model.Role;
-import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a transaction. Only the coordinator leader of {@code term} can commit it. */
-public record AttemptId(int coordinatorShard, long term, long sequence) implements Message {
+public record AttemptId(int coordinatorShard, long term, long sequence)
+    implements Message, AttemptRef {
   public static AttemptId decode(ByteReader reader) {
     return new AttemptId(reader.readVarintAsInt(), reader.readVarint(), reader.readVarint());
   }
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(coordinatorShard).writeVarint(term).writeVarint(sequence);
+    encodeAttempt(writer);
   }
 
-  public ShardId getCoordinator() {
-    return ShardId.of(Role.COORDINATOR, coordinatorShard);
+  @Override
+  public AttemptId attempt() {
+    return this;
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof AttemptId id
-        && sequence == id.sequence
-        && coordinatorShard == id.coordinatorShard
-        && term == id.term;
+    return other instanceof AttemptId id && isSameAttempt(id);
   }
 
   /** Mixes the fields, because the sequences of different shards advance together. */

@@ -3,28 +3,56 @@ package io.twofold.transaction;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TransactionError;
-import io.twofold.runtime.Cancellable;
+import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt's part on one participant, as in XA. A store extends it with its pending writes. */
-public abstract class Branch extends LockOwner {
-  /** The lifecycle of an attempt, in order. */
+/**
+ * An attempt's part on one participant, as in XA. A store extends it with its own state. It is
+ * never reused, so a late callback only needs to check {@link #isActive}.
+ */
+public abstract class Branch extends LockOwner implements AttemptRef {
+  /** What the latest request waits for, or which reply it got. */
   enum State {
-    ACTIVE,
-    /** The store is committing or aborting it. */
+    /** It has no reply to repeat. */
+    IDLE,
+    EXECUTED,
+    VOTED,
+    CONFIRMED,
+    /** It is confirmed, and the reply has the withheld results. */
+    FETCHED,
+    REFUSED,
+
+    EXECUTING,
+    /** An Execute in {@link Mode#CONFIRM} has run its commands. */
+    CONFIRMING_EXECUTION,
+    PREPARING,
+    CONFIRMING_STAMP,
+    CONFIRMING,
+    FETCHING,
+
+    /** The store is committing or aborting the attempt. */
     ENDING,
     ENDED
   }
 
-  State state = State.ACTIVE;
+  private static final State[] STATES = State.values();
+
   boolean isPrepared;
-  boolean isDistributed = true;
   boolean isPreemptible;
+  boolean isDistributed = true;
+
+  /** Whether the latest Execute ends with a prepare. */
+  boolean isPrepareRequested;
+
+  /** See {@link ParticipantResponse.Executed#needsConfirmation}. */
+  boolean needsConfirmation;
+
   long startTimeMs;
   long arrivalTimeMs;
   long lockDeadlineMs;
@@ -38,42 +66,80 @@ public abstract class Branch extends LockOwner {
   int requestNumber = -1;
 
   /** The node that sent the latest request. */
-  long catalogVersion;
-
   int coordinatorNodeId;
 
-  /** Whether the latest request is still running. */
-  boolean isBusy;
+  long catalogVersion;
 
-  /** The reply to the latest request, once it has one. */
-  @Nullable ParticipantResponse reply;
+  /** The delivery number of its Commit. */
+  long deliveryNumber;
 
   /** The reserved size of the attempt's commands and loaded data. */
   long dataBytes;
 
-  /** The size of the latest Execute's results. If less is reserved, some were discarded. */
-  long resultBytes;
+  /** The number of completed commands in the latest Execute. */
+  int resultCount;
 
-  long reservedResultBytes;
+  /** Null unless the commands have waited. Until then the server's cursor has them. */
+  @Nullable CommandCursor copiedCommands;
 
-  /** The results that the coordinator has yet to fetch. */
-  @Nullable List<byte[]> withheldResults;
-
-  @Nullable Cancellable resultExpiry;
+  /** Null while the latest Execute has only empty results. */
+  @Nullable ReplyContent content;
 
   /** The key that it will write once one of the {@link ScannedRanges} is free, or null. */
   byte @Nullable [] awaitedKey;
 
-  private @Nullable ParticipantServer<?> server;
-  private @Nullable AttemptId id;
+  /** An ordinal, because storing a reference costs a write barrier. */
+  private byte state;
 
-  final void attach(ParticipantServer<?> server, AttemptId id) {
-    this.server = server;
-    this.id = id;
+  private int coordinatorShard;
+  private long term;
+  private long sequence;
+  private @Nullable RequestRunner<?> runner;
+
+  final void attach(RequestRunner<?> runner, AttemptRef attempt) {
+    this.runner = runner;
+    coordinatorShard = attempt.coordinatorShard();
+    term = attempt.term();
+    sequence = attempt.sequence();
+  }
+
+  final State getState() {
+    return STATES[state];
+  }
+
+  final void setState(State newState) {
+    state = (byte) newState.ordinal();
+  }
+
+  /** Returns whether the attempt is active and its latest request is still running. */
+  final boolean isBusy() {
+    return state >= State.EXECUTING.ordinal() && isActive();
+  }
+
+  final ReplyContent getOrCreateContent() {
+    if (content == null) {
+      content = new ReplyContent();
+    }
+    return content;
+  }
+
+  @Override
+  public final int coordinatorShard() {
+    return coordinatorShard;
+  }
+
+  @Override
+  public final long term() {
+    return term;
+  }
+
+  @Override
+  public final long sequence() {
+    return sequence;
   }
 
   public final AttemptId getId() {
-    return requireNonNull(id);
+    return attempt();
   }
 
   public final int getRequestNumber() {
@@ -94,7 +160,7 @@ public abstract class Branch extends LockOwner {
    * Returns whether neither {@link Participant#commit} nor {@link Participant#abort} was called.
    */
   public final boolean isActive() {
-    return state == State.ACTIVE;
+    return state < State.ENDING.ordinal();
   }
 
   /** Returns whether {@link Participant#prepare} was called, or the attempt was adopted. */
@@ -104,7 +170,7 @@ public abstract class Branch extends LockOwner {
 
   @Override
   public final Contender getContender() {
-    return new Contender(getId(), startTimeMs);
+    return new Contender(attempt(), startTimeMs);
   }
 
   @Override
@@ -124,8 +190,8 @@ public abstract class Branch extends LockOwner {
 
   /** Returns whether it writes a key from {@code fromKey} up to but excluding {@code toKey}. */
   public final boolean isWritingIn(byte[] fromKey, byte[] toKey) {
-    for (Hold hold : getHolds()) {
-      byte[] key = hold.getLock().getKey().bytes();
+    for (Hold hold = getFirstHold(); hold != null; hold = hold.getNext()) {
+      byte[] key = hold.getLock().getKey();
       if (isWriting(hold)
           && Arrays.compareUnsigned(key, fromKey) >= 0
           && Arrays.compareUnsigned(key, toKey) < 0) {
@@ -139,7 +205,7 @@ public abstract class Branch extends LockOwner {
 
   /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */
   public final boolean reserveData(long byteCount) {
-    return requireNonNull(server).memory.reserveData(this, byteCount);
+    return getRunner().memory.reserveData(this, byteCount);
   }
 
   /** Returns the memory that is reserved for the attempt's commands and loaded data. */
@@ -149,35 +215,116 @@ public abstract class Branch extends LockOwner {
 
   /** Returns memory from {@link #reserveData} early. */
   public final void releaseData(long byteCount) {
-    requireNonNull(server).memory.releaseData(this, byteCount);
+    getRunner().memory.releaseData(this, byteCount);
+  }
+
+  /**
+   * Returns the running request's commands, at the first that is not completed. They are copied
+   * when the execution first waits, so neither the cursor nor a slice of it stays valid over a
+   * wait.
+   */
+  public final CommandCursor getCommands() {
+    return copiedCommands != null ? copiedCommands : getRunner().getArrivingCommands(this);
   }
 
   /**
    * Counts a result of the running request, and returns whether the node has memory for it. If not,
    * the store continues with an empty placeholder, and only the size of the results is reported.
    */
-  public final boolean addResult(long byteCount) {
-    return byteCount == 0 || requireNonNull(server).memory.addResult(this, byteCount);
+  public final boolean reserveResult(long byteCount) {
+    return byteCount == 0 || getRunner().memory.reserveResult(getOrCreateContent(), byteCount);
   }
 
   /** Returns the size of the running request's results so far. */
   public final long getResultBytes() {
-    return resultBytes;
+    return content == null ? 0 : content.resultBytes;
   }
 
-  /** Returns whether {@link #addResult} has returned false in the running request. */
+  /** Returns whether {@link #reserveResult} has returned false in the running request. */
   public final boolean hasDiscardedResults() {
-    return reservedResultBytes < resultBytes;
+    return content != null && content.reservedBytes < content.resultBytes;
+  }
+
+  /** Keeps the current command's result, which is empty for a write, and moves to the next. */
+  public final void completeCommand(byte[] result) {
+    if (result.length > 0 || (content != null && content.results != null)) {
+      getOrCreateContent().addResult(resultCount, result);
+    }
+    resultCount++;
+    getCommands().advance();
+  }
+
+  /** Returns the results of the latest Execute's completed commands. */
+  public final List<byte[]> getResults() {
+    return content != null && content.results != null
+        ? content.results
+        : CommandResults.listEmpty(resultCount);
+  }
+
+  /** Ends {@link Participant#execute} after its last command. */
+  public final void completeExecution() {
+    getRunner().onExecuted(this, null);
+  }
+
+  /**
+   * Ends {@link Participant#execute} at a command whose condition failed. Locks stay held (R12).
+   */
+  public final void reject(TransactionError rejection) {
+    getRunner().onExecuted(this, rejection);
+  }
+
+  /** Returns copies of all commands of the running request. */
+  public final List<Command> listCommands() {
+    List<Command> commands = new ArrayList<>();
+    CommandCursor cursor = new CommandCursor().moveTo(getCommands());
+    for (cursor.rewind(); cursor.hasCommand(); cursor.advance()) {
+      commands.add(new Command(cursor.operationIndex(), cursor.bytes().toByteArray()));
+    }
+    return commands;
+  }
+
+  /** Completes all commands of the running request at once. */
+  public final void complete(Participant.Execution execution) {
+    if (isActive()) {
+      execution.results().forEach(this::completeCommand);
+      getRunner().onExecuted(this, execution.rejection());
+    }
+  }
+
+  /** Ends {@link Participant#confirm}. */
+  public final void completeConfirmation() {
+    getRunner().onConfirmed(this);
+  }
+
+  /**
+   * Ends {@link Participant#prepare} with the promise that commit cannot fail (R9).
+   *
+   * @param needsConfirmation whether the attempt has a read that the prepare does not cover (R13)
+   */
+  public final void completePrepare(boolean needsConfirmation) {
+    getRunner().onPrepared(this, needsConfirmation);
   }
 
   /** Fails the running request with a retryable error, and aborts the attempt unless prepared. */
   @Override
   public final void refuse(TransactionError error) {
-    requireNonNull(server).refuseRequest(this, error);
+    getRunner().refuse(this, error);
   }
 
   /** Releases the attempt's locks and forgets it. It completes a commit or an abort. */
   public final void end() {
-    requireNonNull(server).removeBranch(this);
+    getRunner().onEnded(this);
+  }
+
+  /**
+   * Reports that the committed prepare is certainly gone and its writes are durable (R4), or will
+   * be after {@link Participant#awaitDurability}. It may precede or follow {@link #end}.
+   */
+  public final void acknowledgeCommit() {
+    getRunner().acknowledger.add(this);
+  }
+
+  private RequestRunner<?> getRunner() {
+    return requireNonNull(runner);
   }
 }

@@ -16,19 +16,22 @@ final class BranchMemory {
   /** Large results wait this long for a fetch or a resend, however long the attempt's lease is. */
   private static final long RESULT_RETENTION_MS = 10_000;
 
+  final TransactionError exhaustionError;
   private final EventLoop loop;
-  private final ShardId shard;
   private final ByteBudget.Account account;
 
   BranchMemory(EventLoop loop, ShardId shard, ByteBudget budget) {
     this.loop = loop;
-    this.shard = shard;
     this.account = budget.openAccount();
+    this.exhaustionError =
+        new TransactionError(
+            ErrorCode.OVERLOADED,
+            "open transactions fill buffer_budget on the leader of shard " + shard);
   }
 
   boolean reserveData(Branch branch, long byteCount) {
     if (!account.tryReserve(byteCount, ByteBudget.Priority.ofSize(branch.dataBytes + byteCount))) {
-      branch.refuse(createError());
+      branch.refuse(exhaustionError);
       return false;
     }
     branch.dataBytes += byteCount;
@@ -40,37 +43,44 @@ final class BranchMemory {
     account.release(byteCount);
   }
 
-  boolean addResult(Branch branch, long byteCount) {
+  boolean reserveResult(ReplyContent content, long byteCount) {
     boolean isKept =
-        !branch.hasDiscardedResults()
+        content.reservedBytes == content.resultBytes
             && account.tryReserve(
-                byteCount, ByteBudget.Priority.ofSize(branch.resultBytes + byteCount));
-    branch.resultBytes += byteCount;
-    branch.reservedResultBytes += isKept ? byteCount : 0;
+                byteCount, ByteBudget.Priority.ofSize(content.resultBytes + byteCount));
+    content.resultBytes += byteCount;
+    content.reservedBytes += isKept ? byteCount : 0;
     return isKept;
   }
 
-  /** Limits for how long the results of the request that has just run stay in memory. */
+  /** Limits for how long the results of the Execute that was just answered stay in memory. */
   void scheduleExpiry(Branch branch) {
-    if (branch.reservedResultBytes > ByteBudget.SMALL_BUFFER_BYTES) {
-      branch.resultExpiry =
+    ReplyContent content = branch.content;
+    if (content != null && content.reservedBytes > ByteBudget.SMALL_BUFFER_BYTES) {
+      content.expiry =
           loop.schedule(
               RESULT_RETENTION_MS,
               () -> {
                 releaseResults(branch);
-                branch.reply = null;
+                if (branch.isActive() && !branch.isBusy()) {
+                  branch.setState(Branch.State.IDLE);
+                }
               });
     }
   }
 
   void releaseResults(Branch branch) {
-    account.release(branch.reservedResultBytes);
-    branch.reservedResultBytes = 0;
-    branch.resultBytes = 0;
-    branch.withheldResults = null;
-    if (branch.resultExpiry != null) {
-      branch.resultExpiry.cancel();
-      branch.resultExpiry = null;
+    branch.resultCount = 0;
+    ReplyContent content = branch.content;
+    if (content != null) {
+      account.release(content.reservedBytes);
+      content.reservedBytes = 0;
+      content.resultBytes = 0;
+      content.results = null;
+      if (content.expiry != null) {
+        content.expiry.cancel();
+        content.expiry = null;
+      }
     }
   }
 
@@ -81,11 +91,5 @@ final class BranchMemory {
 
   void close() {
     account.close();
-  }
-
-  TransactionError createError() {
-    return new TransactionError(
-        ErrorCode.OVERLOADED,
-        "open transactions fill buffer_budget on the leader of shard " + shard);
   }
 }

@@ -25,8 +25,8 @@ final class BranchTable<A extends Branch> {
   private static final long SWEEP_INTERVAL_MS = 25;
   private static final long INQUIRY_INTERVAL_MS = 250;
 
+  final TransactionError lockLostError;
   private final EventLoop loop;
-  private final ShardId shard;
   private final ShardRouter router;
   private final Inquirer inquirer;
 
@@ -55,7 +55,9 @@ final class BranchTable<A extends Branch> {
 
   BranchTable(EventLoop loop, ShardId shard, long hostTerm, ClusterContext context) {
     this.loop = loop;
-    this.shard = shard;
+    this.lockLostError =
+        new TransactionError(
+            ErrorCode.LOCK_LOST, "shard " + shard + " no longer holds the transaction's locks");
     this.router = context.router();
     this.inquirer = new Inquirer(loop, shard, context);
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
@@ -64,25 +66,25 @@ final class BranchTable<A extends Branch> {
     this.branches = new SequenceRing<>(firstUnindexedNumber);
   }
 
-  @Nullable A find(AttemptId id) {
+  @Nullable A find(AttemptRef id) {
     int coordinator = id.coordinatorShard();
     if (id.term() == coordinatorTerms[coordinator]
         && id.sequence() > highestSequences[coordinator]) {
       return null;
     }
     indexBranches();
-    return branchesById.get(id);
+    return branchesById.get(id.attempt());
   }
 
-  /** Like {@link #find(AttemptId)}, but faster if the attempt has {@code lockToken}. */
-  @Nullable A find(AttemptId id, long lockToken) {
-    A branch = guess(lockToken);
-    return branch != null && branch.getId().equals(id) ? branch : find(id);
-  }
-
-  /** Returns the attempt that probably has {@code lockToken}, or null. */
-  @Nullable A guess(long lockToken) {
-    return branches.find(lockToken);
+  /** Takes note of a request's term and finds its attempt, faster if that has {@code lockToken}. */
+  @Nullable A findRequested(AttemptRef request, long lockToken) {
+    // An idle table runs no sweep, so its terms may be stale.
+    if (!isSweepScheduled) {
+      observeAnnouncedTerms();
+    }
+    observeTerm(request.coordinatorShard(), request.term());
+    A branch = branches.find(lockToken);
+    return branch != null && branch.isSameAttempt(request) ? branch : find(request);
   }
 
   private void indexBranches() {
@@ -90,7 +92,7 @@ final class BranchTable<A extends Branch> {
     for (; firstUnindexedNumber != branches.getNextNumber(); firstUnindexedNumber++) {
       A branch = branches.find(firstUnindexedNumber);
       if (branch != null) {
-        A previous = branchesById.put(branch.getId(), branch);
+        A previous = branchesById.put(branch.attempt(), branch);
         Invariants.check(previous == null || previous.equals(branch), "an attempt is added once");
       }
     }
@@ -106,8 +108,9 @@ final class BranchTable<A extends Branch> {
 
   /** Adds an attempt and gives it its lock token. */
   void add(A branch) {
+    branch.arrivalTimeMs = loop.nowMs();
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    observeSequence(branch.getId());
+    observeSequence(branch);
     branch.number = branches.add(branch);
     branch.lockToken = branch.number;
     scheduleSweep();
@@ -116,7 +119,7 @@ final class BranchTable<A extends Branch> {
   void remove(Branch branch) {
     Invariants.check(branch.equals(branches.remove(branch.number)), "an attempt is removed once");
     if (branch.number - firstUnindexedNumber < 0) {
-      branchesById.remove(branch.getId());
+      branchesById.remove(branch.attempt());
     }
   }
 
@@ -128,29 +131,21 @@ final class BranchTable<A extends Branch> {
 
   /** Asks at once about an attempt that another instance prepared. */
   void inquireAboutAdopted(A branch) {
-    if (isFenced(branch.getId())) {
+    if (isFenced(branch)) {
       inquirer.addInDoubt(branch);
     } else {
       inquirer.inquire(branch);
     }
   }
 
-  /** Takes note of a request's term. An idle table runs no sweep, so its terms may be stale. */
-  void observeRequest(AttemptId id) {
-    if (!isSweepScheduled) {
-      observeAnnouncedTerms();
-    }
-    observeTerm(id.coordinatorShard(), id.term());
-  }
-
   private void observeAnnouncedTerms() {
     for (int index = 0; index < coordinatorTerms.length; index++) {
-      ShardId coordinator = new ShardId(Role.COORDINATOR, index);
+      ShardId coordinator = ShardId.of(Role.COORDINATOR, index);
       observeTerm(index, router.getLeaderTerm(Endpoint.COORDINATOR, coordinator));
     }
   }
 
-  private void observeSequence(AttemptId id) {
+  private void observeSequence(AttemptRef id) {
     int coordinator = id.coordinatorShard();
     if (id.term() == coordinatorTerms[coordinator]) {
       highestSequences[coordinator] = Math.max(highestSequences[coordinator], id.sequence());
@@ -161,19 +156,19 @@ final class BranchTable<A extends Branch> {
     if (term > coordinatorTerms[coordinatorShard]) {
       coordinatorTerms[coordinatorShard] = term;
       highestSequences[coordinatorShard] = 0;
-      getAll().forEach(branch -> observeSequence(branch.getId()));
+      getAll().forEach(this::observeSequence);
       hasNewCoordinatorTerm = true;
     }
   }
 
   /** Returns whether the leader that started an attempt is known to be replaced. */
-  boolean isFenced(AttemptId id) {
+  private boolean isFenced(AttemptRef id) {
     return id.term() < coordinatorTerms[id.coordinatorShard()];
   }
 
-  TransactionError createLockLostError() {
-    return new TransactionError(
-        ErrorCode.LOCK_LOST, "shard " + shard + " no longer holds the transaction's locks");
+  /** Returns whether an attempt has the locks that its coordinator relies on (R5, R11). */
+  boolean hasLocks(AttemptRef attempt, @Nullable Branch branch, long lockToken) {
+    return lockToken == (branch == null ? LockToken.NONE : branch.lockToken) && !isFenced(attempt);
   }
 
   private void scheduleSweep() {
@@ -204,11 +199,11 @@ final class BranchTable<A extends Branch> {
 
   private void fenceBranches() {
     for (A branch : List.copyOf(getAll())) {
-      if (isFenced(branch.getId())) {
+      if (isFenced(branch)) {
         if (branch.isPrepared) {
           inquirer.addInDoubt(branch);
         } else {
-          branch.refuse(createLockLostError());
+          branch.refuse(lockLostError);
         }
       }
     }
@@ -217,9 +212,9 @@ final class BranchTable<A extends Branch> {
   private void onLingering(A branch, List<A> attemptsToAskAbout) {
     postponeInquiry(branch);
     if (!branch.isPrepared
-        && router.getAvailability(branch.getId().getCoordinator())
+        && router.getAvailability(branch.getCoordinator())
             == ShardRouter.Availability.UNAVAILABLE) {
-      branch.refuse(createLockLostError());
+      branch.refuse(lockLostError);
     } else if (branch.isActive() && !isWaitingForFirstLock(branch)) {
       attemptsToAskAbout.add(branch);
     }
@@ -227,6 +222,6 @@ final class BranchTable<A extends Branch> {
 
   /** Such an attempt blocks nobody, and a long queue of them would flood its coordinators. */
   private static boolean isWaitingForFirstLock(Branch branch) {
-    return branch.isBusy && !branch.isPrepared && branch.getHolds().isEmpty();
+    return branch.isBusy() && !branch.isPrepared && branch.getHoldCount() == 0;
   }
 }

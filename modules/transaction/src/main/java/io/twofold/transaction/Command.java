@@ -1,6 +1,7 @@
 package io.twofold.transaction;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
@@ -26,6 +27,11 @@ public record Command(int operationIndex, byte[] bytes) implements Message {
 
   private static Command decode(ByteReader reader) {
     return new Command(reader.readVarintAsInt(), reader.readBytes());
+  }
+
+  /** Returns the encoding that {@link #decodeList} and a {@link CommandCursor} read. */
+  public static ByteSlice encodeList(List<Command> commands) {
+    return new ByteSlice().wrap(new ByteWriter().writeList(commands, Command::encode));
   }
 
   public static long countBytes(List<Command> commands) {

@@ -3,20 +3,23 @@ package io.twofold.transaction;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Lists with one result for each command of a request. A write's result is empty. */
 public final class CommandResults {
   public static final byte[] EMPTY = {};
 
-  /** The most common list. Since it is shared, it is in the CPU cache when a vote is sent. */
-  private static final List<byte[]> ONE_EMPTY = List.of(EMPTY);
+  /** The lists of short requests that only write, by size. */
+  private static final List<List<byte[]>> EMPTY_LISTS =
+      IntStream.range(0, 16).mapToObj(count -> Collections.nCopies(count, EMPTY)).toList();
 
   private CommandResults() {}
 
-  /** Returns {@code results}, or an equal list that is cheaper to keep. */
-  static List<byte[]> intern(List<byte[]> results) {
-    return results.size() == 1 && results.getFirst().length == 0 ? ONE_EMPTY : results;
+  /** Returns a list of {@code count} empty results, which is usually shared. */
+  public static List<byte[]> listEmpty(int count) {
+    return count < EMPTY_LISTS.size() ? EMPTY_LISTS.get(count) : Collections.nCopies(count, EMPTY);
   }
 
   public static ByteWriter encode(List<byte[]> results, ByteWriter writer) {
@@ -29,15 +32,17 @@ public final class CommandResults {
 
   public static List<byte[]> decode(ByteReader reader) {
     int count = reader.readVarintAsInt();
-    if (count == 1) {
-      int length = reader.readVarintAsInt();
-      return length == 0 ? ONE_EMPTY : List.of(reader.readRaw(length));
-    }
-    List<byte[]> results = new ArrayList<>();
+    List<byte[]> results = null;
     for (int index = 0; index < count; index++) {
-      results.add(reader.readBytes());
+      int length = reader.readVarintAsInt();
+      if (results == null && length > 0) {
+        results = new ArrayList<>(listEmpty(index));
+      }
+      if (results != null) {
+        results.add(reader.readRaw(length));
+      }
     }
-    return results;
+    return results != null ? results : listEmpty(count);
   }
 
   public static long countBytes(List<byte[]> results) {

@@ -44,7 +44,7 @@ final class ParticipantInspector {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
       for (Lock lock : listLeafLocks(branch)) {
-        sampledKeys.add(lock.getKey(), loop.nowMs());
+        sampledKeys.add(new ByteKey(lock.getKey()), loop.nowMs());
       }
     }
   }
@@ -94,17 +94,18 @@ final class ParticipantInspector {
                   long lockCount =
                       Math.max(waitCount, sampleCounts.getOrDefault(key, 0L) * SAMPLE_INTERVAL);
                   return new Inspection.HotKey(
-                      shardName, participant.describeKey(key), lockCount, waitCount);
+                      shardName, participant.describeKey(key.bytes()), lockCount, waitCount);
                 }),
         InspectionOrder.HOT_KEYS);
   }
 
   /** Every writer locks its table, so such keys are reported only when somebody waits for them. */
   private List<Lock> listLeafLocks(Branch branch) {
-    List<Hold> holds = branch.getHolds();
     List<Lock> locks = new ArrayList<>();
-    for (int index = 0; index < Math.min(holds.size(), MAX_HOLDS_PER_ATTEMPT); index++) {
-      Lock lock = holds.get(index).getLock();
+    Hold hold = branch.getFirstHold();
+    for (int index = 0; hold != null && index < MAX_HOLDS_PER_ATTEMPT; index++) {
+      Lock lock = hold.getLock();
+      hold = hold.getNext();
       if (participant.isLeafKey(lock.getKey())) {
         locks.add(lock);
       }

@@ -1,18 +1,12 @@
 package io.twofold.transaction;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
-import java.util.List;
 
-/**
- * A message from a coordinator to {@link Endpoint#PARTICIPANT}. It may be lost or replayed (R6).
- */
-public sealed interface ParticipantRequest extends Message {
-
-  AttemptId attempt();
-
+/** A message from a coordinator to a participant. It may be lost or replayed (R6). */
+public sealed interface ParticipantRequest extends AttemptMessage {
   /** What a participant does after it has locked and run an {@link Execute}'s commands. */
   enum Mode {
     /** Replies at once. */
@@ -25,64 +19,108 @@ public sealed interface ParticipantRequest extends Message {
     private static final Mode[] VALUES = values();
   }
 
-  /**
-   * Locks keys and runs commands in order. Answered by Executed or Refused.
-   *
-   * @param requestNumber ascends over the attempt's Execute and Confirm requests, with gaps; a
-   *     repeated number repeats the reply and runs nothing, and a lower one is ignored
-   * @param lockToken the token of this participant's previous reply (R11)
-   * @param startTimeMs the transaction's age for deadlock resolution, kept across its retries
-   * @param catalogVersion a participant with an older catalog ignores the request, which is resent
-   * @param timeoutMs the longest wait for locks
-   * @param isPreemptible whether the attempt loses its locks once it keeps a writer waiting
-   */
-  record Execute(
-      AttemptId attempt,
-      int requestNumber,
-      long lockToken,
-      Mode mode,
-      long startTimeMs,
-      long catalogVersion,
-      int timeoutMs,
-      List<Command> commands,
-      boolean isPreemptible)
-      implements ParticipantRequest {
-    @Override
-    public void encode(ByteWriter writer) {
-      encodeHeader(writer);
-      writer.writeList(commands, Command::encode);
+  /** Locks keys and runs commands in order. Answered by Executed or Refused. */
+  final class Execute extends Flyweight implements ParticipantRequest {
+    private static final int TYPE = 0;
+
+    private final ByteSlice commands = new ByteSlice();
+    private int requestNumber;
+    private long lockToken;
+    private int modeOrdinal;
+    private long startTimeMs;
+    private long catalogVersion;
+    private int timeoutMs;
+    private boolean isPreemptible;
+
+    /**
+     * Sets every field.
+     *
+     * @param requestNumber ascends over the attempt's Execute and Confirm requests, with gaps; a
+     *     repeated number repeats the reply and runs nothing, and a lower one is ignored
+     * @param lockToken the token of this participant's previous reply (R11)
+     * @param startTimeMs the transaction's age for deadlock resolution, kept across its retries
+     * @param catalogVersion a participant with an older catalog ignores the request, which is
+     *     resent
+     * @param timeoutMs the longest wait for locks
+     * @param isPreemptible whether the attempt loses its locks once it keeps a writer waiting
+     * @param commands a list as {@link Command#encodeList} writes it, which is not copied
+     */
+    public Execute set(
+        AttemptRef attempt,
+        int requestNumber,
+        long lockToken,
+        Mode mode,
+        long startTimeMs,
+        long catalogVersion,
+        int timeoutMs,
+        boolean isPreemptible,
+        ByteSlice commands) {
+      setAttempt(attempt);
+      this.requestNumber = requestNumber;
+      this.lockToken = lockToken;
+      this.modeOrdinal = mode.ordinal();
+      this.startTimeMs = startTimeMs;
+      this.catalogVersion = catalogVersion;
+      this.timeoutMs = timeoutMs;
+      this.isPreemptible = isPreemptible;
+      this.commands.wrap(commands.array(), commands.offset(), commands.length());
+      return this;
     }
 
-    /** Writes all but the commands, for a sender that has those encoded already. */
-    public void encodeHeader(ByteWriter writer) {
-      attempt.encode(writer.writeByte(0));
-      LockToken.encode(lockToken, writer.writeVarint(requestNumber))
-          .writeEnum(mode)
+    public int requestNumber() {
+      return requestNumber;
+    }
+
+    public long lockToken() {
+      return lockToken;
+    }
+
+    public Mode mode() {
+      return Mode.VALUES[modeOrdinal];
+    }
+
+    public long startTimeMs() {
+      return startTimeMs;
+    }
+
+    public long catalogVersion() {
+      return catalogVersion;
+    }
+
+    public int timeoutMs() {
+      return timeoutMs;
+    }
+
+    public boolean isPreemptible() {
+      return isPreemptible;
+    }
+
+    public ByteSlice commands() {
+      return commands;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
+          .writeByte(modeOrdinal)
           .writeVarint(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
-          .writeBoolean(isPreemptible);
+          .writeBoolean(isPreemptible)
+          .writeBytes(commands);
     }
 
-    private static Execute decode(AttemptId attempt, ByteReader reader) {
-      int requestNumber = reader.readVarintAsInt();
-      long lockToken = LockToken.decode(reader);
-      Mode mode = reader.readEnum(Mode.VALUES);
-      long startTimeMs = reader.readVarint();
-      long catalogVersion = reader.readVarint();
-      int timeoutMs = reader.readVarintAsInt();
-      boolean isPreemptible = reader.readBoolean();
-      List<Command> commands = Command.decodeList(reader);
-      return new Execute(
-          attempt,
-          requestNumber,
-          lockToken,
-          mode,
-          startTimeMs,
-          catalogVersion,
-          timeoutMs,
-          commands,
-          isPreemptible);
+    private Execute decode(ByteReader reader) {
+      decodeAttempt(reader);
+      requestNumber = reader.readVarintAsInt();
+      lockToken = LockToken.decode(reader);
+      modeOrdinal = reader.readByte();
+      startTimeMs = reader.readVarint();
+      catalogVersion = reader.readVarint();
+      timeoutMs = reader.readVarintAsInt();
+      isPreemptible = reader.readBoolean();
+      reader.readBytes(commands);
+      return this;
     }
   }
 
@@ -92,35 +130,83 @@ public sealed interface ParticipantRequest extends Message {
    * @param fetchesResults whether the reply is to carry the results that Executed has withheld
    */
   record Confirm(AttemptId attempt, int requestNumber, long lockToken, boolean fetchesResults)
-      implements ParticipantRequest {
+      implements ParticipantRequest, Immutable {
+    private static final int TYPE = 1;
+
     @Override
     public void encode(ByteWriter writer) {
-      attempt.encode(writer.writeByte(1));
-      LockToken.encode(lockToken, writer.writeVarint(requestNumber)).writeBoolean(fetchesResults);
+      LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
+          .writeBoolean(fetchesResults);
     }
   }
 
   /**
    * Applies the prepare that matches the token and aborts any other (R6). Answered by Committed.
-   *
-   * @param deliveryNumber counts the commits that one coordinator leader sends to the participant
-   * @param stamp the commit's position in the change feed, or 0
    */
-  record Commit(AttemptId attempt, byte[] voteToken, long deliveryNumber, long stamp)
-      implements ParticipantRequest {
-    @Override
-    public void encode(ByteWriter writer) {
-      attempt.encode(writer.writeByte(2));
-      writer.writeBytes(voteToken).writeLong(deliveryNumber).writeVarint(stamp);
-    }
-  }
+  final class Commit extends Flyweight implements ParticipantRequest {
+    private static final int TYPE = 2;
 
-  /** Ends a committed attempt on a participant that gave no vote. It is not answered. */
-  record Release(AttemptId attempt, long lockToken) implements ParticipantRequest {
+    private final ByteSlice voteToken = new ByteSlice();
+    private long lockToken;
+    private long deliveryNumber;
+    private long stamp;
+
+    /**
+     * Sets every field.
+     *
+     * @param lockToken a hint that spares the participant a lookup, or {@link LockToken#NONE}
+     * @param voteToken is not copied
+     * @param deliveryNumber counts the commits that one coordinator leader sends to the participant
+     * @param stamp the commit's position in the change feed, or 0
+     */
+    public Commit set(
+        AttemptRef attempt, long lockToken, ByteSlice voteToken, long deliveryNumber, long stamp) {
+      setAttempt(attempt);
+      this.lockToken = lockToken;
+      this.voteToken.wrap(voteToken.array(), voteToken.offset(), voteToken.length());
+      this.deliveryNumber = deliveryNumber;
+      this.stamp = stamp;
+      return this;
+    }
+
+    /** Returns a new message without a hint. */
+    public static Commit create(
+        AttemptRef attempt, byte[] voteToken, long deliveryNumber, long stamp) {
+      return new Commit()
+          .set(attempt, LockToken.NONE, new ByteSlice().wrap(voteToken), deliveryNumber, stamp);
+    }
+
+    public long lockToken() {
+      return lockToken;
+    }
+
+    public ByteSlice voteToken() {
+      return voteToken;
+    }
+
+    public long deliveryNumber() {
+      return deliveryNumber;
+    }
+
+    public long stamp() {
+      return stamp;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
-      attempt.encode(writer.writeByte(4));
-      LockToken.encode(lockToken, writer);
+      LockToken.encode(lockToken, encodeHeader(TYPE, writer))
+          .writeBytes(voteToken)
+          .writeLong(deliveryNumber)
+          .writeVarint(stamp);
+    }
+
+    private Commit decode(ByteReader reader) {
+      decodeAttempt(reader);
+      lockToken = LockToken.decode(reader);
+      reader.readBytes(voteToken);
+      deliveryNumber = reader.readLong();
+      stamp = reader.readVarint();
+      return this;
     }
   }
 
@@ -128,25 +214,50 @@ public sealed interface ParticipantRequest extends Message {
    * Discards the attempt's writes and releases its locks. It is not answered; a participant that
    * misses it inquires.
    */
-  record Abort(AttemptId attempt) implements ParticipantRequest {
+  record Abort(AttemptId attempt) implements ParticipantRequest, Immutable {
+    private static final int TYPE = 3;
+
     @Override
     public void encode(ByteWriter writer) {
-      attempt.encode(writer.writeByte(3));
+      encodeHeader(TYPE, writer);
     }
   }
 
+  /** Ends a committed attempt on a participant that gave no vote. It is not answered. */
+  record Release(AttemptId attempt, long lockToken) implements ParticipantRequest, Immutable {
+    private static final int TYPE = 4;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      LockToken.encode(lockToken, encodeHeader(TYPE, writer));
+    }
+  }
+
+  /** Decodes requests in place. Each is valid while its bytes are, and until the next call. */
+  final class Decoder {
+    private final Execute execute = new Execute();
+    private final Commit commit = new Commit();
+
+    public ParticipantRequest decode(ByteReader reader) {
+      int type = reader.readByte();
+      return switch (type) {
+        case Execute.TYPE -> execute.decode(reader);
+        case Commit.TYPE -> commit.decode(reader);
+        case Confirm.TYPE ->
+            new Confirm(
+                AttemptId.decode(reader),
+                reader.readVarintAsInt(),
+                LockToken.decode(reader),
+                reader.readBoolean());
+        case Abort.TYPE -> new Abort(AttemptId.decode(reader));
+        case Release.TYPE -> new Release(AttemptId.decode(reader), LockToken.decode(reader));
+        default -> throw new DecodingException("unknown participant request type " + type);
+      };
+    }
+  }
+
+  /** Decodes a copy of the reader's remaining bytes, so that the request can be kept. */
   static ParticipantRequest decode(ByteReader reader) {
-    int type = reader.readByte();
-    AttemptId attempt = AttemptId.decode(reader);
-    return switch (type) {
-      case 0 -> Execute.decode(attempt, reader);
-      case 1 ->
-          new Confirm(
-              attempt, reader.readVarintAsInt(), LockToken.decode(reader), reader.readBoolean());
-      case 2 -> new Commit(attempt, reader.readBytes(), reader.readLong(), reader.readVarint());
-      case 3 -> new Abort(attempt);
-      case 4 -> new Release(attempt, LockToken.decode(reader));
-      default -> throw new DecodingException("unknown participant request type " + type);
-    };
+    return new Decoder().decode(new ByteReader(reader.readRaw(reader.remaining())));
   }
 }

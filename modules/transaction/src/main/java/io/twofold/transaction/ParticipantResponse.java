@@ -4,65 +4,100 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ErrorCodec;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A message to {@link Endpoint#COORDINATOR} of an attempt's coordinator shard. */
-public sealed interface ParticipantResponse extends Message {
-  /** The vote token of a reply that is no vote. */
-  byte[] NO_VOTE = {};
-
-  AttemptId attempt();
-
+/** A message from a participant to an attempt's coordinator shard. */
+public sealed interface ParticipantResponse extends AttemptMessage {
   ShardId participant();
 
-  /**
-   * All commands ran, or one was rejected.
-   *
-   * @param lockToken identifies the locks now held; any later request presents it (R11)
-   * @param voteToken identifies the durable prepare, or is empty if nothing was prepared
-   * @param needsConfirmation whether the attempt has read anything here that this reply has neither
-   *     confirmed nor made durable (R12, R13)
-   * @param results one for each command, empty for a command without a result; none on rejection
-   * @param rejection the first command whose condition failed. Its lock stays held, nothing is
-   *     prepared, and the transaction aborts once that is confirmed.
-   * @param withheldBytes if not 0, the size of the results, which are too large to send unasked.
-   *     The coordinator fetches them with a Confirm once it has the memory.
-   * @param stamp see {@link ParticipantStamp}
-   */
-  record Executed(
-      AttemptId attempt,
-      ShardId participant,
-      int requestNumber,
-      long lockToken,
-      byte[] voteToken,
-      boolean needsConfirmation,
-      List<byte[]> results,
-      @Nullable TransactionError rejection,
-      long withheldBytes,
-      long stamp)
-      implements ParticipantResponse {
-    Executed withStamp(long newStamp) {
-      return new Executed(
-          attempt,
-          participant,
-          requestNumber,
-          lockToken,
-          voteToken,
-          needsConfirmation,
-          results,
-          rejection,
-          withheldBytes,
-          newStamp);
+  @Override
+  default ByteWriter encodeHeader(int type, ByteWriter writer) {
+    return encodeAttempt(writer.writeByte(type)).writeVarint(participant().code());
+  }
+
+  /** All commands ran, or one was rejected. */
+  final class Executed extends Flyweight implements ParticipantResponse {
+    private static final int TYPE = 0;
+
+    final ByteSlice voteToken = new ByteSlice();
+    int participantCode;
+    int requestNumber;
+    long lockToken;
+    boolean needsConfirmation;
+    List<byte[]> results = List.of();
+    @Nullable TransactionError rejection;
+    long withheldBytes;
+    long stamp;
+
+    @Override
+    public ShardId participant() {
+      return ShardId.fromCode(participantCode);
+    }
+
+    public int participantCode() {
+      return participantCode;
+    }
+
+    public int requestNumber() {
+      return requestNumber;
+    }
+
+    /** Identifies the locks now held. Any later request presents it (R11). */
+    public long lockToken() {
+      return lockToken;
+    }
+
+    /** Identifies the durable prepare, or is empty if nothing was prepared. */
+    public ByteSlice voteTokenView() {
+      return voteToken;
+    }
+
+    /** Returns a copy of {@link #voteTokenView}. */
+    public byte[] voteToken() {
+      return voteToken.toByteArray();
+    }
+
+    /**
+     * Returns whether the attempt has read anything here that this reply has neither confirmed nor
+     * made durable (R12, R13).
+     */
+    public boolean needsConfirmation() {
+      return needsConfirmation;
+    }
+
+    /** Returns one result for each command, or none on rejection. The list can be kept. */
+    public List<byte[]> results() {
+      return results;
+    }
+
+    /**
+     * Returns the first command whose condition failed. Its lock stays held, nothing is prepared,
+     * and the transaction aborts once that is confirmed.
+     */
+    public @Nullable TransactionError rejection() {
+      return rejection;
+    }
+
+    /**
+     * Returns 0, or the size of results that are too large to send unasked. The coordinator fetches
+     * them with a Confirm once it has the memory.
+     */
+    public long withheldBytes() {
+      return withheldBytes;
+    }
+
+    /** See {@link ParticipantStamp}. */
+    public long stamp() {
+      return stamp;
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      LockToken.encode(
-              lockToken, writeHeader(writer, 0, attempt, participant).writeVarint(requestNumber))
+      LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
           .writeBytes(voteToken)
           .writeBoolean(needsConfirmation);
       CommandResults.encode(results, writer)
@@ -70,25 +105,41 @@ public sealed interface ParticipantResponse extends Message {
           .writeVarint(withheldBytes)
           .writeVarint(stamp);
     }
+
+    private Executed decode(ByteReader reader) {
+      decodeAttempt(reader);
+      participantCode = reader.readVarintAsInt();
+      requestNumber = reader.readVarintAsInt();
+      lockToken = LockToken.decode(reader);
+      reader.readBytes(voteToken);
+      needsConfirmation = reader.readBoolean();
+      results = CommandResults.decode(reader);
+      rejection = reader.readOptional(ErrorCodec::decode);
+      withheldBytes = reader.readVarint();
+      stamp = reader.readVarint();
+      return this;
+    }
   }
 
   /** The reads still hold. {@code results} is empty unless the request fetched them. */
   record Confirmed(AttemptId attempt, ShardId participant, int requestNumber, List<byte[]> results)
-      implements ParticipantResponse {
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 1;
+
     @Override
     public void encode(ByteWriter writer) {
-      CommandResults.encode(
-          results, writeHeader(writer, 1, attempt, participant).writeVarint(requestNumber));
+      CommandResults.encode(results, encodeHeader(TYPE, writer).writeVarint(requestNumber));
     }
   }
 
   /** A request failed for a cause that says nothing about the data: {@code error} is retryable. */
   record Refused(AttemptId attempt, ShardId participant, int requestNumber, TransactionError error)
-      implements ParticipantResponse {
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 2;
+
     @Override
     public void encode(ByteWriter writer) {
-      ErrorCodec.encode(
-          error, writeHeader(writer, 2, attempt, participant).writeVarint(requestNumber));
+      ErrorCodec.encode(error, encodeHeader(TYPE, writer).writeVarint(requestNumber));
     }
   }
 
@@ -98,64 +149,67 @@ public sealed interface ParticipantResponse extends Message {
    * first.
    */
   record Committed(AttemptId attempt, ShardId participant, long deliveryNumber, int count)
-      implements ParticipantResponse {
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 3;
+
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 3, attempt, participant).writeLong(deliveryNumber).writeVarint(count);
+      encodeHeader(TYPE, writer).writeLong(deliveryNumber).writeVarint(count);
     }
   }
 
   /**
    * Asks about a lingering attempt (R5). Answered by Commit or Abort once the attempt has ended.
    */
-  record Inquire(AttemptId attempt, ShardId participant) implements ParticipantResponse {
+  record Inquire(AttemptId attempt, ShardId participant) implements ParticipantResponse, Immutable {
+    private static final int TYPE = 4;
+
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 4, attempt, participant);
+      encodeHeader(TYPE, writer);
     }
   }
 
   /** Asks to abort a deadlock victim unless it is already committing (R2). Names the keys. */
   record Wound(AttemptId attempt, ShardId participant, String message)
-      implements ParticipantResponse {
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 5;
+
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 5, attempt, participant).writeString(message);
+      encodeHeader(TYPE, writer).writeString(message);
     }
   }
 
-  static ParticipantResponse decode(ByteReader reader) {
-    int type = reader.readByte();
-    AttemptId attempt = AttemptId.decode(reader);
-    ShardId participant = ShardId.fromCode(reader.readVarintAsInt());
-    return switch (type) {
-      case 0 ->
-          new Executed(
-              attempt,
-              participant,
-              reader.readVarintAsInt(),
-              LockToken.decode(reader),
-              reader.readBytes(),
-              reader.readBoolean(),
-              CommandResults.decode(reader),
-              reader.readOptional(ErrorCodec::decode),
-              reader.readVarint(),
-              reader.readVarint());
-      case 1 ->
-          new Confirmed(
-              attempt, participant, reader.readVarintAsInt(), CommandResults.decode(reader));
-      case 2 ->
-          new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
-      case 3 -> new Committed(attempt, participant, reader.readLong(), reader.readVarintAsInt());
-      case 4 -> new Inquire(attempt, participant);
-      case 5 -> new Wound(attempt, participant, reader.readString());
-      default -> throw new DecodingException("unknown participant response type " + type);
-    };
+  /** Decodes responses in place. Each is valid while its bytes are, and until the next call. */
+  final class Decoder {
+    private final Executed executed = new Executed();
+
+    public ParticipantResponse decode(ByteReader reader) {
+      int type = reader.readByte();
+      return type == Executed.TYPE ? executed.decode(reader) : decodeRecord(type, reader);
+    }
+
+    private static ParticipantResponse decodeRecord(int type, ByteReader reader) {
+      AttemptId attempt = AttemptId.decode(reader);
+      ShardId participant = ShardId.fromCode(reader.readVarintAsInt());
+      return switch (type) {
+        case Confirmed.TYPE ->
+            new Confirmed(
+                attempt, participant, reader.readVarintAsInt(), CommandResults.decode(reader));
+        case Refused.TYPE ->
+            new Refused(attempt, participant, reader.readVarintAsInt(), ErrorCodec.decode(reader));
+        case Committed.TYPE ->
+            new Committed(attempt, participant, reader.readLong(), reader.readVarintAsInt());
+        case Inquire.TYPE -> new Inquire(attempt, participant);
+        case Wound.TYPE -> new Wound(attempt, participant, reader.readString());
+        default -> throw new DecodingException("unknown participant response type " + type);
+      };
+    }
   }
 
-  private static ByteWriter writeHeader(
-      ByteWriter writer, int type, AttemptId attempt, ShardId participant) {
-    attempt.encode(writer.writeByte(type));
-    return writer.writeVarint(participant.code());
+  /** Decodes a copy of the reader's remaining bytes, so that the response can be kept. */
+  static ParticipantResponse decode(ByteReader reader) {
+    return new Decoder().decode(new ByteReader(reader.readRaw(reader.remaining())));
   }
 }

@@ -42,8 +42,10 @@ public final class ParticipantStamp {
     return value;
   }
 
-  /** Records a commit's stamp, and runs {@code commit} once its writes cannot outlast that. */
-  void raise(long stamp, Runnable commit) {
+  /**
+   * Records a commit's stamp in the host's log, ahead of any writes that the commit makes there.
+   */
+  void raise(long stamp) {
     if (stamp > value) {
       value = stamp;
       if (!isWritePending) {
@@ -51,11 +53,10 @@ public final class ParticipantStamp {
         host.writeAtBatchEnd(this::writeValue);
       }
     }
-    if (bypassesHostLog) {
-      host.whenDurable(commit);
-    } else {
-      commit.run();
-    }
+  }
+
+  void awaitDurability(Runnable onDurable) {
+    host.whenDurable(onDurable);
   }
 
   /** Returns whether the participant can prepare on top of commits that it knows nothing of. */

@@ -2,8 +2,8 @@ package io.twofold.transaction;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -31,7 +31,7 @@ public final class ScannedRanges {
       new InternalLimit("scanned_range_count", 256, 1);
 
   /** The keys from {@code fromKey} up to but excluding {@code toKey}, and the key of their lock. */
-  public record Range(byte[] fromKey, byte[] toKey, ByteKey lockKey) {
+  public record Range(byte[] fromKey, byte[] toKey, byte[] lockKey) {
     boolean contains(byte[] key) {
       return Arrays.compareUnsigned(key, fromKey) >= 0 && Arrays.compareUnsigned(key, toKey) < 0;
     }
@@ -61,12 +61,12 @@ public final class ScannedRanges {
    * @param coarseRange the table or collection, which is added instead if there are too many ranges
    * @return the key whose shared lock {@code scanner} must request at once
    */
-  public ByteKey add(
+  public byte[] add(
       Branch scanner, ByteWriter lockKey, byte[] fromKey, byte[] toKey, Range coarseRange) {
     removeEnded();
     lockKey.writeBytes(fromKey).writeBytes(toKey);
     LockToken.encode(scanner.getLockToken(), lockKey);
-    Range range = new Range(fromKey, toKey, new ByteKey(lockKey.toByteArray()));
+    Range range = new Range(fromKey, toKey, lockKey.toByteArray());
     if (lockTable.isLocked(range.lockKey)) {
       // The scanner has read this range before.
       return range.lockKey;
@@ -103,7 +103,7 @@ public final class ScannedRanges {
   /**
    * Restores a range of an inherited attempt. {@code bounds} reads what follows the key's prefix.
    */
-  public void restore(Branch scanner, ByteKey lockKey, ByteReader bounds) {
+  public void restore(Branch scanner, byte[] lockKey, ByteReader bounds) {
     entries.add(new Entry(scanner, new Range(bounds.readBytes(), bounds.readBytes(), lockKey)));
   }
 
@@ -112,6 +112,10 @@ public final class ScannedRanges {
    *
    * @return whether all were granted; otherwise as {@link LockTable#acquire}
    */
+  public boolean lockForWrite(Branch writer, ByteSlice key, Runnable onGranted) {
+    return entries.isEmpty() || lockForWrite(writer, key.toByteArray(), onGranted);
+  }
+
   public boolean lockForWrite(Branch writer, byte[] key, Runnable onGranted) {
     if (entries.isEmpty()) {
       return true;

@@ -139,7 +139,7 @@ final class CommandExecution {
       return;
     }
     LockMode mode = isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED;
-    Hold hold = participant.lockTable().acquire(branch, key, mode, resumeTask);
+    Hold hold = participant.lockTable().acquire(branch, key.bytes(), mode, resumeTask);
     if (hold == null) {
       return;
     }
@@ -351,7 +351,7 @@ final class CommandExecution {
   }
 
   private void completeGet(ByteKey key, byte[] result, long byteCount) {
-    boolean isKept = !countsResults || branch.addResult(byteCount);
+    boolean isKept = !countsResults || branch.reserveResult(byteCount);
     if (branch.getResultBytes() > Limits.MAX_RESULT_BYTES) {
       reject(
           ErrorCode.TOO_LARGE, key, "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes");

@@ -14,18 +14,16 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
-import io.twofold.transaction.Command;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.LockTable;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,18 +99,17 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
-  public void execute(
-      DocumentBranch branch, List<Command> commands, Consumer<Execution> onExecuted) {
-    new CommandExecution(this, branch, commands, onExecuted).resume();
+  public void execute(DocumentBranch branch) {
+    new CommandExecution(this, branch, branch.listCommands(), branch::complete).resume();
   }
 
   @Override
-  public void confirm(DocumentBranch branch, Runnable onConfirmed) {
-    new Confirmation(this, branch).run(onConfirmed);
+  public void confirm(DocumentBranch branch) {
+    new Confirmation(this, branch).run(branch::completeConfirmation);
   }
 
   @Override
-  public void prepare(DocumentBranch branch, List<byte[]> results, Consumer<Vote> onPrepared) {
+  public void prepare(DocumentBranch branch) {
     branch.beginPreparing();
     Countdown.runAll(
         branch.accesses,
@@ -124,48 +121,36 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
           }
         },
         () -> {
-          castVote(branch, onPrepared);
+          castVote(branch);
           branch.finishPreparing();
         });
   }
 
-  private void castVote(DocumentBranch branch, Consumer<Vote> onPrepared) {
-    ByteWriter voteToken = new ByteWriter(48);
+  private void castVote(DocumentBranch branch) {
     boolean needsConfirmation = !branch.scannedRanges.isEmpty();
     for (Access access : branch.accesses) {
-      if (access.isPrepared) {
-        new IntentToken(access.key, access.intentVersion).encode(voteToken);
-      } else if (access.draft.getEdits().isEmpty()) {
-        needsConfirmation = true;
-      } else {
+      if (!access.isPrepared && !access.draft.getEdits().isEmpty()) {
         branch.refuse(createConflictError(access.key));
         return;
       }
+      needsConfirmation |= !access.isPrepared;
     }
-    onPrepared.accept(new Vote(voteToken.toByteArray(), needsConfirmation));
+    branch.completePrepare(needsConfirmation);
   }
 
   @Override
-  public void commit(DocumentBranch branch, byte[] voteToken, Runnable onDurable) {
-    List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken);
-    branch.runAfterPreparing(() -> applyIntents(branch, tokens, onDurable));
-  }
-
-  @Override
-  public void preloadValues(List<Command> commands) {
-    List<ByteKey> keys = new ArrayList<>(commands.size());
-    for (Command command : commands) {
-      keys.add(DocumentCommand.decodeKey(command.bytes()));
+  public void encodeVoteToken(DocumentBranch branch, ByteWriter writer) {
+    for (Access access : branch.accesses) {
+      if (access.isPrepared) {
+        new IntentToken(access.key, access.intentVersion).encode(writer);
+      }
     }
-    store.preloadForGet(keys);
   }
 
   @Override
-  public int preload(DocumentBranch branch) {
-    ObservedIntent intent = branch.intents.getFirst();
-    return intent == null
-        ? 0
-        : store.preloadForUpdate(intent.key()) + (int) Edit.estimateSize(intent.patch());
+  public void commit(DocumentBranch branch, ByteSlice voteToken) {
+    List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken.toByteArray());
+    branch.runAfterPreparing(() -> applyIntents(branch, tokens, branch::acknowledgeCommit));
   }
 
   /** Applies the intents that {@code tokens} name, then removes the attempt's others (R6). */
@@ -255,7 +240,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     Intent intent = Intent.decode(document.attachment());
     DocumentBranch owner = server.findBranch(intent.attempt());
     if (owner == null || !owner.isPrepared()) {
-      owner = server.adoptPrepared(intent.attempt(), null);
+      owner = server.adoptPrepared(intent.attempt());
     }
     if (owner.isActive() && owner.intents.get(key) == null) {
       owner.intents.put(new ObservedIntent(key, document.version(), intent));
@@ -271,8 +256,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
-  public boolean addsData(Command command) {
-    return DocumentCommand.decode(command.bytes(), paths) instanceof DocumentCommand.Write write
+  public boolean addsData(ByteSlice command) {
+    return DocumentCommand.decode(command.toByteArray(), paths)
+            instanceof DocumentCommand.Write write
         && !(write.edit() instanceof Edit.Delete);
   }
 
@@ -282,7 +268,11 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
-  public String describeKey(ByteKey key) {
+  public String describeKey(byte[] key) {
+    return describeKey(new ByteKey(key));
+  }
+
+  String describeKey(ByteKey key) {
     String collection = collections.getName(DocumentKeys.getCollectionId(key));
     return ScanExecution.isRangeLockKey(key)
         ? "a scanned range of collection " + collection
@@ -290,8 +280,8 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
-  public boolean isLeafKey(ByteKey key) {
-    return !ScanExecution.isRangeLockKey(key);
+  public boolean isLeafKey(byte[] key) {
+    return !ScanExecution.isRangeLockKey(new ByteKey(key));
   }
 
   static String describeDocument(ByteKey key, String collection) {

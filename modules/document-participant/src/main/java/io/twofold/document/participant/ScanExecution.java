@@ -74,11 +74,11 @@ final class ScanExecution {
                       new ByteWriter().writeRaw(end.bytes()),
                       scan.key().bytes(),
                       endKey.bytes(),
-                      new ScannedRanges.Range(start.bytes(), end.bytes(), end)));
+                      new ScannedRanges.Range(start.bytes(), end.bytes(), end.bytes())));
         });
   }
 
-  private void lockRange(ByteKey lockKey) {
+  private void lockRange(byte[] lockKey) {
     if (branch.isActive()
         && participant
                 .lockTable()
@@ -149,7 +149,8 @@ final class ScanExecution {
 
   private void addDocument(ByteKey key, byte[] value) {
     Hold hold =
-        requireNonNull(participant.lockTable().acquire(branch, key, LockMode.SHARED, () -> {}));
+        requireNonNull(
+            participant.lockTable().acquire(branch, key.bytes(), LockMode.SHARED, () -> {}));
     Draft draft = ((DocumentBranch.Access) requireNonNull(hold.getStoreState())).draft;
     budget.addExaminedBytes(8L * BYTES_PER_LOCK + draft.getSize());
     if (draft.exists()) {

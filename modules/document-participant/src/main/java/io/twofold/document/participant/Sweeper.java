@@ -68,7 +68,7 @@ final class Sweeper {
   }
 
   private void adoptIntentIfUnlocked(ByteKey key, Runnable onCompleted) {
-    if (participant.lockTable().isLocked(key)) {
+    if (participant.lockTable().isLocked(key.bytes())) {
       onCompleted.run();
       return;
     }
@@ -77,7 +77,7 @@ final class Sweeper {
         null,
         POSSIBLY_STALE,
         document -> {
-          if (document.hasAttachment() && !participant.lockTable().isLocked(key)) {
+          if (document.hasAttachment() && !participant.lockTable().isLocked(key.bytes())) {
             participant.adoptIntent(key, document);
           }
           onCompleted.run();

@@ -233,7 +233,7 @@ final class IntentRecoveryTest extends ParticipantFixture {
     Execute waiter = createRequest(Mode.PREPARE, get("a", ""), append("a", "2"));
     send(waiter);
     store.dropsNextReply = true;
-    send(new Commit(vote.attempt(), vote.voteToken(), 0, 0));
+    send(Commit.create(vote.attempt(), vote.voteToken(), 0, 0));
     assertThat(takeResponse(waiter.attempt(), Executed.class).results().getFirst())
         .isEqualTo("[1]".getBytes(UTF_8));
     assertThat(responses).isEmpty();
@@ -243,7 +243,7 @@ final class IntentRecoveryTest extends ParticipantFixture {
   void commitIsAcknowledgedOnlyAfterItsWrite() {
     Executed vote = prepare(append("a", "1"));
     Runnable releaseWrite = store.holdNextWrite();
-    send(new Commit(vote.attempt(), vote.voteToken(), 0, 0));
+    send(Commit.create(vote.attempt(), vote.voteToken(), 0, 0));
     assertThat(responses).isEmpty();
     releaseWrite.run();
     world.runFor(5 + CommitAcknowledger.DELAY_MS);

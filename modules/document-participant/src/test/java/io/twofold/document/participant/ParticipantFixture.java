@@ -117,8 +117,17 @@ abstract class ParticipantFixture {
     for (Operation.DocumentOperation operation : operations) {
       commands.add(new Command(commands.size(), binder.bind(operation, catalog).command()));
     }
-    return new ParticipantRequest.Execute(
-        attempt, requestNumber, lockToken, mode, 0, catalog.version(), 5_000, commands, false);
+    return new ParticipantRequest.Execute()
+        .set(
+            attempt,
+            requestNumber,
+            lockToken,
+            mode,
+            0,
+            catalog.version(),
+            5_000,
+            false,
+            Command.encodeList(commands));
   }
 
   final void send(ParticipantRequest request) {
@@ -147,7 +156,7 @@ abstract class ParticipantFixture {
 
   final void commit(Executed vote) {
     call(
-        new ParticipantRequest.Commit(vote.attempt(), vote.voteToken(), 0, 0),
+        ParticipantRequest.Commit.create(vote.attempt(), vote.voteToken(), 0, 0),
         ParticipantResponse.Committed.class);
   }
 

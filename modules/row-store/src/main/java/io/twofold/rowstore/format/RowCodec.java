@@ -47,7 +47,9 @@ public final class RowCodec {
     return reader.hasRemaining() ? ValueCodec.decode(reader) : null;
   }
 
-  /** Returns a row with each delta added to the column of its index, if that is an int64 and fits. */
+  /**
+   * Returns a row with each delta added to the column of its index, if that is an int64 and fits.
+   */
   public static byte[] addToColumns(byte[] row, long[] deltas) {
     ByteReader reader = openRow(row);
     ByteWriter writer = new ByteWriter(row.length + 16);

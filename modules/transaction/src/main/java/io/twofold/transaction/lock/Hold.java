@@ -2,30 +2,39 @@ package io.twofold.transaction.lock;
 
 import org.jspecify.annotations.Nullable;
 
-/** One owner's granted lock on one key. */
-public final class Hold {
-  final Lock lock;
-  final LockOwner owner;
-  final long grantTimeMs;
+/** One owner's granted lock on one key. A store extends it with the owner's pending write. */
+public class Hold {
+  @SuppressWarnings("NullAway.Init") // The table sets it before it returns the hold.
+  Lock lock;
+
+  @SuppressWarnings("NullAway.Init")
+  LockOwner owner;
+
+  long grantTimeMs;
 
   /** Whether it was granted ahead of its turn, because the waiters were stalled anyway. */
   boolean hasPassedWaiters;
 
-  @Nullable Hold previous;
+  /** The neighbours among the holds of the lock. */
+  @Nullable Hold previousHolder;
+
+  @Nullable Hold nextHolder;
+
+  /** The next hold of the owner. */
   @Nullable Hold next;
+
   private @Nullable Object storeState;
 
-  Hold(Lock lock, LockOwner owner, long grantTimeMs) {
-    this.lock = lock;
-    this.owner = owner;
-    this.grantTimeMs = grantTimeMs;
-  }
-
-  public Lock getLock() {
+  public final Lock getLock() {
     return lock;
   }
 
-  public LockMode getMode() {
+  /** Returns the hold that the same owner was granted next, or null. */
+  public final @Nullable Hold getNext() {
+    return next;
+  }
+
+  public final LockMode getMode() {
     return lock.mode;
   }
 

@@ -1,15 +1,19 @@
 package io.twofold.transaction.lock;
 
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The holders and waiters of one key. It exists only while it has any. */
-public final class Lock {
-  final ByteKey key;
-  final int hash;
+/**
+ * The holders and waiters of one key. It exists only while it has any. A store extends it with the
+ * state that they share.
+ */
+public class Lock {
+  private static final byte[] NO_KEY = {};
+
+  byte[] key = NO_KEY;
+  int hash;
 
   /** The next lock in the same bucket of the {@link LockIndex}. */
   @Nullable Lock nextInBucket;
@@ -26,12 +30,8 @@ public final class Lock {
   private @Nullable Hold newestHold;
   private @Nullable Object storeState;
 
-  Lock(ByteKey key) {
-    this.key = key;
-    this.hash = key.hashCode();
-  }
-
-  public ByteKey getKey() {
+  /** Returns the key, which must not be modified. */
+  public final byte[] getKey() {
     return key;
   }
 
@@ -60,13 +60,22 @@ public final class Lock {
   /** Returns the oldest hold of an owner other than {@code excludedOwner}. */
   @Nullable Hold findOldestHoldExcept(@Nullable LockOwner excludedOwner) {
     return oldestHold != null && oldestHold.owner.equals(excludedOwner)
-        ? oldestHold.next
+        ? oldestHold.nextHolder
         : oldestHold;
+  }
+
+  /** Returns the hold of {@code owner}, or null. */
+  @Nullable Hold findHold(LockOwner owner) {
+    Hold hold = newestHold;
+    if (hold == null || hold.owner.equals(owner)) {
+      return hold;
+    }
+    return hold.previousHolder == null ? null : owner.findHold(this);
   }
 
   List<Contender> listHoldersExcept(@Nullable LockOwner excludedOwner) {
     List<Contender> holders = new ArrayList<>();
-    for (Hold hold = oldestHold; hold != null; hold = hold.next) {
+    for (Hold hold = oldestHold; hold != null; hold = hold.nextHolder) {
       if (!hold.owner.equals(excludedOwner)) {
         holders.add(hold.owner.getContender());
       }
@@ -75,28 +84,28 @@ public final class Lock {
   }
 
   void addHold(Hold hold) {
-    hold.previous = newestHold;
+    hold.previousHolder = newestHold;
     if (newestHold == null) {
       oldestHold = hold;
     } else {
-      newestHold.next = hold;
+      newestHold.nextHolder = hold;
     }
     newestHold = hold;
   }
 
   void removeHold(Hold hold) {
-    Invariants.check(hold.previous != null || hold == oldestHold, "a hold is released once");
-    if (hold.previous == null) {
-      oldestHold = hold.next;
+    Invariants.check(hold.previousHolder != null || hold == oldestHold, "a hold is released once");
+    if (hold.previousHolder == null) {
+      oldestHold = hold.nextHolder;
     } else {
-      hold.previous.next = hold.next;
+      hold.previousHolder.nextHolder = hold.nextHolder;
     }
-    if (hold.next == null) {
-      newestHold = hold.previous;
+    if (hold.nextHolder == null) {
+      newestHold = hold.previousHolder;
     } else {
-      hold.next.previous = hold.previous;
+      hold.nextHolder.previousHolder = hold.previousHolder;
     }
-    hold.previous = null;
-    hold.next = null;
+    hold.previousHolder = null;
+    hold.nextHolder = null;
   }
 }

@@ -2,49 +2,67 @@ package io.twofold.transaction.lock;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.runtime.ByteKey;
-import io.twofold.runtime.Preloading;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locks of a table by key. Unlike a library's map, it chains the locks themselves, shrinks
- * after a burst, and can read buckets ahead, all of which saves cache misses.
+ * The locks of a table by key. Unlike a library's map, it chains the locks themselves, is probed
+ * with a key's bytes wherever they lie, and shrinks after a burst.
  */
 final class LockIndex {
   private static final int MIN_BUCKET_COUNT = 256;
-
-  /** In no bucket, so a comparison with it is never mispredicted, unlike one with null. */
-  private static final Lock SENTINEL = new Lock(new ByteKey(new byte[0]));
+  private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private @Nullable Lock[] buckets = new Lock[MIN_BUCKET_COUNT];
   private int size;
 
-  @SuppressWarnings("UnusedVariable") // It keeps the compiler from removing the reads.
-  private int preloadChecksum;
+  static int hashKey(byte[] array, int offset, int length) {
+    long hash = length;
+    int end = offset + length;
+    int position = offset;
+    for (; position + Long.BYTES <= end; position += Long.BYTES) {
+      hash = mixWord(hash, (long) WORD.get(array, position));
+    }
+    long tail = 0;
+    for (; position < end; position++) {
+      tail = tail << Byte.SIZE | (array[position] & 0xFF);
+    }
+    return (int) mixWord(mixWord(hash, tail), 0);
+  }
+
+  private static long mixWord(long hash, long word) {
+    long product = (hash ^ word) * HASH_MULTIPLIER;
+    return product ^ product >>> Integer.SIZE;
+  }
 
   int size() {
     return size;
   }
 
-  @Nullable Lock find(ByteKey key) {
-    int hash = key.hashCode();
+  @Nullable Lock find(int hash, byte[] array, int offset, int length) {
     Lock lock = buckets[getIndex(hash)];
-    while (lock != null && !(lock.hash == hash && lock.key.equals(key))) {
+    while (lock != null
+        && !(lock.hash == hash
+            && Arrays.equals(lock.key, 0, lock.key.length, array, offset, offset + length))) {
       lock = lock.nextInBucket;
     }
     return lock;
   }
 
-  Lock findOrAdd(ByteKey key) {
-    Lock lock = find(key);
-    if (lock == null) {
-      if (++size > buckets.length / 2) {
-        resize(2 * buckets.length);
-      }
-      lock = new Lock(key);
-      link(lock);
+  /** Adds a blank lock for a key that has none, and returns it. */
+  Lock add(Lock lock, int hash, byte[] key) {
+    // A collision reads another lock, which has usually left the CPU cache.
+    if (++size > buckets.length / 4) {
+      resize(2 * buckets.length);
     }
+    lock.hash = hash;
+    lock.key = key;
+    link(lock);
     return lock;
   }
 
@@ -60,23 +78,9 @@ final class LockIndex {
       previous.nextInBucket = lock.nextInBucket;
     }
     lock.nextInBucket = null;
-    if (--size < buckets.length / 32 && buckets.length > MIN_BUCKET_COUNT) {
+    if (--size < buckets.length / 128 && buckets.length > MIN_BUCKET_COUNT) {
       resize(buckets.length / 2);
     }
-  }
-
-  /** Reads the buckets of keys with {@code hashes}, and their first locks. */
-  void preload(int[] hashes) {
-    int checksum = 0;
-    for (int hash : hashes) {
-      checksum += buckets[getIndex(hash)] == SENTINEL ? 1 : 0;
-    }
-    for (int hash : hashes) {
-      Lock lock = buckets[getIndex(hash)];
-      checksum +=
-          lock == null ? 0 : lock.key.bytes().length + Preloading.readHeader(lock.getStoreState());
-    }
-    preloadChecksum = checksum;
   }
 
   private void resize(int bucketCount) {
@@ -98,6 +102,6 @@ final class LockIndex {
   }
 
   private int getIndex(int hash) {
-    return HashCommon.mix(hash) & (buckets.length - 1);
+    return hash & (buckets.length - 1);
   }
 }

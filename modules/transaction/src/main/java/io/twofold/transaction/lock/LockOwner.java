@@ -1,5 +1,7 @@
 package io.twofold.transaction.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.TransactionError;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,8 +13,12 @@ import org.jspecify.annotations.Nullable;
 public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
 
-  final List<Hold> holds = new ArrayList<>(4);
   @Nullable Waiter waiter;
+  private @Nullable Hold firstHold;
+  private @Nullable Hold lastHold;
+  private int holdCount;
+
+  /** Made once an owner of many locks looks for itself among several holders. */
   private @Nullable Map<Lock, Hold> holdIndex;
 
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
@@ -32,14 +38,26 @@ public abstract class LockOwner {
   /** Reports that a lock will not be granted. The error is retryable. */
   public abstract void refuse(TransactionError error);
 
-  /** Returns the holds in grant order. The list must not be modified. */
-  public final List<Hold> getHolds() {
-    return holds;
+  /** Returns the oldest hold, or null. {@link Hold#getNext} leads to the others in grant order. */
+  public final @Nullable Hold getFirstHold() {
+    return firstHold;
   }
 
-  /** Reads the newest hold, which is usually the only one, and returns a checksum. */
-  public final int preloadLastHold() {
-    return holds.isEmpty() ? 0 : holds.getLast().lock.key.bytes().length;
+  public final @Nullable Hold getLastHold() {
+    return lastHold;
+  }
+
+  public final int getHoldCount() {
+    return holdCount;
+  }
+
+  /** Returns a new list of the holds in grant order. */
+  public final List<Hold> getHolds() {
+    List<Hold> holds = new ArrayList<>(holdCount);
+    for (Hold hold = firstHold; hold != null; hold = hold.next) {
+      holds.add(hold);
+    }
+    return holds;
   }
 
   /** Returns whether the owner has a request in a queue. */
@@ -48,38 +66,59 @@ public abstract class LockOwner {
   }
 
   final @Nullable Hold findHold(Lock lock) {
-    if (holdIndex != null) {
-      return holdIndex.get(lock);
+    if (holdCount <= MAX_UNINDEXED_HOLDS) {
+      Hold hold = firstHold;
+      while (hold != null && hold.lock != lock) {
+        hold = hold.next;
+      }
+      return hold;
     }
-    for (int i = 0; i < holds.size(); i++) {
-      if (holds.get(i).lock == lock) {
-        return holds.get(i);
+    if (holdIndex == null) {
+      holdIndex = new HashMap<>();
+      for (Hold hold = firstHold; hold != null; hold = hold.next) {
+        holdIndex.put(hold.lock, hold);
       }
     }
-    return null;
+    return holdIndex.get(lock);
   }
 
   final void addHold(Hold hold) {
-    holds.add(hold);
+    if (lastHold == null) {
+      firstHold = hold;
+    } else {
+      lastHold.next = hold;
+    }
+    lastHold = hold;
+    holdCount++;
     if (holdIndex != null) {
       holdIndex.put(hold.lock, hold);
-    } else if (holds.size() > MAX_UNINDEXED_HOLDS) {
-      holdIndex = new HashMap<>();
-      for (Hold existing : holds) {
-        holdIndex.put(existing.lock, existing);
-      }
     }
   }
 
+  /** Takes time in proportion to the holds, which is rare: it precedes a wait. */
   final void removeHold(Hold hold) {
-    holds.remove(holds.lastIndexOf(hold));
+    Hold previous = null;
+    for (Hold other = firstHold; other != hold; other = requireNonNull(other).next) {
+      previous = other;
+    }
+    if (previous == null) {
+      firstHold = hold.next;
+    } else {
+      previous.next = hold.next;
+    }
+    if (hold.next == null) {
+      lastHold = previous;
+    }
+    holdCount--;
     if (holdIndex != null) {
       holdIndex.remove(hold.lock);
     }
   }
 
   final void clearHolds() {
-    holds.clear();
+    firstHold = null;
+    lastHold = null;
+    holdCount = 0;
     holdIndex = null;
   }
 }

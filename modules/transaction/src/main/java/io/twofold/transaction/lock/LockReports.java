@@ -15,7 +15,7 @@ public final class LockReports {
       Lock lock, String shardName, String keyDescription, long nowMs) {
     List<Inspection.LockRequest> holders = new ArrayList<>();
     int holderCount = 0;
-    for (Hold hold = lock.oldestHold; hold != null; hold = hold.next) {
+    for (Hold hold = lock.oldestHold; hold != null; hold = hold.nextHolder) {
       if (holderCount++ < MAX_LISTED_REQUESTS) {
         holders.add(describeRequest(hold.owner, lock.mode, nowMs - hold.grantTimeMs));
       }

@@ -7,21 +7,19 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloading;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.TransactionSettings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +44,7 @@ public final class LockTable {
 
   private final EventLoop loop;
   private final ConflictReporter reporter;
-  private final Function<ByteKey, String> keyDescriber;
+  private final LockStore store;
   private final int maxQueueLength;
   private final int waiterBudget;
   private final long stallTimeoutMs;
@@ -61,7 +59,6 @@ public final class LockTable {
    * Creates a table.
    *
    * @param waiterBudget the number of waiters that the queues of all keys share
-   * @param keyDescriber names a key in error messages
    */
   public LockTable(
       EventLoop loop,
@@ -69,10 +66,10 @@ public final class LockTable {
       int waiterBudget,
       MeterRegistry meters,
       DeadlockPolicy deadlockPolicy,
-      Function<ByteKey, String> keyDescriber) {
+      LockStore store) {
     this.loop = loop;
     this.reporter = new ConflictReporter(loop, this, deadlockPolicy);
-    this.keyDescriber = keyDescriber;
+    this.store = store;
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
     this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
@@ -85,9 +82,26 @@ public final class LockTable {
    * @param onGranted runs if the lock is granted later; the same call then returns the hold
    * @return the hold, or null if the request was queued or refused
    */
-  public @Nullable Hold acquire(LockOwner owner, ByteKey key, LockMode mode, Runnable onGranted) {
-    Lock lock = locks.findOrAdd(key);
-    Hold hold = lock.isHeld() ? owner.findHold(lock) : null;
+  public @Nullable Hold acquire(LockOwner owner, ByteSlice key, LockMode mode, Runnable onGranted) {
+    int hash = LockIndex.hashKey(key.array(), key.offset(), key.length());
+    Lock lock = locks.find(hash, key.array(), key.offset(), key.length());
+    return lock == null
+        ? grant(locks.add(store.createLock(), hash, key.toByteArray()), owner, mode, false)
+        : acquireExisting(owner, lock, mode, onGranted);
+  }
+
+  /** Like the other {@code acquire}, but keeps {@code key} instead of a copy. */
+  public @Nullable Hold acquire(LockOwner owner, byte[] key, LockMode mode, Runnable onGranted) {
+    int hash = LockIndex.hashKey(key, 0, key.length);
+    Lock lock = locks.find(hash, key, 0, key.length);
+    return lock == null
+        ? grant(locks.add(store.createLock(), hash, key), owner, mode, false)
+        : acquireExisting(owner, lock, mode, onGranted);
+  }
+
+  private @Nullable Hold acquireExisting(
+      LockOwner owner, Lock lock, LockMode mode, Runnable onGranted) {
+    Hold hold = lock.findHold(owner);
     if (hold != null) {
       return lock.mode.covers(mode) ? hold : upgrade(hold, onGranted);
     }
@@ -123,8 +137,7 @@ public final class LockTable {
   /** Cancels the owner's request, if it has one, and releases its locks. */
   public void releaseAll(LockOwner owner) {
     cancelWait(owner);
-    for (int i = 0; i < owner.holds.size(); i++) {
-      Hold hold = owner.holds.get(i);
+    for (Hold hold = owner.getFirstHold(); hold != null; hold = hold.next) {
       hold.lock.removeHold(hold);
       onLockChanged(hold.lock);
     }
@@ -141,16 +154,9 @@ public final class LockTable {
     }
   }
 
-  /** Reads what locking {@code keys} will use, for {@link Preloading}. */
-  public void preload(List<byte[]> keys) {
-    int[] hashes = new int[keys.size()];
-    Arrays.setAll(hashes, index -> new ByteKey(keys.get(index)).hashCode());
-    locks.preload(hashes);
-  }
-
   /** Returns whether a key has a holder or a waiter. */
-  public boolean isLocked(ByteKey key) {
-    return locks.find(key) != null;
+  public boolean isLocked(byte[] key) {
+    return locks.find(LockIndex.hashKey(key, 0, key.length), key, 0, key.length) != null;
   }
 
   /** Returns the number of keys that have a holder or a waiter. */
@@ -188,7 +194,7 @@ public final class LockTable {
               ? requireNonNull(lock.queue).findConflictingWaiter(lock.mode)
               : null;
       if (blocked != null && loop.nowMs() - blocked.startTimeMs >= PREEMPTION_DELAY_MS) {
-        for (Hold hold = lock.oldestHold; hold != null; hold = hold.next) {
+        for (Hold hold = lock.oldestHold; hold != null; hold = hold.nextHolder) {
           if (hold.owner.isPreemptible()) {
             victims.add(hold.owner);
           }
@@ -209,7 +215,10 @@ public final class LockTable {
 
   private Hold grant(Lock lock, LockOwner owner, LockMode mode, boolean hasPassedWaiters) {
     Invariants.check(lock.admitsMode(mode), "a granted mode is compatible with every holder");
-    Hold hold = new Hold(lock, owner, loop.nowMs());
+    Hold hold = store.createHold();
+    hold.lock = lock;
+    hold.owner = owner;
+    hold.grantTimeMs = loop.nowMs();
     hold.hasPassedWaiters = hasPassedWaiters;
     lock.mode = mode;
     lock.addHold(hold);
@@ -292,14 +301,14 @@ public final class LockTable {
     Invariants.check(owner.waiter == null, "an owner waits for one key at a time");
     waitCounter.increment();
     waiterCount++;
-    awaitedKeys.add(lock.key, loop.nowMs());
+    awaitedKeys.add(new ByteKey(lock.key), loop.nowMs());
     Waiter waiter =
         new Waiter(lock, owner, mode, condition, continuation, nextWaiterSequence++, loop.nowMs());
     waiter.timeout =
         loop.schedule(
             Math.max(1, owner.getLockDeadlineMs() - loop.nowMs()), () -> expireWaiter(waiter));
     owner.waiter = waiter;
-    if (owner.isDistributed() || !owner.holds.isEmpty()) {
+    if (owner.isDistributed() || owner.getHoldCount() > 0) {
       requireNonNull(lock.queue).blockingWaiters.add(waiter);
     }
     return waiter;
@@ -307,7 +316,7 @@ public final class LockTable {
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(keyDescriber.apply(lock.key), loop.nowMs());
+      lock.queue = new WaitQueue(store.describeKey(lock.key), loop.nowMs());
       contendedLocks.add(lock);
       reporter.onContention();
     }
@@ -366,7 +375,7 @@ public final class LockTable {
       if (waiter.owner.waiter == waiter && requireNonNull(waiter.condition).getAsBoolean()) {
         dequeue(queue, waiter);
         // It has waited its turn already. Behind the queue, later requests could block it again.
-        if (waiter.owner.findHold(lock) == null && lock.admitsMode(waiter.mode)) {
+        if (lock.findHold(waiter.owner) == null && lock.admitsMode(waiter.mode)) {
           grant(lock, waiter.owner, waiter.mode, isPassingWaiters(lock));
         }
         resumeWaiter(waiter);

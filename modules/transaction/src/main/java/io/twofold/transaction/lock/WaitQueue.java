@@ -91,7 +91,7 @@ final class WaitQueue {
         break;
       }
       Contender contender = waiter.owner.getContender();
-      if (waiter.owner.findHold(lock) == null) {
+      if (lock.findHold(waiter.owner) == null) {
         waiters.add(contender);
       } else {
         // A waiter that is also a holder does not wait for itself.

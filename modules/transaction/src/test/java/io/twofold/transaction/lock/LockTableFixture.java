@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.model.TransactionError;
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
@@ -28,11 +27,11 @@ final class LockTableFixture implements DeadlockPolicy {
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
             this,
-            key -> new String(key.bytes(), UTF_8));
+            key -> new String(key, UTF_8));
   }
 
-  static ByteKey toKey(String name) {
-    return new ByteKey(name.getBytes(UTF_8));
+  static byte[] toKey(String name) {
+    return name.getBytes(UTF_8);
   }
 
   /** Returns an owner that is younger than all earlier ones. */

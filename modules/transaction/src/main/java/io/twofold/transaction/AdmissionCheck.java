@@ -1,0 +1,73 @@
+package io.twofold.transaction;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ClusterContext;
+import io.twofold.replication.ShardRouter;
+import io.twofold.transaction.ParticipantRequest.Execute;
+import io.twofold.transaction.ParticipantRequest.Mode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether an Execute runs, before any state is built for it. The errors of overload are
+ * built once, since they are frequent exactly when time is short.
+ */
+final class AdmissionCheck {
+  private final ShardId shard;
+  private final ShardRouter router;
+  private final Participant<?> participant;
+  private final BranchTable<?> branches;
+  private final int maxAttemptCount;
+  private final TransactionError attemptLimitError;
+  private final TransactionError congestionError;
+
+  AdmissionCheck(
+      ShardId shard, ClusterContext context, Participant<?> participant, BranchTable<?> branches) {
+    this.shard = shard;
+    this.router = context.router();
+    this.participant = participant;
+    this.branches = branches;
+    this.maxAttemptCount = context.settings().get(TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT);
+    this.attemptLimitError =
+        new TransactionError(
+            ErrorCode.OVERLOADED, "shard " + shard + " has too many open transactions");
+    this.congestionError =
+        new TransactionError(
+            ErrorCode.OVERLOADED, "the log or storage of shard " + shard + " is congested");
+  }
+
+  /** Returns why {@code request} is refused, or null. {@code branch} is null for a new attempt. */
+  @Nullable TransactionError findRefusal(@Nullable Branch branch, Execute request) {
+    if (!branches.hasLocks(request, branch, request.lockToken())) {
+      return branches.lockLostError;
+    }
+    if (branch != null && branch.isPrepared) {
+      return new TransactionError(
+          ErrorCode.LOCK_LOST, "the transaction is already prepared on shard " + shard);
+    }
+    int attemptLimit = request.isPreemptible() ? maxAttemptCount / 2 : maxAttemptCount;
+    if (branch == null && branches.size() >= attemptLimit) {
+      return attemptLimitError;
+    }
+    if (request.mode() == Mode.PREPARE && participant.isCongested()) {
+      return congestionError;
+    }
+    // The coordinator cannot check its own shard, because it does not interpret commands.
+    ShardId writtenShard = router.isFull(shard) ? shard : request.getCoordinator();
+    if (router.isFull(writtenShard) && addsData(request)) {
+      return new TransactionError(
+          ErrorCode.OVERLOADED,
+          "the disks of shard " + writtenShard + " are full: delete or drop data, or add space");
+    }
+    return null;
+  }
+
+  private boolean addsData(Execute request) {
+    CommandCursor commands = new CommandCursor().wrap(request.commands());
+    while (commands.hasCommand() && !participant.addsData(commands.bytes())) {
+      commands.advance();
+    }
+    return commands.hasCommand();
+  }
+}

@@ -1,0 +1,67 @@
+package io.twofold.transaction;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
+
+/** A message that starts with its type and an attempt's id. */
+public interface AttemptMessage extends Message, AttemptRef {
+  /** A rare message, which is a record that has the id as a component. */
+  interface Immutable extends AttemptMessage {
+    @Override
+    AttemptId attempt();
+
+    @Override
+    default int coordinatorShard() {
+      return attempt().coordinatorShard();
+    }
+
+    @Override
+    default long term() {
+      return attempt().term();
+    }
+
+    @Override
+    default long sequence() {
+      return attempt().sequence();
+    }
+  }
+
+  /** A frequent message, of which each sender and each receiver reuses one instance. */
+  abstract class Flyweight implements AttemptMessage {
+    private int coordinatorShard;
+    private long term;
+    private long sequence;
+
+    @Override
+    public final int coordinatorShard() {
+      return coordinatorShard;
+    }
+
+    @Override
+    public final long term() {
+      return term;
+    }
+
+    @Override
+    public final long sequence() {
+      return sequence;
+    }
+
+    final void setAttempt(AttemptRef attempt) {
+      coordinatorShard = attempt.coordinatorShard();
+      term = attempt.term();
+      sequence = attempt.sequence();
+    }
+
+    final void decodeAttempt(ByteReader reader) {
+      coordinatorShard = reader.readVarintAsInt();
+      term = reader.readVarint();
+      sequence = reader.readVarint();
+    }
+  }
+
+  default ByteWriter encodeHeader(int type, ByteWriter writer) {
+    return encodeAttempt(writer.writeByte(type));
+  }
+}

@@ -1,0 +1,34 @@
+package io.twofold.transaction;
+
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteWriter;
+
+/** Whatever names an attempt. Messages and slots have the fields of its id inline. */
+public interface AttemptRef {
+  int coordinatorShard();
+
+  long term();
+
+  long sequence();
+
+  /** Returns the id as a value that can be kept. */
+  default AttemptId attempt() {
+    return new AttemptId(coordinatorShard(), term(), sequence());
+  }
+
+  default ShardId getCoordinator() {
+    return ShardId.of(Role.COORDINATOR, coordinatorShard());
+  }
+
+  default boolean isSameAttempt(AttemptRef other) {
+    return sequence() == other.sequence()
+        && coordinatorShard() == other.coordinatorShard()
+        && term() == other.term();
+  }
+
+  /** Writes what {@link AttemptId#decode} reads. */
+  default ByteWriter encodeAttempt(ByteWriter writer) {
+    return writer.writeVarint(coordinatorShard()).writeVarint(term()).writeVarint(sequence());
+  }
+}

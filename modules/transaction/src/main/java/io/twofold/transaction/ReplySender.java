@@ -1,0 +1,84 @@
+package io.twofold.transaction;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
+import io.twofold.transaction.ParticipantResponse.Confirmed;
+import io.twofold.transaction.ParticipantResponse.Executed;
+import io.twofold.transaction.ParticipantResponse.Refused;
+import java.util.List;
+
+/**
+ * Encodes the reply to a branch's latest request from the branch, the first time and again (R6).
+ */
+final class ReplySender<A extends Branch> {
+  private final EventLoop loop;
+  private final ShardId shard;
+  private final Participant<A> participant;
+  private final ParticipantStamp stamp;
+  private Executed executed = new Executed();
+  private ByteWriter voteToken = new ByteWriter();
+
+  ReplySender(EventLoop loop, ShardId shard, Participant<A> participant, ParticipantStamp stamp) {
+    this.loop = loop;
+    this.shard = shard;
+    this.participant = participant;
+    this.stamp = stamp;
+  }
+
+  /** Sends the branch's reply, if it has one. */
+  void sendReply(int nodeId, A branch) {
+    switch (branch.getState()) {
+      case EXECUTED, VOTED -> sendExecuted(nodeId, branch);
+      case CONFIRMED -> sendConfirmed(nodeId, branch, List.of());
+      case FETCHED -> sendConfirmed(nodeId, branch, branch.getResults());
+      case REFUSED ->
+          sendRefusal(
+              nodeId,
+              branch,
+              branch.requestNumber,
+              requireNonNull(branch.getOrCreateContent().refusal));
+      default -> {}
+    }
+  }
+
+  void sendRefusal(int nodeId, AttemptRef attempt, int requestNumber, TransactionError error) {
+    send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error));
+  }
+
+  private void sendConfirmed(int nodeId, A branch, List<byte[]> results) {
+    send(nodeId, new Confirmed(branch.attempt(), shard, branch.requestNumber, results));
+  }
+
+  private void sendExecuted(int nodeId, A branch) {
+    voteToken.truncate(0);
+    if (branch.getState() == Branch.State.VOTED) {
+      participant.encodeVoteToken(branch, voteToken);
+    }
+    ReplyContent content = branch.content;
+    executed.setAttempt(branch);
+    executed.participantCode = shard.code();
+    executed.requestNumber = branch.requestNumber;
+    executed.lockToken = branch.lockToken;
+    executed.voteToken.wrap(voteToken);
+    executed.needsConfirmation = branch.needsConfirmation;
+    executed.rejection = content == null ? null : content.rejection;
+    executed.withheldBytes = content == null ? 0 : content.withheldBytes;
+    executed.results = executed.withheldBytes > 0 ? List.of() : branch.getResults();
+    executed.stamp = stamp.getValue();
+    send(nodeId, executed);
+    if (voteToken.size() + branch.getResultBytes() > ByteBudget.SMALL_BUFFER_BYTES) {
+      executed = new Executed();
+      voteToken = new ByteWriter();
+    }
+  }
+
+  private void send(int nodeId, ParticipantResponse response) {
+    loop.send(nodeId, Endpoint.COORDINATOR.getAddress(response.getCoordinator()), response);
+  }
+}

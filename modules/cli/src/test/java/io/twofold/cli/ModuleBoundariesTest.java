@@ -21,6 +21,7 @@ class ModuleBoundariesTest {
   private static final JavaClasses CLASSES =
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
+          .withImportOption(location -> !location.contains("-tests.jar"))
           .importPackages("io.twofold");
 
   @ParameterizedTest(name = "{0} uses only {1}")

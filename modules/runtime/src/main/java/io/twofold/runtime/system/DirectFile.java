@@ -38,6 +38,11 @@ final class DirectFile implements DiskFile {
   /** Where the last write ended. */
   private long endPosition;
 
+  /** Where the last write started, and the {@link #tail} then. A frame overwrites a seal there. */
+  private long startPosition;
+
+  private final byte[] startTail = new byte[BLOCK_BYTES];
+
   DirectFile(DiskFile buffered, Path path) throws IOException {
     this.buffered = buffered;
     this.direct = FileChannel.open(path, StandardOpenOption.WRITE, findDirectOption());
@@ -74,12 +79,16 @@ final class DirectFile implements DiskFile {
 
   @Override
   public void write(long position, ByteBuffer source) throws IOException {
-    if (position != endPosition) {
-      int tailBytes = (int) (position % BLOCK_BYTES);
+    int tailBytes = (int) (position % BLOCK_BYTES);
+    if (position == startPosition) {
+      System.arraycopy(startTail, 0, tail, 0, tailBytes);
+    } else if (position != endPosition) {
       Arrays.fill(tail, (byte) 0);
       buffered.read(position - tailBytes, ByteBuffer.wrap(tail, 0, tailBytes));
-      endPosition = position;
     }
+    System.arraycopy(tail, 0, startTail, 0, tailBytes);
+    startPosition = position;
+    endPosition = position;
     while (source.hasRemaining()) {
       appendChunk(source);
     }

@@ -20,28 +20,35 @@ final class Admission {
   /** The permit of a transaction that does not count. */
   static final long NO_PERMIT = Long.MIN_VALUE;
 
-  private static final int MIN_WINDOW_TICKS = 8;
-  private static final int MAX_WINDOW_TICKS = 128;
-  private static final long WINDOW_PER_MEDIAN = 4;
+  private static final int MIN_COUNTED_TICKS = 8;
+  private static final int MAX_COUNTED_TICKS = 128;
+  private static final long COUNTED_AGE_PER_MEDIAN = 4;
 
-  private final int limit;
+  private final WindowSizer sizer;
   private final Consumer<Call> starter;
   private final ArrayDeque<Call> queue = new ArrayDeque<>();
 
   /** For each recent tick, the transactions that started in it and still run. */
-  private final int[] runningCounts = new int[MAX_WINDOW_TICKS];
+  private final int[] runningCounts = new int[MAX_COUNTED_TICKS];
 
-  /** The transactions that have ended since the window was last sized, by their age in ticks. */
-  private final int[] endedCounts = new int[MAX_WINDOW_TICKS];
+  /** The transactions that have ended since the limit was last sized, by their age in ticks. */
+  private final int[] endedCounts = new int[MAX_COUNTED_TICKS];
 
   private IntConsumer queueListener = _ -> {};
-  private int windowTicks = MIN_WINDOW_TICKS;
+  private int countedTicks = MIN_COUNTED_TICKS;
   private long tick;
   private int runningCount;
+  private int limit;
+
+  /** Since the limit was last sized: the sum of the running counts at the ticks. */
+  private long runningCountSum;
+
+  private boolean wasAlwaysQueuing;
 
   /** {@code starter} handles a queued call anew, once it is that call's turn. */
-  Admission(int limit, Consumer<Call> starter) {
-    this.limit = limit;
+  Admission(int minLimit, Consumer<Call> starter) {
+    this.sizer = new WindowSizer(minLimit);
+    this.limit = minLimit;
     this.starter = starter;
   }
 
@@ -84,23 +91,34 @@ final class Admission {
       return;
     }
     long ageTicks = tick - permit;
-    endedCounts[(int) Math.min(ageTicks, MAX_WINDOW_TICKS - 1)]++;
-    if (ageTicks < MAX_WINDOW_TICKS) {
+    endedCounts[(int) Math.min(ageTicks, MAX_COUNTED_TICKS - 1)]++;
+    if (ageTicks < MAX_COUNTED_TICKS) {
       runningCounts[toIndex(permit)]--;
     }
-    if (ageTicks < windowTicks) {
+    if (ageTicks < countedTicks) {
       runningCount--;
     }
   }
 
   void onTick() {
     runningCounts[toIndex(++tick)] = 0;
-    if (tick % MIN_WINDOW_TICKS == 0) {
-      windowTicks =
-          Math.clamp(WINDOW_PER_MEDIAN * takeMedianAgeTicks(), MIN_WINDOW_TICKS, MAX_WINDOW_TICKS);
+    runningCountSum += runningCount;
+    wasAlwaysQueuing &= !queue.isEmpty();
+    if (tick % MIN_COUNTED_TICKS == 0) {
+      limit =
+          sizer.computeLimit(
+              MIN_COUNTED_TICKS * Coordinator.TICK_MS,
+              (double) runningCountSum / MIN_COUNTED_TICKS,
+              Arrays.stream(endedCounts).sum(),
+              wasAlwaysQueuing);
+      runningCountSum = 0;
+      wasAlwaysQueuing = true;
+      countedTicks =
+          Math.clamp(
+              COUNTED_AGE_PER_MEDIAN * takeMedianAgeTicks(), MIN_COUNTED_TICKS, MAX_COUNTED_TICKS);
     }
     runningCount = 0;
-    for (int ageTicks = 0; ageTicks < windowTicks; ageTicks++) {
+    for (int ageTicks = 0; ageTicks < countedTicks; ageTicks++) {
       runningCount += runningCounts[toIndex(tick - ageTicks)];
     }
   }
@@ -124,6 +142,6 @@ final class Admission {
   }
 
   private static int toIndex(long tick) {
-    return Math.floorMod(tick, MAX_WINDOW_TICKS);
+    return Math.floorMod(tick, MAX_COUNTED_TICKS);
   }
 }

@@ -1,5 +1,11 @@
 package io.twofold.coordinator;
 
+import static io.twofold.coordinator.Enlistments.AWAITED;
+import static io.twofold.coordinator.Enlistments.NOT_FOUND;
+import static io.twofold.coordinator.Enlistments.NO_PART;
+import static io.twofold.coordinator.Enlistments.READ;
+import static io.twofold.coordinator.Enlistments.WITHHOLDING;
+import static io.twofold.coordinator.Enlistments.WRITTEN;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
@@ -7,17 +13,14 @@ import io.twofold.model.Limits;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
-import io.twofold.runtime.ByteBudget;
-import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
-import io.twofold.runtime.Preloading;
-import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,32 +29,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A step goes to all of its participants in parallel. Once all have answered, every participant
  * that the attempt has read from confirms its locks (R12, R13), and only then does the step end.
+ * Each of these two exchanges is a round.
  */
-final class Attempt {
-  /** Learns how a step or the attempt ended. */
-  interface Listener {
-    /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
-    default boolean isPreemptible() {
-      return false;
-    }
-
-    /** A participant is asked to prepare. This is called once for each such participant. */
-    void onPreparing();
-
-    void onVoted(ShardId participant);
-
-    /** Returns a number that changes whenever a cut stops holding decisions back. */
-    int getEndedHoldCount();
-
-    /** All operations ran and are confirmed. After the last step, all writes are prepared. */
-    void onStepSucceeded(List<ShardResult> results);
-
-    /** An operation's condition failed, and that is confirmed. */
-    void onRejected(TransactionError error);
-
-    /** The attempt cannot continue, for a cause that a retry may not meet. */
-    void onRefused(TransactionError error);
-  }
+final class Attempt implements AttemptRef {
+  private static final byte[] NO_COMMANDS = {0};
 
   private enum Phase {
     IDLE,
@@ -63,58 +44,49 @@ final class Attempt {
     ENDED
   }
 
-  final AttemptId id;
-  final long createdAtMs;
-  private final long startTimeMs;
-  private final EventLoop loop;
-  private final ParticipantLinks links;
-  private final ByteBudget.Account resultMemory;
-  private final Listener listener;
-  private final List<Enlistment> enlistments = new ArrayList<>(4);
-  private final CommitRecord commitRecord;
+  final Transaction transaction;
+  final Enlistments participants = new Enlistments();
+  private final Coordinator coordinator;
+  private final long sequence;
 
   private Phase phase = Phase.IDLE;
   private Work work = Work.NONE;
-  private boolean isLastStep;
   private long deadlineMs;
   private long catalogVersion;
   private long participantStamp;
   private int requestNumber;
   private int awaitedCount;
-  private @Nullable ResendTimer resendTimer;
-  private boolean isStepConfirmed;
   private int endedHoldCountAtConfirm;
+  private boolean isLastStep;
+  private boolean isStepConfirmed;
+  private boolean isPreparing;
 
-  /** The last step's results, while its reads are confirmed again. */
-  private @Nullable List<ShardResult> votedResults;
+  /** When the attempt was created, or its latest round or its decision began. */
+  private long stageStartMs;
 
-  /**
-   * The size of the results that the step has received. If less is reserved, they were discarded.
-   */
-  private long resultBytes;
-
-  private long reservedResultBytes;
-
-  /** The size of the further results that participants hold until they are fetched. */
-  private long withheldBytes;
-
+  private @Nullable ResendTimer resendTimer;
+  private @Nullable StepResults results;
   private @Nullable TransactionError rejection;
 
-  Attempt(
-      AttemptId id,
-      long startTimeMs,
-      EventLoop loop,
-      ParticipantLinks links,
-      ByteBudget.Account resultMemory,
-      Listener listener) {
-    this.id = id;
-    this.commitRecord = new CommitRecord(id);
-    this.createdAtMs = loop.nowMs();
-    this.startTimeMs = startTimeMs;
-    this.loop = loop;
-    this.links = links;
-    this.resultMemory = resultMemory;
-    this.listener = listener;
+  Attempt(Transaction transaction, long sequence) {
+    this.transaction = transaction;
+    this.coordinator = transaction.coordinator;
+    this.sequence = sequence;
+  }
+
+  @Override
+  public int coordinatorShard() {
+    return coordinator.shardIndex;
+  }
+
+  @Override
+  public long term() {
+    return coordinator.term;
+  }
+
+  @Override
+  public long sequence() {
+    return sequence;
   }
 
   /** Runs a step. The last step also prepares every participant that the attempt has written to. */
@@ -132,29 +104,30 @@ final class Attempt {
   void onResponse(ParticipantResponse response) {
     switch (response) {
       case ParticipantResponse.Executed executed -> {
-        Enlistment enlistment = markAnswered(executed.participant(), executed.requestNumber());
-        if (enlistment != null) {
-          onExecuted(enlistment, executed);
+        int index = markAnswered(executed.participantCode(), executed.requestNumber());
+        if (index != NOT_FOUND) {
+          onExecuted(index, executed);
           advanceIfAnswered();
         }
       }
       case ParticipantResponse.Confirmed confirmed -> {
-        Enlistment enlistment = markAnswered(confirmed.participant(), confirmed.requestNumber());
-        if (enlistment != null) {
-          if (enlistment.hasWithheldResults) {
-            enlistment.results = confirmed.results();
+        int index = markAnswered(confirmed.participant().code(), confirmed.requestNumber());
+        if (index != NOT_FOUND) {
+          if (participants.hasFlag(index, WITHHOLDING)) {
+            participants.setFlag(index, WITHHOLDING, false);
+            requireNonNull(results).addFetched(index, confirmed.results());
           }
           advanceIfAnswered();
         }
       }
       case ParticipantResponse.Refused refused -> {
-        if (markAnswered(refused.participant(), refused.requestNumber()) != null) {
-          listener.onRefused(refused.error());
+        if (markAnswered(refused.participant().code(), refused.requestNumber()) != NOT_FOUND) {
+          transaction.onRefused(refused.error());
         }
       }
       case ParticipantResponse.Wound wound -> {
         if (phase != Phase.ENDED) {
-          listener.onRefused(new TransactionError(ErrorCode.DEADLOCK, wound.message()));
+          refuse(ErrorCode.DEADLOCK, wound.message());
         }
       }
       // The inquirer asks again until the attempt has ended.
@@ -170,45 +143,56 @@ final class Attempt {
     }
   }
 
-  /** Reads what a vote or the commit uses, for {@link Preloading}. */
-  int preload() {
-    return commitRecord.preload()
-        + (enlistments.isEmpty()
-            ? 0
-            : (int) (enlistments.getFirst().lockToken + enlistments.getLast().lockToken));
-  }
-
-  /** Returns the names of the shards that have not answered the running step. */
-  List<String> listAwaitedShards() {
-    return listAwaited().stream().map(ShardId::toString).toList();
-  }
-
   /**
    * Confirms a voted attempt's reads again if a cut may have fallen since their Confirm was sent,
-   * and returns whether it does. The step then succeeds a second time, with {@code results}.
+   * and returns whether it does. The step then succeeds a second time.
    *
    * <p>The cut lacks this attempt. If a read's lock was lost meanwhile, the cut may hold the
    * transaction that overwrote it, which would have to follow this one.
    */
-  boolean reconfirmAfterCut(List<ShardResult> results) {
+  boolean reconfirmAfterCut() {
     if (requestNumber == 1
-        || endedHoldCountAtConfirm == listener.getEndedHoldCount()
-        || commitRecord.getVoteCount() == 0
+        || endedHoldCountAtConfirm == coordinator.decisionGate.getEndedHoldCount()
+        || participants.getVoteCount() == 0
         || !hasUnconfirmedRead()) {
       return false;
     }
-    votedResults = results;
     startRound(Phase.CONFIRMING);
     return true;
   }
 
-  /** Ends the attempt with the intention to commit, and returns the record to log. */
-  CommitRecord endForCommit() {
+  /** Ends the attempt with the intention to commit. */
+  void endForCommit() {
     Invariants.check(
         phase == Phase.IDLE && isLastStep && rejection == null,
         "only a fully voted attempt commits");
     phase = Phase.ENDED;
-    return commitRecord;
+    stageStartMs = coordinator.loop.nowMs();
+  }
+
+  /** Releases the locks of the participants that the durable commit record does not list. */
+  void onCommitted() {
+    if (participants.getVoteCount() > 0) {
+      recordStage(StageTimers.Stage.DECISION);
+    }
+    for (int index = 0; index < participants.count(); index++) {
+      if (!participants.hasVoted(index)) {
+        send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
+      }
+    }
+    close();
+  }
+
+  /** Ends the attempt without effect, unless it has ended already. */
+  void abort() {
+    if (phase != Phase.ENDED) {
+      phase = Phase.ENDED;
+      for (int index = 0; index < participants.count(); index++) {
+        stopAwaiting(index);
+        send(index, new ParticipantRequest.Abort(attempt()));
+      }
+    }
+    close();
   }
 
   /** Returns the highest feed stamp that a participant has reported. */
@@ -216,172 +200,159 @@ final class Attempt {
     return participantStamp;
   }
 
-  CommitRecord getCommitRecord() {
-    return commitRecord;
-  }
-
-  /** Releases the locks of the participants that a durable commit record does not list. */
-  void releaseNonVoters() {
-    if (commitRecord.getVoteCount() == enlistments.size()) {
-      return;
-    }
-    for (Enlistment enlistment : enlistments) {
-      if (!enlistment.hasVoted) {
-        links.send(
-            enlistment.participant, new ParticipantRequest.Release(id, enlistment.lockToken));
-      }
-    }
+  /** Returns the results of the step that has succeeded, without the empty ones. */
+  List<ShardResult> getResults() {
+    return results == null ? List.of() : results.getCollected();
   }
 
   /** Returns the memory of the latest step's results to the node's budget. */
   void releaseResults() {
-    resultMemory.release(reservedResultBytes);
-    reservedResultBytes = 0;
-    resultBytes = 0;
-    withheldBytes = 0;
+    if (results != null) {
+      results.release();
+      results = null;
+    }
   }
 
-  /** Ends the attempt without effect, unless it has ended already. */
-  void abort() {
-    if (phase != Phase.ENDED) {
-      phase = Phase.ENDED;
-      awaitedCount = 0;
-      for (Enlistment enlistment : enlistments) {
-        links.send(enlistment.participant, new ParticipantRequest.Abort(id));
-      }
+  private void close() {
+    coordinator.table.removeAttempt(this);
+    releaseResults();
+    if (isPreparing) {
+      isPreparing = false;
+      coordinator.preparedGauge.add(-1);
     }
   }
 
   private void executeIfLeadersAreKnown() {
-    List<Work.Part> parts = work.listParts();
-    boolean allAvailable = true;
-    for (Work.Part part : parts) {
-      Availability availability = links.getAvailability(part.shard());
+    int partCount = 0;
+    boolean areAllAvailable = true;
+    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
+      Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
-        if (availability == Availability.UNAVAILABLE || loop.nowMs() >= deadlineMs) {
-          refuseAsUnavailable(part.shard());
+        if (availability == Availability.UNAVAILABLE || coordinator.loop.nowMs() >= deadlineMs) {
+          refuseAsUnavailable(part.shardCode(), "has no reachable leader");
           return;
         }
-        allAvailable = false;
+        areAllAvailable = false;
       }
     }
-    if (allAvailable) {
-      execute(parts);
+    if (areAllAvailable) {
+      enlistParticipants(partCount);
+      isStepConfirmed = false;
+      startRound(Phase.EXECUTING);
     }
   }
 
-  private void execute(List<Work.Part> parts) {
-    for (Work.Part part : parts) {
-      Enlistment enlistment = requestNumber == 0 ? null : findEnlistment(part.shard());
-      if (enlistment == null) {
-        enlistment = new Enlistment(part.shard());
-        enlistments.add(enlistment);
-      }
-      enlistment.part = part;
-      enlistment.hasWritten |= part.writes();
+  private void enlistParticipants(int partCount) {
+    for (int index = 0; index < participants.count(); index++) {
+      participants.setPartOffset(index, NO_PART);
     }
-    isStepConfirmed = false;
-    startRound(Phase.EXECUTING);
+    participants.reserve(partCount);
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      int index = requestNumber == 0 ? NOT_FOUND : participants.findIndex(part.shardCode());
+      if (index == NOT_FOUND) {
+        index = participants.add(part.shardCode());
+      }
+      participants.setPartOffset(index, part.offset());
+      if (part.writes()) {
+        participants.setFlag(index, WRITTEN, true);
+      }
+    }
+    if (isLastStep && participants.hasFlagOnAny(WRITTEN)) {
+      isPreparing = true;
+      coordinator.preparedGauge.add(1);
+      if (StageTimers.isSampled(sequence)) {
+        stageStartMs = requireNonNull(transaction.activeCall).getArrivalTimeMs();
+        recordStage(StageTimers.Stage.ADMISSION);
+      }
+    }
   }
 
   private void startRound(Phase roundPhase) {
     phase = roundPhase;
     if (phase == Phase.CONFIRMING) {
-      endedHoldCountAtConfirm = listener.getEndedHoldCount();
+      endedHoldCountAtConfirm = coordinator.decisionGate.getEndedHoldCount();
     }
     requestNumber++;
-    resendTimer = new ResendTimer(loop.nowMs());
-    resendTimer.allowForTransfer(
-        phase == Phase.EXECUTING ? work.parts().length : reservedResultBytes);
-    for (Enlistment enlistment : enlistments) {
-      boolean takesPart =
-          phase == Phase.CONFIRMING
-              ? enlistment.hasRead || enlistment.hasWithheldResults
-              : enlistment.part != null || getMode(enlistment) == Mode.PREPARE;
-      if (takesPart) {
-        if (phase == Phase.EXECUTING && getMode(enlistment) == Mode.PREPARE) {
-          listener.onPreparing();
-        }
-        enlistment.isAwaited = true;
+    stageStartMs = coordinator.loop.nowMs();
+    resendTimer = null;
+    for (int index = 0; index < participants.count(); index++) {
+      if (takesPartInRound(index)) {
+        participants.setFlag(index, AWAITED, true);
         awaitedCount++;
-        links.send(enlistment.participant, createRequest(enlistment));
+        coordinator.participantLoad.addAwaited(participants.getShardCode(index), 1);
+        send(index, createRequest(index));
       }
     }
     advanceIfAnswered();
   }
 
-  private Message createRequest(Enlistment enlistment) {
-    if (phase == Phase.CONFIRMING) {
-      return new ParticipantRequest.Confirm(
-          id,
-          requestNumber,
-          enlistment.lockToken,
-          enlistment.hasWithheldResults && rejection == null);
-    }
-    int timeoutMs = (int) Math.max(1, deadlineMs - loop.nowMs());
-    return new ParticipantRequest.Execute()
-        .set(
-            id,
-            requestNumber,
-            enlistment.lockToken,
-            getMode(enlistment),
-            startTimeMs,
-            catalogVersion,
-            timeoutMs,
-            listener.isPreemptible(),
-            enlistment.getCommands());
+  private boolean takesPartInRound(int index) {
+    return phase == Phase.CONFIRMING
+        ? participants.hasFlag(index, READ | WITHHOLDING)
+        : participants.getPartOffset(index) != NO_PART || getMode(index) == Mode.PREPARE;
   }
 
-  private Mode getMode(Enlistment enlistment) {
-    if (isLastStep && enlistment.hasWritten) {
+  /** Returns a message that is valid until the next call. */
+  private Message createRequest(int index) {
+    long lockToken = participants.getLockToken(index);
+    if (phase == Phase.CONFIRMING) {
+      boolean fetchesResults = participants.hasFlag(index, WITHHOLDING) && rejection == null;
+      return new ParticipantRequest.Confirm(attempt(), requestNumber, lockToken, fetchesResults);
+    }
+    int partOffset = participants.getPartOffset(index);
+    ByteSlice view = coordinator.links.commandsView;
+    return coordinator.links.execute.set(
+        this,
+        requestNumber,
+        lockToken,
+        getMode(index),
+        transaction.startTimeMs,
+        catalogVersion,
+        (int) Math.max(1, deadlineMs - coordinator.loop.nowMs()),
+        transaction.isPreemptible(),
+        partOffset == NO_PART
+            ? view.wrap(NO_COMMANDS)
+            : PartCursor.wrapCommands(work, partOffset, view));
+  }
+
+  private Mode getMode(int index) {
+    if (isLastStep && participants.hasFlag(index, WRITTEN)) {
       return Mode.PREPARE;
     }
-    return enlistments.size() == 1 ? Mode.CONFIRM : Mode.LOCK;
+    return participants.count() == 1 ? Mode.CONFIRM : Mode.LOCK;
   }
 
-  private void onExecuted(Enlistment enlistment, ParticipantResponse.Executed executed) {
-    enlistment.lockToken = executed.lockToken();
+  private void onExecuted(int index, ParticipantResponse.Executed executed) {
+    participants.setLockToken(index, executed.lockToken());
     participantStamp = Math.max(participantStamp, executed.stamp());
-    if (executed.voteToken().length > 0) {
-      enlistment.hasVoted = true;
-      listener.onVoted(enlistment.participant);
-      commitRecord.addVote(enlistment.participant, executed.voteToken());
+    if (executed.voteTokenView().length() > 0) {
+      participants.addVote(index, executed.voteTokenView());
+      if (StageTimers.isSampled(sequence)) {
+        recordStage(StageTimers.getVoteStage(executed.participant()));
+      }
     }
-    receiveResults(enlistment, executed);
-    Mode mode = getMode(enlistment);
+    if (executed.withheldBytes() > 0 || CommandResults.countBytes(executed.results()) > 0) {
+      if (results == null) {
+        results = new StepResults(coordinator.resultMemory, participants.count());
+      }
+      results.add(index, executed.results(), executed.withheldBytes());
+      participants.setFlag(index, WITHHOLDING, executed.withheldBytes() > 0);
+    }
+    Mode mode = getMode(index);
     TransactionError error = executed.rejection();
     // R12: a rejection reveals state, and what one step has confirmed, each later step confirms
     // again.
-    boolean hasRevealedState = enlistment.hasRead || mode == Mode.CONFIRM || error != null;
+    boolean hasRevealedState =
+        participants.hasFlag(index, READ) || mode == Mode.CONFIRM || error != null;
     // R13: a prepare makes reads durable, except for those that the participant reports.
     boolean areReadsDurable = mode == Mode.PREPARE && error == null;
-    enlistment.hasRead = executed.needsConfirmation() || (hasRevealedState && !areReadsDurable);
+    participants.setFlag(
+        index, READ, executed.needsConfirmation() || (hasRevealedState && !areReadsDurable));
     isStepConfirmed = mode == Mode.CONFIRM && !executed.needsConfirmation();
     if (error != null
         && (rejection == null || error.operationIndex() < rejection.operationIndex())) {
       rejection = error;
     }
-  }
-
-  private void receiveResults(Enlistment enlistment, ParticipantResponse.Executed executed) {
-    long byteCount = CommandResults.countBytes(executed.results());
-    enlistment.results =
-        byteCount > 0 && reserveResults(byteCount) ? executed.results() : List.of();
-    enlistment.hasWithheldResults = executed.withheldBytes() > 0;
-    withheldBytes += executed.withheldBytes();
-  }
-
-  /**
-   * Counts further results, and returns whether all of the step's results fit the node's budget.
-   */
-  private boolean reserveResults(long byteCount) {
-    boolean isReserved =
-        reservedResultBytes == resultBytes
-            && resultMemory.tryReserve(
-                byteCount, ByteBudget.Priority.ofSize(resultBytes + byteCount));
-    resultBytes += byteCount;
-    reservedResultBytes += isReserved ? byteCount : 0;
-    return isReserved;
   }
 
   private void advanceIfAnswered() {
@@ -392,16 +363,17 @@ final class Attempt {
       finishStep();
       return;
     }
-    if (rejection == null && resultBytes + withheldBytes > Limits.MAX_RESULT_BYTES) {
-      rejection =
-          new TransactionError(
-              ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
+    if (results != null && rejection == null) {
+      if (results.exceedsLimit()) {
+        rejection =
+            new TransactionError(
+                ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes");
+      } else if (!results.reserveWithheld()) {
+        refuse(ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node");
+        return;
+      }
     }
-    if (rejection == null && !reserveResults(withheldBytes)) {
-      listener.onRefused(
-          new TransactionError(
-              ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node"));
-    } else if (withheldBytes > 0 || hasUnconfirmedRead()) {
+    if (hasUnconfirmedRead() || (results != null && participants.hasFlagOnAny(WITHHOLDING))) {
       startRound(Phase.CONFIRMING);
     } else {
       finishStep();
@@ -410,93 +382,92 @@ final class Attempt {
 
   /** Returns whether a read is not confirmed since the last lock was granted (R12, R13). */
   private boolean hasUnconfirmedRead() {
-    for (Enlistment enlistment : enlistments) {
-      if (enlistment.hasRead) {
-        return !isStepConfirmed;
-      }
-    }
-    return false;
+    return !isStepConfirmed && participants.hasFlagOnAny(READ);
   }
 
   private void finishStep() {
     phase = Phase.IDLE;
-    List<ShardResult> results = votedResults != null ? votedResults : takeResults();
+    if (results != null) {
+      results.collect(work, participants);
+    }
     work = Work.NONE;
     if (rejection != null) {
-      listener.onRejected(rejection);
+      transaction.onRejected(rejection);
     } else {
-      listener.onStepSucceeded(results);
+      transaction.onStepSucceeded();
     }
   }
 
-  private List<ShardResult> takeResults() {
-    List<ShardResult> results = new ArrayList<>();
-    for (Enlistment enlistment : enlistments) {
-      enlistment.drainResultsTo(results);
-    }
-    return results;
-  }
-
+  /** Refuses a round that cannot end in time, and resends the requests that are due. */
   private void checkRound() {
-    List<ShardId> awaited = listAwaited();
-    for (ShardId participant : awaited) {
-      if (links.getAvailability(participant) == Availability.UNAVAILABLE) {
-        refuseAsUnavailable(participant);
-        return;
-      }
-      // The participant's own timeout comes first, because its refusal can name the key.
-      if (loop.nowMs() >= deadlineMs + 4L * Coordinator.TICK_MS) {
-        listener.onRefused(
-            new TransactionError(
-                ErrorCode.UNAVAILABLE,
-                "shard " + participant + " did not answer within the timeout"));
-        return;
+    ParticipantLinks links = coordinator.links;
+    if (resendTimer == null) {
+      long resultBytes = results == null ? 0 : results.getReservedBytes();
+      resendTimer =
+          new ResendTimer(
+              stageStartMs, phase == Phase.EXECUTING ? work.parts().length : resultBytes);
+    }
+    boolean hasNewLeader = false;
+    boolean areAllElecting = true;
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasFlag(index, AWAITED)) {
+        int shardCode = participants.getShardCode(index);
+        Availability availability = links.getAvailability(shardCode);
+        if (availability == Availability.UNAVAILABLE) {
+          refuseAsUnavailable(shardCode, "has no reachable leader");
+          return;
+        }
+        // The participant's own timeout comes first, because its refusal can name the key.
+        if (links.nowMs() >= deadlineMs + 4L * Coordinator.TICK_MS) {
+          refuseAsUnavailable(shardCode, "did not answer within the timeout");
+          return;
+        }
+        hasNewLeader |= links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
+        areAllElecting &= availability == Availability.ELECTING;
       }
     }
-    if (requireNonNull(resendTimer).restartIfDue(links, awaited)) {
-      for (Enlistment enlistment : enlistments) {
-        if (enlistment.isAwaited) {
-          links.resend(enlistment.participant, createRequest(enlistment));
+    if (resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
+      for (int index = 0; index < participants.count(); index++) {
+        if (participants.hasFlag(index, AWAITED)) {
+          links.resend(participants.getShardCode(index), createRequest(index));
         }
       }
     }
   }
 
-  private List<ShardId> listAwaited() {
-    List<ShardId> participants = new ArrayList<>(awaitedCount);
-    for (Enlistment enlistment : enlistments) {
-      if (enlistment.isAwaited && awaitedCount > 0) {
-        participants.add(enlistment.participant);
-      }
-    }
-    return participants;
+  /** Returns the index of a participant whose answer was awaited, or else {@code NOT_FOUND}. */
+  private int markAnswered(int shardCode, int answeredRequestNumber) {
+    int index =
+        answeredRequestNumber == requestNumber ? participants.findIndex(shardCode) : NOT_FOUND;
+    return index != NOT_FOUND && stopAwaiting(index) ? index : NOT_FOUND;
   }
 
-  private void refuseAsUnavailable(ShardId shard) {
-    listener.onRefused(
-        new TransactionError(ErrorCode.UNAVAILABLE, "shard " + shard + " has no reachable leader"));
-  }
-
-  /** Stops awaiting a participant, or returns null if that answer is not awaited. */
-  private @Nullable Enlistment markAnswered(ShardId participant, int answeredRequestNumber) {
-    Enlistment enlistment =
-        awaitedCount > 0 && answeredRequestNumber == requestNumber
-            ? findEnlistment(participant)
-            : null;
-    if (enlistment == null || !enlistment.isAwaited) {
-      return null;
+  /** Returns whether the participant was awaited. */
+  private boolean stopAwaiting(int index) {
+    if (!participants.hasFlag(index, AWAITED)) {
+      return false;
     }
-    enlistment.isAwaited = false;
+    participants.setFlag(index, AWAITED, false);
     awaitedCount--;
-    return enlistment;
+    coordinator.participantLoad.addAwaited(participants.getShardCode(index), -1);
+    return true;
   }
 
-  private @Nullable Enlistment findEnlistment(ShardId participant) {
-    for (int i = 0; i < enlistments.size(); i++) {
-      if (enlistments.get(i).participant.equals(participant)) {
-        return enlistments.get(i);
-      }
+  private void send(int index, Message request) {
+    coordinator.links.send(participants.getShardCode(index), request);
+  }
+
+  private void refuseAsUnavailable(int shardCode, String cause) {
+    refuse(ErrorCode.UNAVAILABLE, "shard " + ShardId.fromCode(shardCode) + " " + cause);
+  }
+
+  private void refuse(ErrorCode code, String message) {
+    transaction.onRefused(new TransactionError(code, message));
+  }
+
+  private void recordStage(StageTimers.Stage stage) {
+    if (StageTimers.isSampled(sequence)) {
+      coordinator.stageTimers.record(stage, coordinator.loop.nowMs() - stageStartMs);
     }
-    return null;
   }
 }

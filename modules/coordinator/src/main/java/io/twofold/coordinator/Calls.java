@@ -5,19 +5,24 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloading;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The requests that a coordinator has not answered, so that each gets exactly one reply. */
 final class Calls {
-  private final Call head = new Call(null, null, reply -> {}, 0);
+  private final Call head = new Call(null, null, 0, reply -> {}, 0);
+  private final ToIntFunction<byte[]> keyHasher;
 
   /** A request and where its reply goes. It is a node of a circular list until it is answered. */
   static final class Call {
     private final @Nullable CoordinatorRequest request;
     private final Consumer<CoordinatorReply> responder;
-    final @Nullable TransactionKey key;
+
+    /** The key of the id's outcome. */
+    final byte @Nullable [] key;
+
+    final int keyHash;
     final long deadlineMs;
     boolean wasQueued;
     private Call previous = this;
@@ -25,11 +30,13 @@ final class Calls {
 
     private Call(
         @Nullable CoordinatorRequest request,
-        @Nullable TransactionKey key,
+        byte @Nullable [] key,
+        int keyHash,
         Consumer<CoordinatorReply> responder,
         long deadlineMs) {
       this.request = request;
       this.key = key;
+      this.keyHash = keyHash;
       this.responder = responder;
       this.deadlineMs = deadlineMs;
     }
@@ -40,12 +47,6 @@ final class Calls {
 
     long getArrivalTimeMs() {
       return deadlineMs - request().timeoutMs();
-    }
-
-    int preload() {
-      return request().fingerprint().length
-          + (key == null ? 0 : key.outcomeKey().length)
-          + Preloading.readHeader(responder);
     }
 
     void reply(CoordinatorReply reply) {
@@ -62,14 +63,15 @@ final class Calls {
     }
   }
 
+  Calls(ToIntFunction<byte[]> keyHasher) {
+    this.keyHasher = keyHasher;
+  }
+
   Call add(CoordinatorRequest request, Consumer<CoordinatorReply> responder, long nowMs) {
     String id = request.id();
-    Call call =
-        new Call(
-            request,
-            id == null ? null : TransactionKey.of(id),
-            responder,
-            nowMs + request.timeoutMs());
+    byte[] key = id == null ? null : CoordinatorKeys.encodeOutcomeKey(id);
+    int keyHash = key == null ? 0 : keyHasher.applyAsInt(key);
+    Call call = new Call(request, key, keyHash, responder, nowMs + request.timeoutMs());
     call.previous = head.previous;
     call.next = head;
     head.previous.next = call;

@@ -1,20 +1,29 @@
 package io.twofold.coordinator;
 
+import static io.twofold.coordinator.DeliveryRing.NO_TAG;
+
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
-import io.twofold.runtime.SequenceRing;
+import io.twofold.replication.ShardRouter.Availability;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.inspection.InspectionOrder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,109 +37,155 @@ final class CommitDelivery {
   /** Delivery numbers start with the term, so an acknowledgement to another leader matches none. */
   private static final int TERM_SHIFT = 44;
 
-  /** A commit that some participant has not acknowledged. */
-  private static final class Delivery {
-    final CommitRecord commit;
-    final long recordHandle;
-    final long startTimeMs;
-    int awaitedCount;
+  /**
+   * A slot for each commit that some participant has not acknowledged. Only the messages of that
+   * commit name its slot, and it is reused once the last of them is removed.
+   */
+  private static final class Slots {
+    private static final int RECORD_HANDLE = 0;
+    private static final int START_TIME = 1;
+    private static final int AWAITED_COUNT = 2;
+    private static final int FIELD_COUNT = 3;
 
-    Delivery(CommitRecord commit, long recordHandle, long startTimeMs) {
-      this.commit = commit;
-      this.recordHandle = recordHandle;
-      this.startTimeMs = startTimeMs;
-      this.awaitedCount = commit.getVoteCount();
+    private final IntArrayList freeSlots = new IntArrayList();
+    private long[] fields = new long[16 * FIELD_COUNT];
+    private int end;
+
+    int add(long recordHandle, long startTimeMs, int awaitedCount) {
+      if (freeSlots.isEmpty()) {
+        fields = end < fields.length ? fields : Arrays.copyOf(fields, 2 * end);
+        freeSlots.push(end);
+        end += FIELD_COUNT;
+      }
+      int slot = freeSlots.popInt();
+      fields[slot + RECORD_HANDLE] = recordHandle;
+      fields[slot + START_TIME] = startTimeMs;
+      fields[slot + AWAITED_COUNT] = awaitedCount;
+      return slot;
+    }
+
+    long getRecordHandle(int slot) {
+      return fields[slot + RECORD_HANDLE];
+    }
+
+    long getStartTimeMs(int slot) {
+      return fields[slot + START_TIME];
+    }
+
+    /** Counts an acknowledgement, and returns whether it was the last, which frees the slot. */
+    boolean acknowledge(int slot) {
+      boolean isLast = --fields[slot + AWAITED_COUNT] == 0;
+      if (isLast) {
+        freeSlots.push(slot);
+      }
+      return isLast;
     }
   }
 
-  /** The deliveries that one participant has not acknowledged. */
+  /** The commits that one participant has not acknowledged, each tagged with its slot. */
   private final class CommitStream {
-    final ShardId participant;
-    final SequenceRing<Delivery> deliveries = new SequenceRing<>(term << TERM_SHIFT);
+    final int shardCode;
+    final DeliveryRing commits = new DeliveryRing(term << TERM_SHIFT, minSlackBytes);
 
-    /** The timer of the oldest delivery, once that is old enough to need one. */
+    /** The timer of the oldest commit, once that is old enough to need one. */
     private @Nullable ResendTimer resendTimer;
 
-    /** The newest delivery that {@link #resendTimer} covers. */
+    /** The newest commit that {@link #resendTimer} covers. */
     private long lastTimedNumber;
 
     /**
-     * The numbers of deliveries by attempt. Inquiries fill it, and a tick discards it once it is
+     * The numbers of commits by attempt. Inquiries fill it, and a tick discards it once it is
      * mostly stale.
      */
     private @Nullable Map<AttemptId, Long> numbersByAttempt;
 
     private long firstUnindexedNumber;
 
-    CommitStream(ShardId participant) {
-      this.participant = participant;
+    CommitStream(int shardCode) {
+      this.shardCode = shardCode;
     }
 
-    ParticipantRequest createRequest(Delivery delivery, long number) {
-      return ParticipantRequest.Commit.create(
-          delivery.commit.getAttempt(),
-          delivery.commit.getVoteToken(participant),
-          number,
-          delivery.commit.stamp);
-    }
-
-    @Nullable ParticipantRequest findRequest(AttemptId attempt) {
+    @Nullable Message findCommit(AttemptId attempt) {
       if (numbersByAttempt == null) {
         numbersByAttempt = new HashMap<>();
-        firstUnindexedNumber = deliveries.getFirstNumber();
+        firstUnindexedNumber = commits.getFirstNumber();
       }
-      for (; firstUnindexedNumber != deliveries.getNextNumber(); firstUnindexedNumber++) {
-        Delivery delivery = deliveries.find(firstUnindexedNumber);
-        if (delivery != null) {
-          numbersByAttempt.put(delivery.commit.getAttempt(), firstUnindexedNumber);
+      for (; firstUnindexedNumber != commits.getNextNumber(); firstUnindexedNumber++) {
+        if (commits.getTag(firstUnindexedNumber) != NO_TAG) {
+          numbersByAttempt.put(getAttempt(firstUnindexedNumber), firstUnindexedNumber);
         }
       }
-      long number = numbersByAttempt.getOrDefault(attempt, deliveries.getNextNumber());
-      Delivery delivery = deliveries.find(number);
-      return delivery == null ? null : createRequest(delivery, number);
+      long number = numbersByAttempt.getOrDefault(attempt, commits.getNextNumber());
+      return commits.getTag(number) == NO_TAG ? null : commits.getMessage(number);
+    }
+
+    AttemptId getAttempt(long number) {
+      return ParticipantRequest.decode(commits.readMessage(number)).attempt();
+    }
+
+    long getStartTimeMs(long number) {
+      return slots.getStartTimeMs(commits.getTag(number));
+    }
+
+    LongStream listNumbers() {
+      return LongStream.iterate(
+              commits.getFirstNumber(),
+              number -> number != commits.getNextNumber(),
+              number -> number + 1)
+          .filter(number -> commits.getTag(number) != NO_TAG);
     }
 
     void onTick() {
+      long firstNumber = commits.getFirstNumber();
       if (numbersByAttempt != null
-          && (deliveries.getFirstNumber() - firstUnindexedNumber >= 0
-              || numbersByAttempt.size() > 2 * deliveries.size())) {
+          && (firstNumber - firstUnindexedNumber >= 0
+              || numbersByAttempt.size() > 2 * commits.size())) {
         numbersByAttempt = null;
       }
       long latestStartTimeMs = links.nowMs() - ResendTimer.MIN_AGE_MS;
-      if (deliveries.isEmpty() || deliveries.getFirst().startTimeMs > latestStartTimeMs) {
+      if (commits.size() == 0 || getStartTimeMs(firstNumber) > latestStartTimeMs) {
         return;
       }
-      if (resendTimer == null || deliveries.getFirstNumber() - lastTimedNumber > 0) {
-        lastTimedNumber = deliveries.getFirstNumber();
-        resendTimer = new ResendTimer(deliveries.getFirst().startTimeMs);
+      if (resendTimer == null || firstNumber - lastTimedNumber > 0) {
+        lastTimedNumber = firstNumber;
+        resendTimer = new ResendTimer(getStartTimeMs(firstNumber), 0);
       }
-      boolean hasNewLeader = links.hasLeaderChangedSince(participant, resendTimer.getSentAtMs());
-      if (resendTimer.restartIfDue(links, List.of(participant))) {
-        deliveries.forEach(
-            (delivery, number) -> {
-              if (delivery.startTimeMs <= latestStartTimeMs
-                  && (hasNewLeader || links.hasResendBudget())) {
-                links.resend(participant, createRequest(delivery, number));
-                lastTimedNumber = number;
-              }
-            });
+      boolean hasNewLeader = links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
+      boolean isElecting = links.getAvailability(shardCode) == Availability.ELECTING;
+      if (resendTimer.restartIfDue(links, hasNewLeader, isElecting)) {
+        listNumbers()
+            .takeWhile(
+                number ->
+                    getStartTimeMs(number) <= latestStartTimeMs
+                        && (hasNewLeader || links.hasResendBudget()))
+            .forEach(
+                number -> {
+                  links.resend(shardCode, commits.getMessage(number));
+                  lastTimedNumber = number;
+                });
       }
     }
   }
 
   private final long term;
+  private final int minSlackBytes;
   private final DecisionLog decisionLog;
   private final ParticipantLinks links;
   private final PreparedAttemptGauge preparedGauge;
+  private final Slots slots = new Slots();
   private final List<CommitStream> streams = new ArrayList<>();
   private final @Nullable CommitStream[] streamsByShardCode;
+  private final ParticipantRequest.Commit message = new ParticipantRequest.Commit();
+  private final ByteSlice voteToken = new ByteSlice();
 
   CommitDelivery(
+      EventLoop loop,
       long term,
       DecisionLog decisionLog,
       ParticipantLinks links,
       PreparedAttemptGauge preparedGauge) {
     this.term = term;
+    this.minSlackBytes = loop.getLimit(DeliveryRing.MIN_SLACK_BYTES);
     this.decisionLog = decisionLog;
     this.links = links;
     this.preparedGauge = preparedGauge;
@@ -138,33 +193,41 @@ final class CommitDelivery {
   }
 
   /** Sends a durable commit that has votes, and later removes its record from the log. */
-  void start(CommitRecord commit, long recordHandle) {
-    Delivery delivery = new Delivery(commit, recordHandle, links.nowMs());
+  void start(AttemptRef attempt, Enlistments participants, long stamp, long recordHandle) {
+    int slot = slots.add(recordHandle, links.nowMs(), participants.getVoteCount());
     preparedGauge.add(1);
-    commit.forEachVote(
-        (participant, token) -> {
-          long number = getStream(participant).deliveries.add(delivery);
-          links.send(
-              participant,
-              ParticipantRequest.Commit.create(commit.getAttempt(), token, number, commit.stamp));
-        });
-  }
-
-  void onAcknowledged(ParticipantResponse.Committed acknowledgement) {
-    SequenceRing<Delivery> deliveries = getStream(acknowledgement.participant()).deliveries;
-    for (int offset = 0; offset < acknowledgement.count(); offset++) {
-      Delivery delivery = deliveries.remove(acknowledgement.deliveryNumber() + offset);
-      if (delivery != null && --delivery.awaitedCount == 0) {
-        preparedGauge.add(-1);
-        decisionLog.forgetCommit(delivery.recordHandle);
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasVoted(index)) {
+        int shardCode = participants.getShardCode(index);
+        DeliveryRing commits = getStream(shardCode).commits;
+        long number = commits.getNextNumber();
+        commits.add(
+            slot,
+            message.set(
+                attempt,
+                participants.getLockToken(index),
+                participants.wrapVoteToken(index, voteToken),
+                number,
+                stamp));
+        links.send(shardCode, commits.getMessage(number));
       }
     }
   }
 
-  /** Returns what a participant must do with an attempt that has ended: abort is presumed (R3). */
-  ParticipantRequest getDecision(AttemptId attempt, ShardId participant) {
-    ParticipantRequest commit = getStream(participant).findRequest(attempt);
-    return commit != null ? commit : new ParticipantRequest.Abort(attempt);
+  void onAcknowledged(ParticipantResponse.Committed acknowledgement) {
+    DeliveryRing commits = getStream(acknowledgement.participant().code()).commits;
+    for (int offset = 0; offset < acknowledgement.count(); offset++) {
+      int slot = commits.remove(acknowledgement.deliveryNumber() + offset);
+      if (slot != NO_TAG && slots.acknowledge(slot)) {
+        preparedGauge.add(-1);
+        decisionLog.forgetCommit(slots.getRecordHandle(slot));
+      }
+    }
+  }
+
+  /** Returns the commit that a participant has not acknowledged, to be sent at once. */
+  @Nullable Message findCommit(AttemptId attempt, ShardId participant) {
+    return getStream(participant.code()).findCommit(attempt);
   }
 
   void onTick() {
@@ -175,11 +238,15 @@ final class CommitDelivery {
 
   /** Describes the oldest deliveries, oldest first. */
   Stream<Inspection.OpenTransaction> describeDeliveries() {
+    record Delivery(AttemptId attempt, long startTimeMs) {}
     Map<Delivery, List<String>> awaitedShards = new LinkedHashMap<>();
     for (CommitStream stream : streams) {
-      String shardName = stream.participant.toString();
-      stream.deliveries.asCollection().stream()
+      String shardName = ShardId.fromCode(stream.shardCode).toString();
+      stream
+          .listNumbers()
           .limit(InspectionOrder.MAX_ENTRIES + 1)
+          .mapToObj(
+              number -> new Delivery(stream.getAttempt(number), stream.getStartTimeMs(number)))
           .forEach(
               delivery ->
                   awaitedShards.computeIfAbsent(delivery, _ -> new ArrayList<>()).add(shardName));
@@ -189,18 +256,18 @@ final class CommitDelivery {
         .map(
             entry ->
                 new Inspection.OpenTransaction(
-                    entry.getKey().commit.getAttempt().toString(),
+                    entry.getKey().attempt.toString(),
                     null,
                     Inspection.State.COMMITTING,
                     links.nowMs() - entry.getKey().startTimeMs,
                     entry.getValue()));
   }
 
-  private CommitStream getStream(ShardId participant) {
-    CommitStream stream = streamsByShardCode[participant.code()];
+  private CommitStream getStream(int shardCode) {
+    CommitStream stream = streamsByShardCode[shardCode];
     if (stream == null) {
-      stream = new CommitStream(participant);
-      streamsByShardCode[participant.code()] = stream;
+      stream = new CommitStream(shardCode);
+      streamsByShardCode[shardCode] = stream;
       streams.add(stream);
     }
     return stream;

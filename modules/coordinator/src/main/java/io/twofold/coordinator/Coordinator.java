@@ -6,6 +6,7 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
@@ -14,14 +15,12 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.GroupingHandler;
-import io.twofold.runtime.Preloading;
+import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.TransactionSettings;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -43,9 +42,12 @@ public final class Coordinator {
   static final int TICK_MS = 25;
 
   final EventLoop loop;
+  final int shardIndex;
+  final long term;
   final TransactionTable table;
   final DecisionLog decisionLog;
   final ParticipantLinks links;
+  final ParticipantLoad participantLoad;
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
@@ -64,11 +66,14 @@ public final class Coordinator {
   final CoordinatorInspector inspector = new CoordinatorInspector(this);
   private final ReplicatedStore store;
 
-  private final Calls calls = new Calls();
+  private final Calls calls;
+  private final ParticipantResponse.Decoder decoder = new ParticipantResponse.Decoder();
   private final int maxRunningTransactions;
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
   private boolean isClosed;
+  private long wallClockMs;
+  private long wallClockReadAtMs = Long.MIN_VALUE;
 
   private Coordinator(
       ReplicatedStore store,
@@ -77,7 +82,10 @@ public final class Coordinator {
       Retention.Policy feedPolicy) {
     this.store = store;
     loop = store.loop();
-    table = new TransactionTable(loop, store.shard().index(), store.term());
+    shardIndex = store.shard().index();
+    term = store.term();
+    table = new TransactionTable(loop, term);
+    calls = new Calls(table::hashKey);
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     catalogFence = new CatalogFence(store, context.catalog());
@@ -87,14 +95,12 @@ public final class Coordinator {
     store.onClose(preparedGauge::close);
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
-    commitDelivery = new CommitDelivery(store.term(), decisionLog, links, preparedGauge);
-    committing =
-        new DurabilityQueue<>(
-            store, new Preloading<>(Transaction::preloadAll, Transaction::onCommitted)::handleAll);
-    admission =
-        new Admission(
-            Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW)),
-            this::handle);
+    commitDelivery = new CommitDelivery(loop, term, decisionLog, links, preparedGauge);
+    committing = new DurabilityQueue<>(store, group -> group.forEach(Transaction::onCommitted));
+    int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
+    admission = new Admission(minWindow, this::handle);
+    participantLoad =
+        new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     stageTimers = new StageTimers(context.meters());
     retryCounter = context.meters().counter("twofold.coordinator.retries");
@@ -152,43 +158,54 @@ public final class Coordinator {
     }
   }
 
-  void handle(Call call) {
-    TransactionKey key = call.key;
-    if (key == null) {
-      handleUndecided(call, null);
-      return;
+  /** Returns the Unix time, which is read once for each value of the loop's clock. */
+  long getWallClockMs() {
+    if (wallClockReadAtMs != loop.nowMs()) {
+      wallClockReadAtMs = loop.nowMs();
+      wallClockMs = Math.max(0, loop.wallClockMs());
     }
-    decisionLog.findOutcome(
-        key,
-        outcome -> {
-          if (decisionLog.isExpired(key)) {
-            replyExpired(key, call::reply);
-          } else if (outcome != null && !outcome.isReplacedBy(call.request())) {
-            store.whenDurable(() -> call.reply(outcome.replyTo(call.request())));
-          } else {
-            handleUndecided(call, table.findById(key.id()));
-          }
-        });
+    return wallClockMs;
   }
 
-  void replyExpired(TransactionKey key, Consumer<CoordinatorReply> responder) {
-    String message = "the time in id " + key.id() + " is older than outcome_retention";
+  void handle(Call call) {
+    byte[] key = call.key;
+    if (key == null) {
+      handleUndecided(call, null);
+    } else if (decisionLog.isKnownUndecided(key)) {
+      handleWithOutcome(call, key, null);
+    } else {
+      decisionLog.findOutcome(key, outcome -> handleWithOutcome(call, key, outcome));
+    }
+  }
+
+  private void handleWithOutcome(Call call, byte[] key, @Nullable Outcome outcome) {
+    if (decisionLog.isExpired(key)) {
+      replyExpired(key, call::reply);
+    } else if (outcome != null && !outcome.isReplacedBy(call.request())) {
+      store.whenDurable(() -> call.reply(outcome.replyTo(call.request())));
+    } else {
+      handleUndecided(call, table.findByKey(key, call.keyHash));
+    }
+  }
+
+  void replyExpired(byte[] key, Consumer<CoordinatorReply> responder) {
+    String message =
+        "the time in id " + CoordinatorKeys.decodeId(key) + " is older than outcome_retention";
     decisionLog.logExpiry(
-        key.timeMs(),
+        CoordinatorKeys.decodeTimeMs(key),
         () ->
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }
 
   private void resumeCommit(CommitRecord commit, long recordHandle) {
     inheritedCommitCounter.increment();
-    commitDelivery.start(commit, recordHandle);
+    commitDelivery.start(commit.getAttempt(), commit.voters, commit.stamp, recordHandle);
   }
 
   private void serve() {
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
-        new GroupingHandler<>(
-            loop, ParticipantResponse::decode, this::preloadResponses, this::onResponse));
+        (senderNodeId, reader) -> onResponse(senderNodeId, decoder.decode(reader)));
     inspector.serve(store.shard());
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(
@@ -276,7 +293,8 @@ public final class Coordinator {
         call.request() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible()
             ? maxRunningTransactions / 2
             : maxRunningTransactions;
-    if (table.size() + admission.getQueueLength() >= limit) {
+    int freeCount = limit - table.size() - admission.getQueueLength();
+    if (freeCount <= 0) {
       call.replyWithError(
           Status.RETRY,
           ErrorCode.OVERLOADED,
@@ -291,21 +309,29 @@ public final class Coordinator {
           Status.RETRY,
           ErrorCode.OVERLOADED,
           "the timeout passed in the queue of shard " + store.shard());
-    } else if (call.request() instanceof CoordinatorRequest.OneShot) {
-      if (admission.admit(call)) {
+    } else if (call.request() instanceof CoordinatorRequest.OneShot request) {
+      ShardId lagging = participantLoad.findShardOverShare(request.work(), freeCount);
+      if (lagging != null) {
+        call.replyWithError(
+            Status.RETRY,
+            ErrorCode.OVERLOADED,
+            "the transactions that wait for shard "
+                + lagging
+                + " fill its share of max_running_transactions");
+      } else if (admission.admit(call)) {
         writeGroups.start(new OneShotTransaction(this, call));
       }
     } else {
-      AttemptId attempt = new InteractiveTransaction(this, call).attempt.id;
+      AttemptId attempt = new InteractiveTransaction(this, call).attempt.attempt();
       call.reply(new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt, null));
     }
   }
 
   private void continueTransaction(Call call) {
     AttemptId attempt = requireNonNull(call.request().attempt());
-    if (table.findByAttempt(attempt) instanceof InteractiveTransaction transaction) {
-      if (Objects.equals(
-          call.request().id(), transaction.key == null ? null : transaction.key.id())) {
+    Attempt running = table.findAttempt(attempt);
+    if (running != null && running.transaction instanceof InteractiveTransaction transaction) {
+      if (Objects.equals(call.request().id(), transaction.id)) {
         transaction.onCall(call);
       } else {
         call.replyWithError(
@@ -319,10 +345,10 @@ public final class Coordinator {
   }
 
   private void resolve(Call call, @Nullable Transaction running) {
-    TransactionKey key = requireNonNull(call.key);
+    byte[] key = requireNonNull(call.key);
     TransactionError error =
         new TransactionError(
-            ErrorCode.RESOLVED, "id " + key.id() + " was resolved before it committed");
+            ErrorCode.RESOLVED, "id " + call.request().id() + " was resolved before it committed");
     Runnable reply = () -> call.reply(CoordinatorReply.ofError(Status.ABORTED, error));
     if (running == null) {
       decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error), reply);
@@ -332,32 +358,21 @@ public final class Coordinator {
     }
   }
 
-  private int preloadResponses(List<ParticipantResponse> responses) {
-    List<Transaction> transactions = new ArrayList<>(responses.size());
-    for (ParticipantResponse response : responses) {
-      Transaction transaction = table.findByAttempt(response.attempt());
-      if (transaction != null) {
-        transactions.add(transaction);
-      }
-    }
-    return Transaction.preloadAll(transactions);
-  }
-
   private void onResponse(int senderNodeId, ParticipantResponse response) {
-    AttemptId attempt = response.attempt();
     if (response instanceof ParticipantResponse.Committed committed) {
       commitDelivery.onAcknowledged(committed);
       return;
     }
-    Transaction transaction = table.findByAttempt(attempt);
-    if (transaction != null) {
-      transaction.attempt.onResponse(response);
+    Attempt attempt = table.findAttempt(response);
+    if (attempt != null) {
+      attempt.onResponse(response);
       admission.startQueuedCalls();
-    } else if (response instanceof ParticipantResponse.Inquire inquiry
-        && attempt.term() <= store.term()) {
-      ParticipantRequest decision = commitDelivery.getDecision(attempt, inquiry.participant());
-      if (decision instanceof ParticipantRequest.Abort) {
+    } else if (response instanceof ParticipantResponse.Inquire inquiry && inquiry.term() <= term) {
+      Message decision = commitDelivery.findCommit(inquiry.attempt(), inquiry.participant());
+      if (decision == null) {
+        // R3: an attempt that has ended without a commit record is aborted.
         presumedAbortCounter.increment();
+        decision = new ParticipantRequest.Abort(inquiry.attempt());
       }
       loop.send(senderNodeId, Endpoint.PARTICIPANT.getAddress(inquiry.participant()), decision);
     }
@@ -365,11 +380,8 @@ public final class Coordinator {
 
   private void onTick() {
     links.onTick();
-    for (Transaction transaction : table.listForTick(loop.nowMs() - ResendTimer.MIN_AGE_MS)) {
-      if (!transaction.hasEnded()) {
-        transaction.onTick();
-      }
-    }
+    participantLoad.onTick();
+    table.sweep();
     links.refillResendBudget();
     commitDelivery.onTick();
     admission.onTick();

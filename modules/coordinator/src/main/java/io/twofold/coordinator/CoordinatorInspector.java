@@ -14,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +45,8 @@ final class CoordinatorInspector {
       coordinator.deadlockCounter.increment();
       victims.addFirst(
           new Victim(
-              transaction.attempt.id,
-              getId(transaction),
+              transaction.attempt.attempt(),
+              transaction.id,
               coordinator.loop.nowMs(),
               error.message()));
       if (victims.size() > InspectionOrder.MAX_ENTRIES) {
@@ -57,7 +58,7 @@ final class CoordinatorInspector {
   private Inspection inspect(Set<String> requestedAttempts) {
     List<Inspection.OpenTransaction> all =
         Stream.concat(
-                coordinator.table.getAll().stream().map(this::describe),
+                coordinator.table.listAttempts().map(attempt -> describe(attempt.transaction)),
                 coordinator.commitDelivery.describeDeliveries())
             .toList();
     List<Inspection.Deadlock> deadlocks =
@@ -88,14 +89,17 @@ final class CoordinatorInspector {
       state = transaction.activeCall == null ? Inspection.State.IDLE : Inspection.State.RUNNING;
     }
     return new Inspection.OpenTransaction(
-        transaction.attempt.id.toString(),
-        getId(transaction),
+        transaction.attempt.attempt().toString(),
+        transaction.id,
         state,
         Math.max(0, coordinator.loop.wallClockMs() - transaction.startTimeMs),
-        transaction.attempt.listAwaitedShards());
+        listAwaitedShards(transaction.attempt.participants));
   }
 
-  private static @Nullable String getId(Transaction transaction) {
-    return transaction.key == null ? null : transaction.key.id();
+  private static List<String> listAwaitedShards(Enlistments participants) {
+    return IntStream.range(0, participants.count())
+        .filter(index -> participants.hasFlag(index, Enlistments.AWAITED))
+        .mapToObj(index -> ShardId.fromCode(participants.getShardCode(index)).toString())
+        .toList();
   }
 }

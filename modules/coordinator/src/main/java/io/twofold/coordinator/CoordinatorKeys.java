@@ -1,10 +1,9 @@
 package io.twofold.coordinator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteWriter;
-import java.util.Arrays;
 import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
@@ -61,19 +60,29 @@ public final class CoordinatorKeys {
   }
 
   /** Returns the key of an id's outcome. The digits of a time suffix are not stored twice. */
-  static byte[] encodeOutcomeKey(String id, long timeMs) {
-    byte[] idBytes = id.getBytes(UTF_8);
+  static byte[] encodeOutcomeKey(String id) {
+    long timeMs = parseTimeMs(id);
+    // One character for each byte.
+    String text = isAscii(id) ? id : new String(id.getBytes(UTF_8), ISO_8859_1);
+    boolean hasSuffix = timeMs != NO_TIME && id.charAt(id.length() - TIME_DIGITS - 1) == '@';
+    int length = hasSuffix ? text.length() - TIME_DIGITS : text.length();
+    byte[] key = new byte[(timeMs == NO_TIME ? 1 : 1 + TIME_BYTES) + length];
     if (timeMs == NO_TIME) {
-      return new ByteWriter(1 + idBytes.length)
-          .writeByte(PERMANENT_OUTCOME)
-          .writeRaw(idBytes)
-          .array();
+      key[0] = PERMANENT_OUTCOME;
+    } else {
+      writeTimePrefix(timeMs, key);
     }
-    boolean hasSuffix = idBytes[idBytes.length - TIME_DIGITS - 1] == '@';
-    int length = hasSuffix ? idBytes.length - TIME_DIGITS : idBytes.length;
-    byte[] key = Arrays.copyOf(encodeTimePrefix(timeMs), 1 + TIME_BYTES + length);
-    System.arraycopy(idBytes, 0, key, 1 + TIME_BYTES, length);
+    for (int index = 0; index < length; index++) {
+      key[key.length - length + index] = (byte) text.charAt(index);
+    }
     return key;
+  }
+
+  /** Returns the time of the id in the key of an outcome, or {@link #NO_TIME}. */
+  static long decodeTimeMs(byte[] key) {
+    return key[0] == PERMANENT_OUTCOME
+        ? NO_TIME
+        : new ByteReader(key).readLong() << Byte.SIZE >>> (2 * Byte.SIZE);
   }
 
   /** Returns the transaction id in the key of an outcome. */
@@ -82,17 +91,30 @@ public final class CoordinatorKeys {
       return new String(key, 1, key.length - 1, UTF_8);
     }
     String stored = new String(key, 1 + TIME_BYTES, key.length - 1 - TIME_BYTES, UTF_8);
-    long timeMs = new ByteReader(key).readLong() << Byte.SIZE >>> (2 * Byte.SIZE);
-    return stored.endsWith("@") ? stored + String.format(Locale.ROOT, "%013d", timeMs) : stored;
+    return stored.endsWith("@")
+        ? stored + String.format(Locale.ROOT, "%013d", decodeTimeMs(key))
+        : stored;
   }
 
   /** Returns the lowest key that an outcome with the given time can have. */
   static byte[] encodeTimePrefix(long timeMs) {
     byte[] prefix = new byte[1 + TIME_BYTES];
-    prefix[0] = TIMED_OUTCOME;
-    for (int i = 0; i < TIME_BYTES; i++) {
-      prefix[TIME_BYTES - i] = (byte) (timeMs >>> (i * Byte.SIZE));
-    }
+    writeTimePrefix(timeMs, prefix);
     return prefix;
+  }
+
+  private static void writeTimePrefix(long timeMs, byte[] key) {
+    key[0] = TIMED_OUTCOME;
+    for (int i = 0; i < TIME_BYTES; i++) {
+      key[TIME_BYTES - i] = (byte) (timeMs >>> (i * Byte.SIZE));
+    }
+  }
+
+  private static boolean isAscii(String text) {
+    int bits = 0;
+    for (int index = 0; index < text.length(); index++) {
+      bits |= text.charAt(index);
+    }
+    return bits < 0x80;
   }
 }

@@ -17,7 +17,7 @@ public final class CoordinatorSettings {
       Setting.ofCount(
           "admission_window",
           1_536,
-          "One-shot transactions that a coordinator shard starts before it queues further ones.");
+          "One-shot transactions that a coordinator shard always runs at once. It runs more as its rate rises, and queues the rest.");
   public static final Setting<Integer> MAX_QUEUED_REQUESTS =
       Setting.ofCount(
           "max_queued_requests",

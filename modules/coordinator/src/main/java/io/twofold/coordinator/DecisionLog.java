@@ -3,7 +3,10 @@ package io.twofold.coordinator;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,9 @@ final class DecisionLog {
   private final ReplicatedStore store;
   private final Retention retention;
   private final TransientLog commitRecords;
+  private final ByteWriter outcomeBytes = new ByteWriter();
+  private final ByteSlice keyView = new ByteSlice();
+  private final ByteSlice valueView = new ByteSlice();
 
   DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
     this.store = store;
@@ -39,15 +45,21 @@ final class DecisionLog {
                 onRecovered));
   }
 
+  /** Returns whether memory alone shows that {@code key} has no outcome. */
+  boolean isKnownUndecided(byte[] key) {
+    outcomeBytes.truncate(0);
+    return store.readFromMemory(keyView.wrap(key), outcomeBytes) == ReplicatedStore.Presence.ABSENT;
+  }
+
   /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */
-  void findOutcome(TransactionKey key, Consumer<@Nullable Outcome> callback) {
+  void findOutcome(byte[] key, Consumer<@Nullable Outcome> callback) {
     store.get(
-        key.outcomeKey(),
+        key,
         value -> callback.accept(value == null ? null : Outcome.decode(new ByteReader(value))));
   }
 
-  boolean isExpired(TransactionKey key) {
-    return retention.isExpired(key.timeMs());
+  boolean isExpired(byte[] key) {
+    return retention.isExpired(CoordinatorKeys.decodeTimeMs(key));
   }
 
   /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
@@ -56,25 +68,38 @@ final class DecisionLog {
     store.whenDurable(onDurable);
   }
 
-  /**
-   * Logs a commit and returns its record's handle. The commit point is when that is durable (R1).
-   */
-  long logCommit(TransactionKey key, Outcome outcome, CommitRecord commit) {
-    writeOutcome(key, outcome);
-    return commit.getVoteCount() == 0
-        ? TransientLog.NO_RECORD
-        : commitRecords.add(commit.getAttempt(), commit);
+  /** Logs an outcome of commit. The commit point is when that is durable (R1). */
+  void logCommit(
+      byte[] key,
+      Attempt attempt,
+      byte[] fingerprint,
+      Outcome.@Nullable StoredResults results,
+      long commitTimeMs,
+      List<Integer> stepDigests) {
+    outcomeBytes.truncate(0);
+    Outcome.encodeFields(
+        attempt, fingerprint, null, results, commitTimeMs, stepDigests, outcomeBytes);
+    writeOutcome(key);
   }
 
-  void logOutcome(TransactionKey key, Outcome outcome, Runnable onDurable) {
-    writeOutcome(key, outcome);
+  /** Logs the votes of a commit in the same loop callback as its outcome, and returns a handle. */
+  long logVotes(Attempt attempt, long stamp) {
+    return commitRecords.add(
+        attempt::encodeAttempt, writer -> CommitRecord.encode(attempt.participants, stamp, writer));
+  }
+
+  void logOutcome(byte[] key, Outcome outcome, Runnable onDurable) {
+    outcomeBytes.truncate(0);
+    outcome.encode(outcomeBytes);
+    writeOutcome(key);
     store.whenDurable(onDurable);
   }
 
-  private void writeOutcome(TransactionKey key, Outcome outcome) {
-    Invariants.check(!isExpired(key), "an expired id gets no outcome");
-    retention.onOutcomeLogged(key.timeMs());
-    store.put(key.outcomeKey(), outcome.toBytes());
+  private void writeOutcome(byte[] key) {
+    long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
+    Invariants.check(!retention.isExpired(idTimeMs), "an expired id gets no outcome");
+    retention.onOutcomeLogged(idTimeMs);
+    store.put(keyView.wrap(key), valueView.wrap(outcomeBytes));
   }
 
   /** Deletes a commit record. If a crash loses the deletion, the commit is merely sent again. */

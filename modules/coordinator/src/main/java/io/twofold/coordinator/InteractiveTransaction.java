@@ -59,7 +59,7 @@ final class InteractiveTransaction extends Transaction {
   InteractiveTransaction(Coordinator coordinator, Call begin) {
     super(
         coordinator,
-        begin.key,
+        begin,
         begin.request().fingerprint().length == 0 ? NO_DESCRIPTION : begin.request().fingerprint());
     CoordinatorRequest.Begin request = (CoordinatorRequest.Begin) begin.request();
     leaseMs = request.leaseMs();
@@ -94,7 +94,8 @@ final class InteractiveTransaction extends Transaction {
   /** Returns whether the request names a step of this attempt that is running or has run. */
   boolean hasStartedStep(CoordinatorRequest.CheckId check) {
     int startedCount = activeCall == null ? lastStep : lastStep + 1;
-    return attempt.id.equals(check.attempt())
+    return check.attempt() != null
+        && attempt.isSameAttempt(check.attempt())
         && check.stepNumber() >= 1
         && check.stepNumber() <= startedCount;
   }
@@ -107,7 +108,7 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
-  public boolean isPreemptible() {
+  boolean isPreemptible() {
     return isPreemptible;
   }
 
@@ -136,7 +137,7 @@ final class InteractiveTransaction extends Transaction {
         ? 0
         : coordinator.feed.append(
             attempt.getParticipantStamp(),
-            requireNonNull(key).id(),
+            requireNonNull(id),
             commitTimeMs,
             boundVersion,
             feedWrites.toByteArray());
@@ -169,14 +170,15 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
-  public void onStepSucceeded(List<ShardResult> results) {
+  void onStepSucceeded() {
     if (isCommitting()) {
-      commit(results);
+      commit();
       return;
     }
     if (endIfSchemaChanged()) {
       return;
     }
+    List<ShardResult> results = attempt.getResults();
     retainStep(
         new CompletedStep(
             ++lastStep, requireNonNull(activeCall).request().work().fingerprint(), results));
@@ -185,20 +187,21 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
-  public void onRefused(TransactionError error) {
+  void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
     refuse(error);
   }
 
   @Override
   void refuse(TransactionError error) {
-    coordinator.table.saveRefusal(attempt.id, error);
+    coordinator.table.saveRefusal(attempt.attempt(), error);
     super.refuse(error);
   }
 
   private void runStep(Call call) {
     Work work = call.request().work();
-    if (commandBytes + work.getByteCount() > Limits.MAX_REQUEST_BYTES) {
+    long stepBytes = PartCursor.countCommandBytes(work);
+    if (commandBytes + stepBytes > Limits.MAX_REQUEST_BYTES) {
       call.replyWithError(
           Status.INVALID,
           ErrorCode.TOO_LARGE,
@@ -213,7 +216,7 @@ final class InteractiveTransaction extends Transaction {
       call.reply(Coordinator.STALE_CATALOG);
       return;
     }
-    commandBytes += work.getByteCount();
+    commandBytes += stepBytes;
     activeCall = call;
     if (endIfSchemaChanged()) {
       return;

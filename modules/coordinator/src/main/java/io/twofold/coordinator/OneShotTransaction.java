@@ -12,7 +12,8 @@ import java.util.List;
 final class OneShotTransaction extends Transaction {
   private static final int MAX_RETRY_DELAY_MS = 20;
 
-  private final Call call;
+  private final Work work;
+  private final long admissionPermit;
   private int retryCount;
 
   /** The other transactions whose writes the attempt runs after this one's. */
@@ -22,22 +23,25 @@ final class OneShotTransaction extends Transaction {
   boolean isGroupLeader;
 
   OneShotTransaction(Coordinator coordinator, Call call) {
-    super(coordinator, call.key, call.request().fingerprint());
-    this.call = call;
+    super(coordinator, call, call.request().fingerprint());
+    this.work = call.request().work();
     this.activeCall = call;
-    this.admissionPermit = coordinator.admission.acquirePermit();
+    this.admissionPermit =
+        coordinator.participantLoad.needsLaggingShard(work)
+            ? Admission.NO_PERMIT
+            : coordinator.admission.acquirePermit();
   }
 
   void run() {
-    attempt.runStep(getWork(), true, call.deadlineMs);
+    attempt.runStep(work, true, getDeadlineMs());
   }
 
   Work getWork() {
-    return call.request().work();
+    return work;
   }
 
   long getDeadlineMs() {
-    return call.deadlineMs;
+    return requireNonNull(activeCall).deadlineMs;
   }
 
   /** Runs a group that starts with this transaction, and leaves each member time to run alone. */
@@ -77,10 +81,10 @@ final class OneShotTransaction extends Transaction {
     long stamp =
         coordinator.feed.append(
             attempt.getParticipantStamp(),
-            requireNonNull(key).id(),
+            requireNonNull(id),
             commitTimeMs,
-            getWork().catalogVersion(),
-            getWork().feedWrites());
+            work.catalogVersion(),
+            work.feedWrites());
     for (int index = 0; index < members.size(); index++) {
       stamp = members.get(index).appendToFeed(commitTimeMs);
     }
@@ -96,14 +100,15 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   void onEnded() {
+    coordinator.admission.releasePermit(admissionPermit);
     if (isGroupLeader) {
-      coordinator.writeGroups.onLeaderEnded(getWork().groupKey());
+      coordinator.writeGroups.onLeaderEnded(work.groupKey());
     }
   }
 
   /** A rejection in a group may rest on other members' writes, so its cause runs again alone. */
   @Override
-  public void onRejected(TransactionError error) {
+  void onRejected(TransactionError error) {
     if (members.isEmpty()) {
       super.onRejected(error);
       return;
@@ -124,7 +129,7 @@ final class OneShotTransaction extends Transaction {
   /** Any change counts, since the gateway binds the request again unseen by the client. */
   @Override
   boolean endIfSchemaChanged() {
-    if (coordinator.admits(getWork())) {
+    if (coordinator.admits(work)) {
       return false;
     }
     endWithoutOutcome(Coordinator.STALE_CATALOG);
@@ -132,23 +137,23 @@ final class OneShotTransaction extends Transaction {
   }
 
   @Override
-  public void onStepSucceeded(List<ShardResult> results) {
-    commit(results);
+  void onStepSucceeded() {
+    commit();
   }
 
   @Override
-  public void onRefused(TransactionError error) {
+  void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
     if (!members.isEmpty()) {
       restart();
       return;
     }
     boolean isTransient = error.code() == ErrorCode.DEADLOCK || error.code() == ErrorCode.LOCK_LOST;
-    if (!isTransient || coordinator.loop.nowMs() >= call.deadlineMs) {
+    if (!isTransient || coordinator.loop.nowMs() >= getDeadlineMs()) {
       refuse(error);
       return;
     }
-    if (coordinator.catalogFence.isNewerCatalogKnown(call.request().work())) {
+    if (coordinator.catalogFence.isNewerCatalogKnown(work)) {
       endWithoutOutcome(Coordinator.STALE_CATALOG);
       return;
     }
@@ -158,7 +163,7 @@ final class OneShotTransaction extends Transaction {
   private void restart() {
     coordinator.retryCounter.increment();
     discardAttempt();
-    attempt = createAttempt();
+    attempt = coordinator.table.addAttempt(this);
     runAfter(Math.min(retryCount++, MAX_RETRY_DELAY_MS));
   }
 

@@ -9,6 +9,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,23 +57,12 @@ public record Outcome(
    * @param workFingerprint identifies the operations that they belong to; empty, like {@code
    *     values}, if they were too large to store
    */
-  public record StoredResults(byte[] workFingerprint, List<ShardResult> values) {}
-
-  static Outcome ofCommit(
-      AttemptId attempt,
-      byte[] fingerprint,
-      Work work,
-      List<ShardResult> results,
-      long commitTimeMs,
-      List<Integer> stepDigests) {
-    StoredResults stored = null;
-    if (!results.isEmpty()) {
-      stored =
-          canStore(results)
-              ? new StoredResults(work.fingerprint(), results)
-              : new StoredResults(new byte[0], List.of());
+  public record StoredResults(byte[] workFingerprint, List<ShardResult> values) {
+    static StoredResults of(Work work, List<ShardResult> results) {
+      return canStore(results)
+          ? new StoredResults(work.fingerprint(), results)
+          : new StoredResults(new byte[0], List.of());
     }
-    return new Outcome(attempt, fingerprint, null, stored, commitTimeMs, stepDigests, null);
   }
 
   static Outcome ofAbort(@Nullable AttemptId attempt, byte[] fingerprint, TransactionError error) {
@@ -177,8 +167,23 @@ public record Outcome(
 
   @Override
   public void encode(ByteWriter writer) {
+    encodeFields(attempt, fingerprint, error, results, commitTimeMs, stepDigests, writer);
+    if (origin != null) {
+      writer.writeLong(origin.catalogId).writeBoolean(origin.isPending);
+    }
+  }
+
+  /** Writes an outcome without an origin. */
+  static void encodeFields(
+      @Nullable AttemptRef attempt,
+      byte[] fingerprint,
+      @Nullable TransactionError error,
+      @Nullable StoredResults results,
+      long commitTimeMs,
+      List<Integer> stepDigests,
+      ByteWriter writer) {
     writer
-        .writeOptional(attempt, AttemptId::encode)
+        .writeOptional(attempt, AttemptRef::encodeAttempt)
         .writeBytes(fingerprint)
         .writeOptional(error, ErrorCodec::encode)
         .writeOptional(
@@ -188,9 +193,9 @@ public record Outcome(
                     .writeBytes(stored.workFingerprint)
                     .writeList(stored.values, ShardResult::encode))
         .writeVarint(commitTimeMs)
-        .writeList(stepDigests, (digest, output) -> output.writeInt(digest));
-    if (origin != null) {
-      writer.writeLong(origin.catalogId).writeBoolean(origin.isPending);
+        .writeVarint(stepDigests.size());
+    for (int index = 0; index < stepDigests.size(); index++) {
+      writer.writeInt(stepDigests.get(index));
     }
   }
 

@@ -6,9 +6,11 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +22,11 @@ final class ParticipantLinks {
    */
   private static final InternalLimit TIMEOUT_RESENDS_PER_TICK =
       new InternalLimit("resends_per_tick", 24, 2);
+
+  /** The message that carries every step, and the view of its commands. */
+  final ParticipantRequest.Execute execute = new ParticipantRequest.Execute();
+
+  final ByteSlice commandsView = new ByteSlice();
 
   private final EventLoop loop;
   private final ShardRouter router;
@@ -58,26 +65,26 @@ final class ParticipantLinks {
     return loop.nowMs();
   }
 
-  void send(ShardId participant, Message request) {
-    router.send(loop, Endpoint.PARTICIPANT, participant, request);
+  void send(int shardCode, Message request) {
+    router.send(loop, Endpoint.PARTICIPANT, ShardId.fromCode(shardCode), request);
   }
 
-  void resend(ShardId participant, Message request) {
+  void resend(int shardCode, Message request) {
     resendCounter.increment();
     resendBudget--;
-    send(participant, request);
+    send(shardCode, request);
   }
 
   boolean hasResendBudget() {
     return resendBudget > 0;
   }
 
-  ShardRouter.Availability getAvailability(ShardId participant) {
-    return router.getAvailability(participant);
+  ShardRouter.Availability getAvailability(int shardCode) {
+    return router.getAvailability(ShardId.fromCode(shardCode));
   }
 
-  boolean hasLeaderChangedSince(ShardId participant, long timeMs) {
-    return leaderChangeTimesMs[participant.code()] >= timeMs;
+  boolean hasLeaderChangedSince(int shardCode, long timeMs) {
+    return leaderChangeTimesMs[shardCode] >= timeMs;
   }
 
   void refillResendBudget() {

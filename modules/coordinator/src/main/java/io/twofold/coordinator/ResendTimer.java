@@ -1,9 +1,6 @@
 package io.twofold.coordinator;
 
 import io.twofold.model.Limits;
-import io.twofold.model.ShardId;
-import io.twofold.replication.ShardRouter.Availability;
-import java.util.List;
 
 /** Decides when unanswered requests are resent: at once to a new leader, else with backoff. */
 final class ResendTimer {
@@ -18,29 +15,26 @@ final class ResendTimer {
   private static final int MIN_TRANSFER_BYTES_PER_MS = 4_000;
 
   private long sentAtMs;
-  private int delayMs = FIRST_DELAY_MS;
+  private int delayMs;
 
-  ResendTimer(long sentAtMs) {
+  /** Delays the first resend by the time that requests or replies of {@code byteCount} may take. */
+  ResendTimer(long sentAtMs, long byteCount) {
     this.sentAtMs = sentAtMs;
-  }
-
-  /** Delays the first resend by the time that requests or replies of this size may take. */
-  void allowForTransfer(long byteCount) {
-    delayMs += (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
+    this.delayMs =
+        FIRST_DELAY_MS
+            + (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
   }
 
   long getSentAtMs() {
     return sentAtMs;
   }
 
-  /** Returns whether the requests to {@code participants} are due. If so, the timer restarts. */
-  boolean restartIfDue(ParticipantLinks links, List<ShardId> participants) {
-    boolean hasNewLeader = false;
-    boolean areAllElecting = true;
-    for (ShardId participant : participants) {
-      hasNewLeader |= links.hasLeaderChangedSince(participant, sentAtMs);
-      areAllElecting &= links.getAvailability(participant) == Availability.ELECTING;
-    }
+  /**
+   * Returns whether the requests are due. If so, the timer restarts.
+   *
+   * @param hasNewLeader whether a receiver's leader has changed since {@link #getSentAtMs}
+   */
+  boolean restartIfDue(ParticipantLinks links, boolean hasNewLeader, boolean areAllElecting) {
     if (!hasNewLeader
         && (areAllElecting || !links.hasResendBudget() || links.nowMs() - sentAtMs < delayMs)) {
       return false;

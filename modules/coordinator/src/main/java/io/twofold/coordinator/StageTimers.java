@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.twofold.transaction.AttemptId;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.Locale;
@@ -45,9 +46,15 @@ final class StageTimers {
     }
   }
 
-  void recordIfSampled(AttemptId attempt, Stage stage, long durationMs) {
-    if (attempt.sequence() % SAMPLE_INTERVAL == 1) {
-      requireNonNull(timers.get(stage)).record(durationMs, TimeUnit.MILLISECONDS);
-    }
+  static boolean isSampled(long attemptSequence) {
+    return attemptSequence % SAMPLE_INTERVAL == 1;
+  }
+
+  static Stage getVoteStage(ShardId participant) {
+    return participant.role() == Role.ROW ? Stage.ROW_VOTE : Stage.DOCUMENT_VOTE;
+  }
+
+  void record(Stage stage, long durationMs) {
+    requireNonNull(timers.get(stage)).record(durationMs, TimeUnit.MILLISECONDS);
   }
 }

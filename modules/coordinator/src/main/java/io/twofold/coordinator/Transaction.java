@@ -5,52 +5,76 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.Role;
-import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloading;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A running transaction: it holds its id, runs attempts and makes the decision. */
-abstract sealed class Transaction implements Attempt.Listener
-    permits OneShotTransaction, InteractiveTransaction {
+abstract sealed class Transaction permits OneShotTransaction, InteractiveTransaction {
   private static final InternalLimit MAX_WAITING_CALLS =
       new InternalLimit("waiting_call_count", 64, 1);
 
   final Coordinator coordinator;
-  final @Nullable TransactionKey key;
+  final @Nullable String id;
+
+  /** The key of the id's outcome. */
+  final byte @Nullable [] key;
+
+  final int keyHash;
   final long startTimeMs;
   private final byte[] fingerprint;
-  private List<Call> waitingCalls = List.of();
+  private @Nullable List<Call> waitingCalls;
   private boolean hasEnded;
-  private boolean isPreparing;
-  private long stageStartMs;
   private long commitHandle = TransientLog.NO_RECORD;
-  private List<ShardResult> committedResults = List.of();
-  long admissionPermit = Admission.NO_PERMIT;
+
+  /** The commit's position in the change feed, or 0. */
+  private long stamp;
+
   Attempt attempt;
 
   /** The call whose step is running. */
   @Nullable Call activeCall;
 
-  Transaction(Coordinator coordinator, @Nullable TransactionKey key, byte[] fingerprint) {
+  /** For {@link TransactionTable} alone. */
+  @Nullable Transaction nextWithSameHash;
+
+  Transaction(Coordinator coordinator, Call call, byte[] fingerprint) {
     this.coordinator = coordinator;
-    this.key = key;
+    this.id = call.request().id();
+    this.key = call.key;
+    this.keyHash = call.keyHash;
     this.fingerprint = fingerprint;
-    long nowMs = Math.max(0, coordinator.loop.wallClockMs());
-    if (key == null) {
+    long nowMs = coordinator.getWallClockMs();
+    if (id == null) {
       startTimeMs = nowMs;
     } else {
-      startTimeMs = coordinator.table.takeStartTime(key.id(), nowMs);
-      coordinator.table.claimId(key.id(), this);
+      startTimeMs = coordinator.table.takeStartTime(id, nowMs);
+      coordinator.table.claimId(this);
     }
-    attempt = createAttempt();
+    attempt = coordinator.table.addAttempt(this);
+  }
+
+  /** All operations ran and are confirmed. After the last step, all writes are prepared. */
+  abstract void onStepSucceeded();
+
+  /** The attempt cannot continue, for a cause that a retry may not meet. */
+  abstract void onRefused(TransactionError error);
+
+  /** An operation's condition failed, and that is confirmed. */
+  void onRejected(TransactionError error) {
+    if (!endIfSchemaChanged()) {
+      abort(error);
+    }
+  }
+
+  /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
+  boolean isPreemptible() {
+    return false;
   }
 
   /** Returns whether the client has asked to commit, after which no other request supersedes it. */
@@ -86,61 +110,15 @@ abstract sealed class Transaction implements Attempt.Listener
     return hasEnded;
   }
 
-  final Attempt createAttempt() {
-    return new Attempt(
-        coordinator.table.addAttempt(this),
-        startTimeMs,
-        coordinator.loop,
-        coordinator.links,
-        coordinator.resultMemory,
-        this);
-  }
-
   void discardAttempt() {
     attempt.abort();
-    removeAttempt();
-  }
-
-  @Override
-  public final void onPreparing() {
-    if (!isPreparing) {
-      isPreparing = true;
-      coordinator.preparedGauge.add(1);
-      stageStartMs = requireNonNull(activeCall).getArrivalTimeMs();
-      recordStage(StageTimers.Stage.ADMISSION);
-      stageStartMs = coordinator.loop.nowMs();
-    }
-  }
-
-  @Override
-  public final void onVoted(ShardId participant) {
-    recordStage(
-        participant.role() == Role.ROW
-            ? StageTimers.Stage.ROW_VOTE
-            : StageTimers.Stage.DOCUMENT_VOTE);
-  }
-
-  @Override
-  public final int getEndedHoldCount() {
-    return coordinator.decisionGate.getEndedHoldCount();
-  }
-
-  private void recordStage(StageTimers.Stage stage) {
-    coordinator.stageTimers.recordIfSampled(
-        attempt.id, stage, coordinator.loop.nowMs() - stageStartMs);
-  }
-
-  private void removeAttempt() {
-    coordinator.table.removeAttempt(attempt.id);
-    attempt.releaseResults();
-    if (isPreparing) {
-      isPreparing = false;
-      coordinator.preparedGauge.add(-1);
-    }
   }
 
   /** Holds a call back until the running step has ended, and then handles it anew. */
   final void defer(Call call) {
+    if (waitingCalls == null) {
+      waitingCalls = new ArrayList<>();
+    }
     if (waitingCalls.size() >= coordinator.loop.getLimit(MAX_WAITING_CALLS)) {
       call.replyWithError(
           Status.UNKNOWN,
@@ -149,9 +127,6 @@ abstract sealed class Transaction implements Attempt.Listener
               + coordinator.loop.getLimit(MAX_WAITING_CALLS)
               + " requests wait for this transaction");
       return;
-    }
-    if (waitingCalls.isEmpty()) {
-      waitingCalls = new ArrayList<>();
     }
     waitingCalls.add(call);
   }
@@ -163,20 +138,21 @@ abstract sealed class Transaction implements Attempt.Listener
     if (call != null) {
       call.reply(reply);
     }
-    for (Call waitingCall : waitingCalls) {
-      coordinator.loop.execute(() -> coordinator.handle(waitingCall));
+    if (waitingCalls != null) {
+      List<Call> resumed = waitingCalls;
+      waitingCalls = null;
+      coordinator.loop.execute(() -> resumed.forEach(coordinator::handle));
     }
-    waitingCalls = List.of();
   }
 
   /** Decides to commit. The client is answered at the commit point, and phase two follows. */
-  final void commit(List<ShardResult> results) {
+  final void commit() {
     if (key != null && coordinator.decisionGate.isHeld()) {
       Attempt voted = attempt;
       coordinator.decisionGate.runWhenReleased(
           () -> {
             if (!hasEnded && voted.equals(attempt)) {
-              commit(results);
+              commit();
             }
           });
       return;
@@ -184,65 +160,57 @@ abstract sealed class Transaction implements Attempt.Listener
     if (endIfExpired()
         || endIfSchemaChanged()
         || restartIfInvalidated()
-        || endIfResultsCouldBeLost(results)
-        || attempt.reconfirmAfterCut(results)) {
+        || endIfResultsCouldBeLost()
+        || attempt.reconfirmAfterCut()) {
       return;
     }
-    CommitRecord commit = attempt.endForCommit();
-    committedResults = results.isEmpty() ? List.of() : results;
+    attempt.endForCommit();
     end();
+    boolean hasVotes = attempt.participants.getVoteCount() > 0;
     if (key == null) {
-      Invariants.check(commit.getVoteCount() == 0, "a transaction without an id writes nothing");
+      Invariants.check(!hasVotes, "a transaction without an id writes nothing");
       onCommitted();
-    } else {
-      Work work = requireNonNull(activeCall).request().work();
-      long commitTimeMs = Math.max(0, coordinator.loop.wallClockMs());
-      Outcome outcome =
-          Outcome.ofCommit(attempt.id, fingerprint, work, results, commitTimeMs, listStepDigests());
-      if (coordinator.feed.isEnabled()) {
-        commit.stamp = appendToFeed(commitTimeMs);
-      }
-      commitHandle = coordinator.decisionLog.logCommit(key, outcome, commit);
-      stageStartMs = coordinator.loop.nowMs();
-      coordinator.committing.add(this);
-      onCommitLogged(commitTimeMs);
+      return;
     }
+    long commitTimeMs = coordinator.getWallClockMs();
+    if (coordinator.feed.isEnabled()) {
+      stamp = appendToFeed(commitTimeMs);
+    }
+    logCommit(key, commitTimeMs);
+    if (hasVotes) {
+      commitHandle = coordinator.decisionLog.logVotes(attempt, stamp);
+    }
+    onCommitLogged(commitTimeMs);
   }
 
-  /** Logs the outcome of a transaction whose writes another one's attempt is committing. */
+  /**
+   * Commits a transaction that has not run, and whose writes another one's attempt is committing.
+   */
   final void commitAsGroupMember(long commitTimeMs) {
     discardAttempt();
     end();
-    coordinator.decisionLog.logOutcome(
-        requireNonNull(key),
-        Outcome.ofCommit(attempt.id, fingerprint, Work.NONE, List.of(), commitTimeMs, List.of()),
-        () -> finishCall(CoordinatorReply.COMMITTED));
+    logCommit(requireNonNull(key), commitTimeMs);
   }
 
   /** Starts phase two and answers the client, once the decision is durable. */
   final void onCommitted() {
     if (commitHandle != TransientLog.NO_RECORD) {
-      recordStage(StageTimers.Stage.DECISION);
-      coordinator.commitDelivery.start(attempt.getCommitRecord(), commitHandle);
+      coordinator.commitDelivery.start(attempt, attempt.participants, stamp, commitHandle);
     }
-    removeAttempt();
-    attempt.releaseNonVoters();
-    finishCall(CoordinatorReply.ofResults(Status.COMMITTED, committedResults));
+    List<ShardResult> results = attempt.getResults();
+    attempt.onCommitted();
+    finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
   }
 
-  /** Reads what votes and commits use, for {@link Preloading}. */
-  static int preloadAll(List<Transaction> transactions) {
-    int checksum = 0;
-    for (Transaction transaction : transactions) {
-      checksum += (int) transaction.attempt.createdAtMs;
-    }
-    for (Transaction transaction : transactions) {
-      checksum += transaction.attempt.preload();
-    }
-    for (Transaction transaction : transactions) {
-      checksum += transaction.activeCall == null ? 0 : transaction.activeCall.preload();
-    }
-    return checksum;
+  private void logCommit(byte[] outcomeKey, long commitTimeMs) {
+    List<ShardResult> results = attempt.getResults();
+    Outcome.StoredResults stored =
+        results.isEmpty()
+            ? null
+            : Outcome.StoredResults.of(requireNonNull(activeCall).request().work(), results);
+    coordinator.decisionLog.logCommit(
+        outcomeKey, attempt, fingerprint, stored, commitTimeMs, listStepDigests());
+    coordinator.committing.add(this);
   }
 
   /** Decides to abort for good. The client hears of it only once that is logged (R16). */
@@ -257,7 +225,7 @@ abstract sealed class Transaction implements Attempt.Listener
       onAborted.run();
     } else {
       coordinator.decisionLog.logOutcome(
-          key, Outcome.ofAbort(attempt.id, fingerprint, error), onAborted);
+          key, Outcome.ofAbort(attempt.attempt(), fingerprint, error), onAborted);
     }
   }
 
@@ -269,17 +237,10 @@ abstract sealed class Transaction implements Attempt.Listener
   final void endWithoutOutcome(CoordinatorReply reply) {
     discardAttempt();
     end();
-    if (key != null) {
-      coordinator.table.saveStartTime(key.id(), startTimeMs);
+    if (id != null) {
+      coordinator.table.saveStartTime(id, startTimeMs);
     }
     finishCall(reply);
-  }
-
-  @Override
-  public void onRejected(TransactionError error) {
-    if (!endIfSchemaChanged()) {
-      abort(error);
-    }
   }
 
   private boolean endIfExpired() {
@@ -293,9 +254,9 @@ abstract sealed class Transaction implements Attempt.Listener
   }
 
   /** A full batch discards results, so a write in one commits only with results that are stored. */
-  private boolean endIfResultsCouldBeLost(List<ShardResult> results) {
+  private boolean endIfResultsCouldBeLost() {
     if (key == null
-        || Outcome.canStore(results)
+        || Outcome.canStore(attempt.getResults())
         || !requireNonNull(activeCall).request().isBatched()) {
       return false;
     }
@@ -314,9 +275,8 @@ abstract sealed class Transaction implements Attempt.Listener
   private void end() {
     Invariants.check(!hasEnded, "a transaction ends once");
     hasEnded = true;
-    coordinator.admission.releasePermit(admissionPermit);
     if (key != null) {
-      coordinator.table.releaseId(key.id());
+      coordinator.table.releaseId(this);
     }
     onEnded();
   }

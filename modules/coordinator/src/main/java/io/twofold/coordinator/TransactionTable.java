@@ -1,20 +1,24 @@
 package io.twofold.coordinator;
 
+import static java.util.Objects.requireNonNull;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.SequenceRing;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The undecided transactions of a coordinator shard, and what it keeps of refused ones. */
@@ -23,80 +27,128 @@ final class TransactionTable {
       new InternalLimit("saved_refusal_count", 10_000, 1);
   private static final InternalLimit MAX_VISITS_PER_TICK =
       new InternalLimit("visits_per_tick", 1_000, 2);
+  private static final InternalLimit KEY_HASH_MASK =
+      new InternalLimit("key_hash_mask", Integer.MAX_VALUE, 1);
 
-  private final Map<String, Transaction> byId = new HashMap<>();
-  private final Long2ObjectLinkedOpenHashMap<Transaction> bySequence =
+  private final EventLoop loop;
+  private final long term;
+  private final int keyHashMask;
+
+  /** It has a random seed, so that a client cannot choose ids that collide. */
+  private final Hasher64 keyHasher;
+
+  /** The heads of the lists that {@link Transaction#nextWithSameHash} links. */
+  private final Int2ObjectOpenHashMap<Transaction> byKeyHash = new Int2ObjectOpenHashMap<>(512);
+
+  /** The attempts, by sequence, that are too young to need ticks. Most end while they are. */
+  private final SequenceRing<Attempt> recent = new SequenceRing<>(1);
+
+  private final Long2ObjectLinkedOpenHashMap<Attempt> lingering =
       new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The next sequence at each of the latest ticks. */
+  private final long[] sequencesAtTicks = new long[ResendTimer.MIN_AGE_MS / Coordinator.TICK_MS];
+
+  private int tickIndex;
+
+  /** The rest of the present round of {@link #sweep}, some of which may have ended. */
+  private final ArrayDeque<Attempt> unvisited = new ArrayDeque<>();
+
   private final SequencedMap<String, Long> startTimesOfRefusedIds = new LinkedHashMap<>();
   private final SequencedMap<AttemptId, TransactionError> refusals = new LinkedHashMap<>();
-  private final EventLoop loop;
-  private final int shardIndex;
-  private final long term;
-  private long lastSequence;
 
-  /** The rest of the present round of {@link #listForTick}, some of which may have ended. */
-  private final ArrayDeque<Transaction> unvisited = new ArrayDeque<>();
-
-  TransactionTable(EventLoop loop, int shardIndex, long term) {
+  TransactionTable(EventLoop loop, long term) {
     this.loop = loop;
-    this.shardIndex = shardIndex;
     this.term = term;
+    this.keyHashMask = loop.getLimit(KEY_HASH_MASK);
+    this.keyHasher = Hashing.xxh3_64(loop.random().nextLong());
   }
 
   int size() {
-    return bySequence.size();
+    return recent.size() + lingering.size();
   }
 
-  /** Returns every transaction, oldest first. */
-  Collection<Transaction> getAll() {
-    return bySequence.values();
+  /** Returns every attempt, oldest first. */
+  Stream<Attempt> listAttempts() {
+    return Stream.concat(lingering.values().stream(), recent.asCollection().stream());
   }
 
   /**
-   * Returns this tick's share of the transactions whose attempt was created by {@code timeMs}. When
-   * thousands wait for locks they take turns, so that their ticks do not delay the lock holders.
+   * Gives a tick to this tick's share of the lingering attempts. When thousands wait for locks they
+   * take turns, so that their ticks do not delay the lock holders.
    */
-  List<Transaction> listForTick(long timeMs) {
+  void sweep() {
+    while (recent.getFirstNumber() < sequencesAtTicks[tickIndex]) {
+      long sequence = recent.getFirstNumber();
+      lingering.put(sequence, requireNonNull(recent.remove(sequence)));
+    }
+    sequencesAtTicks[tickIndex] = recent.getNextNumber();
+    tickIndex = (tickIndex + 1) % sequencesAtTicks.length;
     if (unvisited.isEmpty()) {
-      for (Transaction transaction : bySequence.values()) {
-        if (transaction.attempt.createdAtMs > timeMs) {
-          break;
-        }
-        unvisited.add(transaction);
+      unvisited.addAll(lingering.values());
+    }
+    for (int rest = loop.getLimit(MAX_VISITS_PER_TICK); rest > 0 && !unvisited.isEmpty(); rest--) {
+      Transaction transaction = unvisited.remove().transaction;
+      if (!transaction.hasEnded()) {
+        transaction.onTick();
       }
     }
-    List<Transaction> transactions = new ArrayList<>();
-    while (transactions.size() < loop.getLimit(MAX_VISITS_PER_TICK) && !unvisited.isEmpty()) {
-      transactions.add(unvisited.remove());
+  }
+
+  int hashKey(byte[] key) {
+    return keyHasher.hashBytesToInt(key) & keyHashMask;
+  }
+
+  @Nullable Transaction findByKey(byte[] key, int keyHash) {
+    Transaction transaction = byKeyHash.get(keyHash);
+    while (transaction != null && !Arrays.equals(transaction.key, key)) {
+      transaction = transaction.nextWithSameHash;
     }
-    return transactions;
+    return transaction;
   }
 
-  @Nullable Transaction findById(String id) {
-    return byId.get(id);
+  /** Gives a transaction the sole right to decide its id. */
+  void claimId(Transaction transaction) {
+    transaction.nextWithSameHash = byKeyHash.put(transaction.keyHash, transaction);
+    for (Transaction other = transaction.nextWithSameHash;
+        other != null;
+        other = other.nextWithSameHash) {
+      Invariants.check(
+          !Arrays.equals(other.key, transaction.key), "an id has one running transaction");
+    }
   }
 
-  @Nullable Transaction findByAttempt(AttemptId attempt) {
-    return attempt.term() == term ? bySequence.get(attempt.sequence()) : null;
+  @SuppressWarnings("ReferenceEquality") // A transaction has no other equality.
+  void releaseId(Transaction transaction) {
+    Transaction other = byKeyHash.remove(transaction.keyHash);
+    while (other != null) {
+      Transaction next = other.nextWithSameHash;
+      if (other != transaction) {
+        other.nextWithSameHash = byKeyHash.put(other.keyHash, other);
+      }
+      other = next;
+    }
   }
 
-  /** Gives a transaction the sole right to decide an id. */
-  void claimId(String id, Transaction transaction) {
-    Invariants.check(byId.put(id, transaction) == null, "an id has one running transaction");
+  @Nullable Attempt findAttempt(AttemptRef id) {
+    if (id.term() != term) {
+      return null;
+    }
+    Attempt attempt = recent.find(id.sequence());
+    return attempt != null ? attempt : lingering.get(id.sequence());
   }
 
-  void releaseId(String id) {
-    byId.remove(id);
-  }
-
-  AttemptId addAttempt(Transaction transaction) {
-    bySequence.put(++lastSequence, transaction);
-    return new AttemptId(shardIndex, term, lastSequence);
+  Attempt addAttempt(Transaction transaction) {
+    Attempt attempt = new Attempt(transaction, recent.getNextNumber());
+    recent.add(attempt);
+    return attempt;
   }
 
   /** Removes an attempt. From here on, inquiries about it are answered (R3). */
-  void removeAttempt(AttemptId attempt) {
-    bySequence.remove(attempt.sequence());
+  void removeAttempt(Attempt attempt) {
+    if (recent.remove(attempt.sequence()) == null) {
+      lingering.remove(attempt.sequence());
+    }
   }
 
   void saveStartTime(String id, long startTimeMs) {

@@ -9,7 +9,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Calls calls = new Calls();
+  private final Calls calls = new Calls(_ -> 0);
   private final List<Call> started = new ArrayList<>();
   private final List<Long> permits = new ArrayList<>();
   private final Admission admission = new Admission(2, this::start);

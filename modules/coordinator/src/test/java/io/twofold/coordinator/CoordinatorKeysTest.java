@@ -40,15 +40,15 @@ class CoordinatorKeysTest {
             "é@9999999999999",
             UUID_V7,
             UUID_V7 + "@1799316000000")) {
-      assertThat(CoordinatorKeys.decodeId(TransactionKey.of(id).outcomeKey())).isEqualTo(id);
+      assertThat(CoordinatorKeys.decodeId(CoordinatorKeys.encodeOutcomeKey(id))).isEqualTo(id);
     }
   }
 
   @Test
   void timedKeysSortByTimeBeforeId() {
-    byte[] earlier = TransactionKey.of("z@1799316000255").outcomeKey();
+    byte[] earlier = CoordinatorKeys.encodeOutcomeKey("z@1799316000255");
     byte[] boundary = CoordinatorKeys.encodeTimePrefix(1799316000256L);
-    byte[] later = TransactionKey.of("a@1799316000256").outcomeKey();
+    byte[] later = CoordinatorKeys.encodeOutcomeKey("a@1799316000256");
 
     assertThat(Arrays.compareUnsigned(earlier, boundary)).isNegative();
     assertThat(Arrays.compareUnsigned(boundary, later)).isNegative();

@@ -172,7 +172,8 @@ final class InDoubtTest extends ScriptedCluster {
     waitUntilCaptured(inquiries);
     loss.cancel();
     waitUntilNothingIsPrepared();
-    world.runFor(20);
+    cluster.waitUntil(
+        "the commit is forgotten", 100, () -> countPreparedAttempts(Role.COORDINATOR) == 0);
 
     inquiries.release();
     world.runFor(20);

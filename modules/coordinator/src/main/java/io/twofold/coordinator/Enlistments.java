@@ -1,0 +1,157 @@
+package io.twofold.coordinator;
+
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.Invariants;
+import io.twofold.transaction.LockToken;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * What an attempt knows about its participants, which are addressed by index. One array holds an
+ * entry for each, and then their vote tokens.
+ */
+final class Enlistments {
+  static final int NOT_FOUND = -1;
+  static final int NO_PART = 0;
+
+  /** The flag of a participant that has yet to answer the attempt's latest request. */
+  static final int AWAITED = 1;
+
+  static final int WRITTEN = 2;
+
+  /** The flag of a participant that has revealed state that no prepare has made durable. */
+  static final int READ = 4;
+
+  /** The flag of a participant that holds results until they are fetched. */
+  static final int WITHHOLDING = 8;
+
+  private static final int SHARD_CODE = 0;
+  private static final int FLAGS = 2;
+  private static final int PART_OFFSET = 4;
+  private static final int LOCK_TOKEN = 8;
+  private static final int VOTE_OFFSET = 16;
+  private static final int VOTE_LENGTH = 20;
+  private static final int ENTRY_BYTES = 24;
+  private static final int EXPECTED_VOTE_BYTES = 24;
+
+  private static final byte[] EMPTY = {};
+  private static final VarHandle SHORT = createView(short[].class);
+  private static final VarHandle INT = createView(int[].class);
+  private static final VarHandle LONG = createView(long[].class);
+
+  private byte[] bytes = EMPTY;
+  private int size;
+  private int count;
+  private int voteCount;
+
+  int count() {
+    return count;
+  }
+
+  /** Makes room for further participants and their votes, so that the array need not grow. */
+  void reserve(int participantCount) {
+    ensureCapacity(size + participantCount * (ENTRY_BYTES + EXPECTED_VOTE_BYTES));
+  }
+
+  /** Adds a participant and returns its index. */
+  int add(int shardCode) {
+    Invariants.check(voteCount == 0, "no participant joins after a vote");
+    ensureCapacity(size + ENTRY_BYTES);
+    SHORT.set(bytes, size + SHARD_CODE, (short) shardCode);
+    size += ENTRY_BYTES;
+    setLockToken(count, LockToken.NONE);
+    return count++;
+  }
+
+  int findIndex(int shardCode) {
+    for (int index = 0; index < count; index++) {
+      if (getShardCode(index) == shardCode) {
+        return index;
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  int getShardCode(int index) {
+    return (short) SHORT.get(bytes, index * ENTRY_BYTES + SHARD_CODE);
+  }
+
+  /** Returns whether a participant has at least one of {@code flags}. */
+  boolean hasFlag(int index, int flags) {
+    return (bytes[index * ENTRY_BYTES + FLAGS] & flags) != 0;
+  }
+
+  boolean hasFlagOnAny(int flags) {
+    for (int index = 0; index < count; index++) {
+      if (hasFlag(index, flags)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void setFlag(int index, int flag, boolean isSet) {
+    int position = index * ENTRY_BYTES + FLAGS;
+    bytes[position] = (byte) (isSet ? bytes[position] | flag : bytes[position] & ~flag);
+  }
+
+  /** Returns the {@link PartCursor#offset} of the running step's commands, or {@link #NO_PART}. */
+  int getPartOffset(int index) {
+    return getInt(index, PART_OFFSET);
+  }
+
+  void setPartOffset(int index, int offset) {
+    setInt(index, PART_OFFSET, offset);
+  }
+
+  long getLockToken(int index) {
+    return (long) LONG.get(bytes, index * ENTRY_BYTES + LOCK_TOKEN);
+  }
+
+  void setLockToken(int index, long lockToken) {
+    LONG.set(bytes, index * ENTRY_BYTES + LOCK_TOKEN, lockToken);
+  }
+
+  int getVoteCount() {
+    return voteCount;
+  }
+
+  boolean hasVoted(int index) {
+    return getInt(index, VOTE_OFFSET) != 0;
+  }
+
+  void addVote(int index, ByteSlice token) {
+    Invariants.check(!hasVoted(index), "a participant votes once");
+    ensureCapacity(size + token.length());
+    System.arraycopy(token.array(), token.offset(), bytes, size, token.length());
+    setInt(index, VOTE_OFFSET, size);
+    setInt(index, VOTE_LENGTH, token.length());
+    size += token.length();
+    voteCount++;
+  }
+
+  /** Moves {@code view} to the token of a participant that has voted. */
+  ByteSlice wrapVoteToken(int index, ByteSlice view) {
+    return view.wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
+  }
+
+  private int getInt(int index, int field) {
+    return (int) INT.get(bytes, index * ENTRY_BYTES + field);
+  }
+
+  private void setInt(int index, int field, int value) {
+    INT.set(bytes, index * ENTRY_BYTES + field, value);
+  }
+
+  private void ensureCapacity(int byteCount) {
+    if (byteCount > bytes.length) {
+      bytes = Arrays.copyOf(bytes, Math.max(byteCount, bytes.length * 3 / 2));
+    }
+  }
+
+  private static VarHandle createView(Class<?> arrayType) {
+    return MethodHandles.byteArrayViewVarHandle(arrayType, ByteOrder.LITTLE_ENDIAN);
+  }
+}

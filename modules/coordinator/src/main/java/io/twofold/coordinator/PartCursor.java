@@ -1,0 +1,67 @@
+package io.twofold.coordinator;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+
+/** Walks the parts of a {@link Work} in place. It starts before the first one. */
+final class PartCursor {
+  private final ByteReader reader;
+  private int shardCode;
+  private boolean writes;
+  private int offset;
+
+  PartCursor(Work work) {
+    reader = new ByteReader(work.parts());
+  }
+
+  /** Moves {@code view} to the encoded commands of the part at {@code offset}. */
+  static ByteSlice wrapCommands(Work work, int offset, ByteSlice view) {
+    int length = new ByteReader(work.parts(), offset - Integer.BYTES, Integer.BYTES).readInt();
+    return view.wrap(work.parts(), offset, length);
+  }
+
+  /** Returns a reader of the commands of the part at {@code offset}, which start with a count. */
+  static ByteReader readCommands(Work work, int offset) {
+    return new ByteReader(
+        work.parts(), offset, wrapCommands(work, offset, new ByteSlice()).length());
+  }
+
+  /** Returns the size of the commands without their framing. */
+  static long countCommandBytes(Work work) {
+    long byteCount = 0;
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      ByteReader commands = readCommands(work, part.offset);
+      for (int rest = commands.readVarintAsInt(); rest > 0; rest--) {
+        commands.readVarint();
+        int length = commands.readVarintAsInt();
+        commands.skip(length);
+        byteCount += length;
+      }
+    }
+    return byteCount;
+  }
+
+  /** Moves to the next part, and returns whether there is one. */
+  boolean advance() {
+    if (!reader.hasRemaining()) {
+      return false;
+    }
+    shardCode = reader.readVarintAsInt();
+    writes = reader.readBoolean();
+    offset = reader.skip(reader.readInt());
+    return true;
+  }
+
+  int shardCode() {
+    return shardCode;
+  }
+
+  boolean writes() {
+    return writes;
+  }
+
+  /** Returns where the part's commands start in {@link Work#parts}, which is never 0. */
+  int offset() {
+    return offset;
+  }
+}

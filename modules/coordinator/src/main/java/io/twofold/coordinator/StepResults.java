@@ -1,0 +1,101 @@
+package io.twofold.coordinator;
+
+import io.twofold.model.Limits;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteReader;
+import io.twofold.transaction.CommandResults;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The results of one step and the memory that they reserve. A step without results has none. */
+final class StepResults {
+  private final ByteBudget.Account memory;
+
+  /** By the participant's index. */
+  private final List<List<byte[]>> received;
+
+  private List<ShardResult> collected = List.of();
+
+  /** The size of the results that the step counts. If less is reserved, some were discarded. */
+  private long countedBytes;
+
+  private long reservedBytes;
+
+  /** The size of the further results that participants hold until they are fetched. */
+  private long withheldBytes;
+
+  StepResults(ByteBudget.Account memory, int participantCount) {
+    this.memory = memory;
+    this.received = new ArrayList<>(Collections.nCopies(participantCount, List.of()));
+  }
+
+  /** Keeps a participant's results, unless they exceed the node's budget. */
+  void add(int participantIndex, List<byte[]> results, long furtherBytes) {
+    if (reserve(CommandResults.countBytes(results))) {
+      received.set(participantIndex, results);
+    }
+    withheldBytes += furtherBytes;
+  }
+
+  /** Keeps results whose memory {@link #reserveWithheld} has reserved. */
+  void addFetched(int participantIndex, List<byte[]> results) {
+    received.set(participantIndex, results);
+  }
+
+  boolean exceedsLimit() {
+    return countedBytes + withheldBytes > Limits.MAX_RESULT_BYTES;
+  }
+
+  /** Returns whether all results, the withheld ones too, fit the node's budget. */
+  boolean reserveWithheld() {
+    return reserve(withheldBytes);
+  }
+
+  long getReservedBytes() {
+    return reservedBytes;
+  }
+
+  /** Gives each received result that is not empty the index of its operation in {@code work}. */
+  void collect(Work work, Enlistments participants) {
+    for (int index = 0; index < received.size(); index++) {
+      if (!received.get(index).isEmpty()) {
+        collectPart(
+            PartCursor.readCommands(work, participants.getPartOffset(index)), received.get(index));
+      }
+    }
+    received.clear();
+  }
+
+  List<ShardResult> getCollected() {
+    return collected;
+  }
+
+  void release() {
+    memory.release(reservedBytes);
+    reservedBytes = 0;
+  }
+
+  private void collectPart(ByteReader commands, List<byte[]> results) {
+    if (collected.isEmpty()) {
+      collected = new ArrayList<>();
+    }
+    commands.readVarint();
+    for (byte[] result : results) {
+      int operationIndex = commands.readVarintAsInt();
+      commands.skip(commands.readVarintAsInt());
+      if (result.length > 0) {
+        collected.add(new ShardResult(operationIndex, result));
+      }
+    }
+  }
+
+  private boolean reserve(long byteCount) {
+    boolean isReserved =
+        reservedBytes == countedBytes
+            && memory.tryReserve(byteCount, ByteBudget.Priority.ofSize(countedBytes + byteCount));
+    countedBytes += byteCount;
+    reservedBytes += isReserved ? byteCount : 0;
+    return isReserved;
+  }
+}

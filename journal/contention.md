@@ -92,7 +92,7 @@ its waiters just timed out.
 
 The detector is the default. Wound-wait cannot break a cycle sooner than its grace period, and a shorter one
 aborts holders that are in no cycle: on the simulated depot with readers, 2 ms cost 27 to 44 retries, where 15 ms
-and the detector cost none. It remains for those who want no central component. `exclusive` does not separate the
+and the detector cost none. Since it lost five of these six comparisons, it was deleted after 0.2.0. `exclusive` does not separate the
 two, because its waiters hold no lock and neither policy sees them.
 
 The graph has a vertex for each contended key, so its size is waiters plus holders rather than their product.

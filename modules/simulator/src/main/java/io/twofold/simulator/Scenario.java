@@ -117,7 +117,6 @@ record Scenario(
     choose.accept(
         TransactionSettings.MAX_RUNNING_TRANSACTIONS, List.of("8", "100", "100", "100", "100"));
     choose.accept(DocumentSettings.PLACEMENT, List.of("store", "coordinator"));
-    choose.accept(TransactionSettings.DEADLOCK_POLICY, List.of("detector", "wound_wait"));
     choose.accept(TransactionSettings.LOCK_QUEUE_LIMIT, List.of("3", "100", "100"));
     choose.accept(
         TransactionSettings.PARTICIPANT_ATTEMPT_LIMIT, List.of("6", "100", "100", "100", "100"));

@@ -47,6 +47,9 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isPreemptible;
   boolean isDistributed = true;
 
+  /** Whether the {@link BranchTable} has it by id. */
+  boolean isIndexed;
+
   /** Whether the latest Execute ends with a prepare. */
   boolean isPrepareRequested;
 

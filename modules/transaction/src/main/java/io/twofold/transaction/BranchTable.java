@@ -34,8 +34,9 @@ final class BranchTable<A extends Branch> {
   private final SequenceRing<A> branches;
 
   /**
-   * The attempts with numbers below {@link #firstUnindexedNumber}. Most requests name a new attempt
-   * or carry its lock token, so most attempts end before anything looks for an id.
+   * The attempts with numbers below {@link #firstUnindexedNumber}, and those whose number is no
+   * longer their lock token. Most requests name a new attempt or carry its lock token, so most
+   * attempts end before anything looks for an id.
    */
   private final Map<AttemptId, A> branchesById = new HashMap<>();
 
@@ -72,8 +73,13 @@ final class BranchTable<A extends Branch> {
         && id.sequence() > highestSequences[coordinator]) {
       return null;
     }
+    AttemptId key = id.attempt();
+    A branch = branchesById.get(key);
+    if (branch != null) {
+      return branch;
+    }
     indexBranches();
-    return branchesById.get(id.attempt());
+    return branchesById.get(key);
   }
 
   /** Takes note of a request's term and finds its attempt, faster if that has {@code lockToken}. */
@@ -92,9 +98,16 @@ final class BranchTable<A extends Branch> {
     for (; firstUnindexedNumber != branches.getNextNumber(); firstUnindexedNumber++) {
       A branch = branches.find(firstUnindexedNumber);
       if (branch != null) {
-        A previous = branchesById.put(branch.attempt(), branch);
-        Invariants.check(previous == null || previous.equals(branch), "an attempt is added once");
+        indexBranch(branch);
       }
+    }
+  }
+
+  private void indexBranch(A branch) {
+    if (!branch.isIndexed) {
+      branch.isIndexed = true;
+      Invariants.check(
+          branchesById.put(branch.attempt(), branch) == null, "an attempt is added once");
     }
   }
 
@@ -118,15 +131,16 @@ final class BranchTable<A extends Branch> {
 
   void remove(Branch branch) {
     Invariants.check(branch.equals(branches.remove(branch.number)), "an attempt is removed once");
-    if (branch.number - firstUnindexedNumber < 0) {
+    if (branch.isIndexed) {
       branchesById.remove(branch.attempt());
     }
   }
 
   void postponeInquiry(A branch) {
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    remove(branch);
+    branches.remove(branch.number);
     branch.number = branches.add(branch);
+    indexBranch(branch);
   }
 
   /** Asks at once about an attempt that another instance prepared. */

@@ -13,7 +13,7 @@ import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Confirm;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import io.twofold.transaction.ParticipantRequest.Release;
-import io.twofold.transaction.deadlock.DeadlockPolicies;
+import io.twofold.transaction.deadlock.WaitReporter;
 import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.lock.LockTable;
 import java.util.Collection;
@@ -63,7 +63,7 @@ public final class ParticipantServer<A extends Branch> {
             context.settings(),
             computeWaiterBudget(context),
             context.meters(),
-            DeadlockPolicies.createPolicy(loop, shard, context),
+            new WaitReporter(loop, shard, context.router())::onConflicts,
             participant);
     this.branches = new BranchTable<>(loop, shard, hostTerm, context);
     this.admission = new AdmissionCheck(shard, context, participant, branches);

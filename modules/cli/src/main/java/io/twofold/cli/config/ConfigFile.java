@@ -122,6 +122,13 @@ public final class ConfigFile {
       settings.listKeys().forEach(key -> overrides.put(key, settings.getText(key)));
       // Release 0.2.0 wrote this setting, and a cluster with either value opens as it is.
       overrides.remove("document_writes");
+      overrides.remove("wound_grace_period");
+      String deadlockPolicy = overrides.remove("deadlock_policy");
+      if (deadlockPolicy != null && !deadlockPolicy.equals("detector")) {
+        throw new IllegalArgumentException(
+            "deadlock_policy is %s, but since 0.3.0 only the detector breaks deadlocks: delete the setting"
+                .formatted(deadlockPolicy));
+      }
     }
     return new ClusterConfig(
         root.getText("cluster_id"),

@@ -75,6 +75,7 @@ class ConfigFileTest {
           roles: [row]      | roles: [document]        | 0 nodes have the role row
           : "60s"           | : 60                      | for setting outcome_retention
           outcome_retention:| outcome_retension:       | unknown setting outcome_retension
+          outcome_retention: "60s" | deadlock_policy: wound_wait | deadlock_policy is wound_wait, but since 0.3.0
           """)
   void errorNamesTheKey(String original, String replacement, String expectedMessage)
       throws IOException {

@@ -15,22 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Cycles that either policy must break long before any timeout. Times are simulated. */
-@ParameterizedClass(name = "{0}")
-@ValueSource(strings = {"detector", "wound_wait"})
+/** Cycles that the detector must break long before any timeout. Times are simulated. */
 class DeadlockTest {
   private static final long MAX_BREAK_TIME_MS = 25;
 
-  private final boolean isDetector;
-  private final CounterCluster cluster;
-
-  DeadlockTest(String policy) {
-    isDetector = policy.equals("detector");
-    cluster = CounterCluster.start(2, Settings.DEFAULTS.with("deadlock_policy", policy));
-  }
+  private final CounterCluster cluster = CounterCluster.start(2, Settings.DEFAULTS);
 
   @Test
   void crossStoreCycleAbortsTheYoungerAndNamesTheKeys() {
@@ -42,8 +32,7 @@ class DeadlockTest {
     CompletableFuture<Reply> survivor = older.submitCommit(DOCUMENTS.write(2, 1));
     TransactionError error = waitForVictim(younger.submitCommit(ROWS.write(1, 2)));
 
-    assertThat(error.message()).contains(DOCUMENTS.describeKey(2));
-    assertThat(error.message().contains(ROWS.describeKey(1))).isEqualTo(isDetector);
+    assertThat(error.message()).contains(DOCUMENTS.describeKey(2), ROWS.describeKey(1));
     assertCommitted(survivor);
     assertThat(cluster.world.getCounters()).containsEntry("twofold.deadlock.wounds", 1L);
   }
@@ -60,19 +49,14 @@ class DeadlockTest {
     for (int index = 0; index < length; index++) {
       int next = (index + 1) % length;
       replies.add(sessions.get(index).submitCommit(Counters.values()[next % 2].write(next, 1)));
-      if (index == 0) {
-        // Otherwise the second session may wound the third and commit before its own wound arrives.
-        cluster.world.runFor(MAX_BREAK_TIME_MS);
-      }
     }
 
-    // The detector chooses the youngest, and wound-wait the one that blocks the oldest.
-    waitForVictim(isDetector ? replies.getLast() : replies.get(1));
+    waitForVictim(replies.getLast());
 
     assertCommitted(replies.getFirst());
     long victimCount =
         replies.stream().filter(reply -> !cluster.waitFor(reply).isCommitted()).count();
-    assertThat(victimCount).isBetween(1L, isDetector ? 1L : length - 1L);
+    assertThat(victimCount).isEqualTo(1);
   }
 
   @Test
@@ -158,14 +142,14 @@ class DeadlockTest {
   }
 
   @Test
-  void onlyWoundWaitAbortsASlowHolderWithoutACycle() {
+  void slowHolderWithoutACycleIsNotAborted() {
     Session older = cluster.begin();
     Session slowHolder = cluster.begin();
     slowHolder.execute(ROWS.write(1, 2));
     CompletableFuture<Reply> waiter = older.submitCommit(ROWS.write(1, 1));
     cluster.world.runFor(1000);
 
-    assertThat(cluster.waitFor(slowHolder.submitCommit()).isCommitted()).isEqualTo(isDetector);
+    assertThat(cluster.waitFor(slowHolder.submitCommit()).isCommitted()).isTrue();
     assertCommitted(waiter);
   }
 

@@ -5,7 +5,6 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.lock.Conflict;
-import io.twofold.transaction.lock.DeadlockPolicy;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,14 +14,12 @@ import java.util.Map;
  * Sends the changes in a lock table's conflicts to the {@link DeadlockDetector}. Repeating all of a
  * backlog's conflicts would saturate the detector, whose delay would keep the backlog alive.
  */
-final class WaitReporter implements DeadlockPolicy {
+public final class WaitReporter {
   /** At this interval even an empty report tells the detector that the conflicts still exist. */
   static final long REFRESH_INTERVAL_MS = 50;
 
   /** Complete reports repair the loss of others, at an interval that grows with their size. */
   private static final long COMPLETE_REPORT_MS_PER_CONFLICT = 5;
-
-  private static final long GRACE_PERIOD_MS = 2;
 
   private final EventLoop loop;
   private final ShardId participant;
@@ -34,18 +31,12 @@ final class WaitReporter implements DeadlockPolicy {
   private long completeReportTimeMs;
   private long detectorTerm;
 
-  WaitReporter(EventLoop loop, ShardId participant, ShardRouter router) {
+  public WaitReporter(EventLoop loop, ShardId participant, ShardRouter router) {
     this.loop = loop;
     this.participant = participant;
     this.router = router;
   }
 
-  @Override
-  public long getGracePeriodMs() {
-    return GRACE_PERIOD_MS;
-  }
-
-  @Override
   public void onConflicts(List<Conflict> conflicts) {
     // The detector runs wherever its shard's coordinator does.
     int nodeId = router.getLeaderNodeId(Endpoint.COORDINATOR, DeadlockDetector.SHARD);

@@ -2,9 +2,13 @@ package io.twofold.transaction.lock;
 
 import io.twofold.runtime.EventLoop;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Tells the deadlock policy of a lock table's conflicts, for as long as it has any. */
+/** Reports a lock table's conflicts for deadlock detection, for as long as it has any. */
 final class ConflictReporter {
+  /** Most waits end sooner, and are never reported. */
+  private static final long MIN_WAIT_MS = 2;
+
   private static final long MIN_REPORT_INTERVAL_MS = 2;
   private static final long MAX_REPORT_INTERVAL_MS = 200;
 
@@ -15,13 +19,13 @@ final class ConflictReporter {
 
   private final EventLoop loop;
   private final LockTable table;
-  private final DeadlockPolicy deadlockPolicy;
+  private final Consumer<List<Conflict>> listener;
   private boolean isReportScheduled;
 
-  ConflictReporter(EventLoop loop, LockTable table, DeadlockPolicy deadlockPolicy) {
+  ConflictReporter(EventLoop loop, LockTable table, Consumer<List<Conflict>> listener) {
     this.loop = loop;
     this.table = table;
-    this.deadlockPolicy = deadlockPolicy;
+    this.listener = listener;
   }
 
   /** Called when a key gets its first waiter. */
@@ -40,8 +44,8 @@ final class ConflictReporter {
   private void reportConflicts() {
     isReportScheduled = false;
     table.preemptHolders();
-    List<Conflict> conflicts = table.listConflicts(deadlockPolicy.getGracePeriodMs());
-    deadlockPolicy.onConflicts(conflicts);
+    List<Conflict> conflicts = table.listConflicts(MIN_WAIT_MS);
+    listener.accept(conflicts);
     int lockCount = table.getContendedLocks().size();
     if (lockCount > 0) {
       scheduleReport(

@@ -44,8 +44,13 @@ public class Lock {
     this.storeState = storeState;
   }
 
-  public boolean hasWaiters() {
+  public final boolean hasWaiters() {
     return queue != null;
+  }
+
+  /** Returns whether the key has several holders, or any waiter. */
+  public final boolean isShared() {
+    return queue != null || oldestHold != newestHold;
   }
 
   boolean isHeld() {

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,16 +60,18 @@ public final class LockTable {
    * Creates a table.
    *
    * @param waiterBudget the number of waiters that the queues of all keys share
+   * @param conflictListener gets the conflicts every few milliseconds while the table has waiters,
+   *     and an empty list after the last waiter
    */
   public LockTable(
       EventLoop loop,
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      DeadlockPolicy deadlockPolicy,
+      Consumer<List<Conflict>> conflictListener,
       LockStore store) {
     this.loop = loop;
-    this.reporter = new ConflictReporter(loop, this, deadlockPolicy);
+    this.reporter = new ConflictReporter(loop, this, conflictListener);
     this.store = store;
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
@@ -235,7 +238,7 @@ public final class LockTable {
     WaitQueue queue = getOrCreateQueue(lock);
     Waiter rival = queue.upgrader;
     if (rival != null) {
-      // Two upgraders wait for each other, which needs no deadlock policy to see.
+      // Two upgraders wait for each other, which needs no detector to see.
       boolean isYounger = hold.owner.getContender().isYoungerThan(rival.owner.getContender());
       refuse(
           isYounger ? hold.owner : rival.owner,

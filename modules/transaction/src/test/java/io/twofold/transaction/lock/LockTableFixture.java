@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A lock table on a simulated loop, with owners that record what happens to their requests. */
-final class LockTableFixture implements DeadlockPolicy {
+final class LockTableFixture {
   final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop loop = world.addNode(1, _ -> {}).loop();
   final LockTable table;
@@ -26,7 +26,7 @@ final class LockTableFixture implements DeadlockPolicy {
             settings,
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
-            this,
+            conflicts -> reportedConflicts = conflicts,
             key -> new String(key, UTF_8));
   }
 
@@ -42,16 +42,6 @@ final class LockTableFixture implements DeadlockPolicy {
   /** Returns a new owner that has requested a lock. */
   Owner request(String key, LockMode mode) {
     return createOwner().request(key, mode);
-  }
-
-  @Override
-  public long getGracePeriodMs() {
-    return 2;
-  }
-
-  @Override
-  public void onConflicts(List<Conflict> conflicts) {
-    reportedConflicts = conflicts;
   }
 
   final class Owner extends LockOwner {

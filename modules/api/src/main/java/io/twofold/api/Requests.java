@@ -51,6 +51,19 @@ public final class Requests {
     return request instanceof Request.Rollback rollback ? rollback.handle() : null;
   }
 
+  public static List<Operation> getOperations(Request request) {
+    if (request instanceof Request.OneShot oneShot) {
+      return oneShot.operations();
+    }
+    if (request instanceof Request.Execute execute) {
+      return execute.operations();
+    }
+    if (request instanceof Request.ReadSnapshot read) {
+      return read.operations();
+    }
+    return request instanceof Request.Commit commit ? commit.operations() : List.of();
+  }
+
   /** Returns the request's timeout, or 0 for the default. */
   public static int getTimeoutMs(Request request) {
     if (request instanceof Request.OneShot oneShot) {

@@ -37,12 +37,12 @@ class ModuleBoundariesTest {
           document.json        | model runtime
           document.store       | model runtime replication document.json
           transaction          | model runtime replication api
-          rowstore             | model runtime replication transaction
-          document.participant | model runtime replication transaction document.json document.store document.external
+          rowstore             | model runtime replication transaction api.wire
+          document.participant | model runtime replication transaction api.wire document.json document.store document.external
           document.external    | model runtime replication document.json document.store
           mongodb              | model runtime replication document.json document.store document.external
           postgres             | model runtime replication rowstore
-          coordinator          | model runtime replication transaction
+          coordinator          | model runtime replication transaction api
           api                  | model
           client               | model api
           checker              | model

@@ -4,11 +4,8 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
-import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.Command;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -38,8 +35,6 @@ public record Work(
   public static final int NO_GROUP = 0;
   public static final Work NONE = createEmpty(0, new byte[0]);
 
-  private static final int MAX_FRAMING_BYTES = 20;
-
   /** The encoded commands for one shard: a slice of {@code array}. */
   record Part(ShardId shard, boolean writes, byte[] array, int offset, int length) {
     List<Command> decodeCommands() {
@@ -50,39 +45,6 @@ public record Work(
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
     return new Work(
         catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP, NO_FEED_WRITES);
-  }
-
-  /** Groups a request's operations by shard. */
-  public static Work create(
-      long catalogVersion,
-      byte[] fingerprint,
-      BoundOperation[] operations,
-      int groupKey,
-      byte[] feedWrites) {
-    long[] commands = sortCommands(operations);
-    int capacity = 0;
-    for (long command : commands) {
-      capacity += operations[(int) command].command().length + MAX_FRAMING_BYTES;
-    }
-    ByteWriter writer = new ByteWriter(capacity);
-    boolean writes = false;
-    for (int start = 0, end = 0; start < commands.length; start = end) {
-      long shardCode = commands[start] >>> Integer.SIZE;
-      boolean partWrites = false;
-      for (; end < commands.length && commands[end] >>> Integer.SIZE == shardCode; end++) {
-        partWrites |= operations[(int) commands[end]].writes();
-      }
-      int offset = beginPart(writer, shardCode, partWrites);
-      writer.writeVarint(end - start);
-      for (int index = start; index < end; index++) {
-        int operationIndex = (int) commands[index];
-        new Command(operationIndex, operations[operationIndex].command()).encode(writer);
-      }
-      endPart(writer, offset);
-      writes |= partWrites;
-    }
-    return new Work(
-        catalogVersion, fingerprint, writes, writer.toByteArray(), List.of(), groupKey, feedWrites);
   }
 
   /**
@@ -116,25 +78,13 @@ public record Work(
         NO_FEED_WRITES);
   }
 
-  private static int beginPart(ByteWriter writer, long shardCode, boolean writes) {
+  /** Starts a part, and returns the argument for {@link #endPart}. */
+  public static int beginPart(ByteWriter writer, long shardCode, boolean writes) {
     return writer.writeVarint(shardCode).writeBoolean(writes).writeInt(0).size();
   }
 
-  private static void endPart(ByteWriter writer, int offset) {
+  public static void endPart(ByteWriter writer, int offset) {
     writer.setInt(offset - Integer.BYTES, writer.size() - offset);
-  }
-
-  /** Returns each command's shard code and operation index in one number, in ascending order. */
-  private static long[] sortCommands(BoundOperation[] operations) {
-    LongArrayList commands = new LongArrayList(operations.length);
-    for (int index = 0; index < operations.length; index++) {
-      for (ShardId shard : operations[index].shards()) {
-        commands.add((long) shard.code() << Integer.SIZE | index);
-      }
-    }
-    long[] sorted = commands.toLongArray();
-    Arrays.sort(sorted);
-    return sorted;
   }
 
   public Work withStoreIds(List<Integer> newStoreIds) {

@@ -206,13 +206,9 @@ public record Catalog(
         : getCollection(((Operation.DocumentOperation) operation).collection()).id;
   }
 
-  /** Returns whether one of the operations is a write that could precede its schema in the feed. */
-  public boolean hasPendingChangeFor(List<Operation> operations) {
-    return !pendingChanges.isEmpty()
-        && operations.stream()
-            .filter(Operation::isWrite)
-            .map(this::getStoreId)
-            .anyMatch(id -> pendingChanges.stream().anyMatch(pending -> pending.storeId == id));
+  /** Returns whether a write to a table or collection could precede its schema in the feed. */
+  public boolean hasPendingChange(int storeId) {
+    return pendingChanges.stream().anyMatch(pending -> pending.storeId == storeId);
   }
 
   public Catalog withoutImported() {

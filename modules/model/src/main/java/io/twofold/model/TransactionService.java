@@ -9,17 +9,4 @@ public interface TransactionService {
    * does so on an I/O thread, which dependent actions must not block.
    */
   CompletableFuture<Reply> submit(Request request);
-
-  /**
-   * Like {@link #submit}, for a caller that may have to discard the results. A transaction that
-   * writes is INVALID, and changes nothing, if a resend could not repeat its results.
-   */
-  default CompletableFuture<Reply> submitInBatch(Request request) {
-    return submit(request);
-  }
-
-  /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
-  default boolean isSaturated() {
-    return false;
-  }
 }

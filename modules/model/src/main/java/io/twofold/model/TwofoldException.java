@@ -19,6 +19,10 @@ public final class TwofoldException extends RuntimeException {
     return new TwofoldException(Status.RETRY, new TransactionError(ErrorCode.UNAVAILABLE, message));
   }
 
+  public TwofoldException withOperationIndex(int index) {
+    return new TwofoldException(status, new TransactionError(error.code(), error.message(), index));
+  }
+
   public Status getStatus() {
     return status;
   }

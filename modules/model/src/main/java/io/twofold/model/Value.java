@@ -34,6 +34,9 @@ public sealed interface Value {
   record Timestamp(Instant value) implements Value {}
 
   record Decimal(BigDecimal value) implements Value {
+    /** Longer text is not read as a decimal. */
+    public static final int MAX_TEXT_CHARS = 100;
+
     private static final int MAX_PLAIN_SCALE = 40;
 
     /** Returns the digits, with an exponent only if no column has such a scale. */

@@ -19,7 +19,8 @@ final class ValueText {
   private static final int MAX_YEAR = 9999;
   private static final Instant MIN_TIME = Instant.parse("0000-01-01T00:00:00Z");
   private static final Instant MAX_TIME = Instant.parse("9999-12-31T23:59:59.999999999Z");
-  private static final Pattern DECIMAL = Pattern.compile("[-+.0-9eE]{1,100}");
+  private static final Pattern DECIMAL =
+      Pattern.compile("[-+.0-9eE]{1," + Value.Decimal.MAX_TEXT_CHARS + "}");
   private static final Pattern UUID_FORM =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 

@@ -10,7 +10,6 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.Topology;
@@ -19,55 +18,32 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the requests about the change feed, and passes all others on. */
-final class FeedService implements TransactionService {
+/** Serves the requests about the change feed. */
+final class FeedService {
   private static final String SUBJECT = "the change feed";
 
   /** Bounds the memory of pages that are being merged. */
   private static final int MAX_CONCURRENT_READS = 16;
 
-  private final TransactionService transactions;
   private final EventLoop loop;
   private final Topology topology;
   private final FeedShards shards;
   private final CatalogPublisher publisher;
   private final Semaphore readPermits = new Semaphore(MAX_CONCURRENT_READS);
 
-  FeedService(
-      TransactionService transactions,
-      EventLoop loop,
-      Topology topology,
-      FeedShards shards,
-      CatalogPublisher publisher) {
-    this.transactions = transactions;
+  FeedService(EventLoop loop, Topology topology, FeedShards shards, CatalogPublisher publisher) {
     this.loop = loop;
     this.topology = topology;
     this.shards = shards;
     this.publisher = publisher;
   }
 
-  @Override
-  public CompletableFuture<Reply> submit(Request request) {
-    if (!(request instanceof Request.FeedRequest feedRequest)) {
-      return transactions.submit(request);
-    }
-    return CompletableFuture.completedFuture(feedRequest)
+  CompletableFuture<Reply> submit(Request.FeedRequest request) {
+    return CompletableFuture.completedFuture(request)
         .thenComposeAsync(this::dispatch, loop)
         .thenApply(
             results -> new Reply(null, Status.COMMITTED, results, null, false, false, null, null))
         .exceptionally(ShardResponse::toFailureReply);
-  }
-
-  @Override
-  public CompletableFuture<Reply> submitInBatch(Request request) {
-    return request instanceof Request.FeedRequest
-        ? submit(request)
-        : transactions.submitInBatch(request);
-  }
-
-  @Override
-  public boolean isSaturated() {
-    return transactions.isSaturated();
   }
 
   private CompletableFuture<List<Result>> dispatch(Request.FeedRequest request) {

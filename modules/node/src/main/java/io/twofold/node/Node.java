@@ -10,6 +10,7 @@ import io.twofold.backup.view.ShardViews;
 import io.twofold.backup.view.ViewResources;
 import io.twofold.coordinator.CoordinatorSettings;
 import io.twofold.coordinator.feed.FeedShards;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.external.DocumentDatabases;
@@ -18,10 +19,11 @@ import io.twofold.document.participant.DocumentServices;
 import io.twofold.document.participant.DocumentSettings;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterService;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
-import io.twofold.model.TransactionService;
 import io.twofold.raft.RaftSettings;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.replication.ClusterContext;
@@ -108,7 +110,8 @@ public final class Node implements AutoCloseable {
   private final ShardCreations shardCreations;
   private final Gateway gateway;
   private final CatalogPublisher catalogPublisher;
-  private final TransactionService transactionService;
+  private final SnapshotService snapshotService;
+  private final FeedService feedService;
   private final ViewResources viewResources;
   private final ClusterService clusterService;
   private final DocumentServices documentServices;
@@ -161,23 +164,20 @@ public final class Node implements AutoCloseable {
             runtime.loops(),
             runtime.createWorker("result-decoder", 2),
             context,
-            new OperationCodec(rowBinder, documentBinder, FeedWire::encodeOperations),
-            catalogFetcher);
+            new OperationCodec(rowBinder, documentBinder),
+            catalogFetcher,
+            this::serveSnapshotOrFeed);
     firstLoop = runtime.loops().getFirst();
     Executor snapshotWorker = runtime.createWorker("snapshot-reader", 2);
     ViewClient viewClient = new ViewClient(firstLoop, this::isMember);
     CutScheduler cutScheduler = new CutScheduler(firstLoop, context, viewClient, catalogFetcher);
-    SnapshotService snapshotService =
+    snapshotService =
         new SnapshotService(
-            gateway,
             firstLoop,
             context,
             viewClient,
             cutScheduler,
-            new OperationCodec(
-                rowBinder,
-                new DocumentBinder(shardCounts, true, documentPageBytes),
-                FeedWire::encodeOperations),
+            new OperationCodec(rowBinder, new DocumentBinder(shardCounts, true, documentPageBytes)),
             snapshotWorker);
     FeedShards feedShards =
         new FeedShards(
@@ -188,8 +188,7 @@ public final class Node implements AutoCloseable {
             runtime.createWorker("feed-reader", 2),
             limits.applyAsInt(FeedShards.MAX_PAGE_BYTES));
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
-    transactionService =
-        new FeedService(snapshotService, firstLoop, topology, feedShards, catalogPublisher);
+    feedService = new FeedService(firstLoop, topology, feedShards, catalogPublisher);
     BackupDriver backupDriver =
         new BackupDriver(
             firstLoop,
@@ -237,8 +236,8 @@ public final class Node implements AutoCloseable {
     return node;
   }
 
-  public TransactionService transactions() {
-    return transactionService;
+  public CallService transactions() {
+    return gateway;
   }
 
   public BufferBudgets budgets() {
@@ -350,5 +349,11 @@ public final class Node implements AutoCloseable {
         shard.role() == Role.DOCUMENT
             ? DocumentServices.getHostShard(shard, config.shardCounts())
             : shard;
+  }
+
+  private CompletableFuture<Reply> serveSnapshotOrFeed(Request request, byte[] encodedRequest) {
+    return request instanceof Request.FeedRequest feedRequest
+        ? feedService.submit(feedRequest)
+        : snapshotService.submit((Request.SnapshotRequest) request, encodedRequest);
   }
 }

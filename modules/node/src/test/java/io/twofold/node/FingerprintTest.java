@@ -2,13 +2,15 @@ package io.twofold.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.api.wire.FeedWire;
+import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
+import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.TableSchema;
@@ -119,8 +121,7 @@ class FingerprintTest {
       """;
 
   private final OperationCodec codec =
-      new OperationCodec(
-          new RowBinder(SHARD_COUNTS), new DocumentBinder(SHARD_COUNTS), FeedWire::encodeOperations);
+      new OperationCodec(new RowBinder(SHARD_COUNTS), new DocumentBinder(SHARD_COUNTS));
 
   @Test
   void everyKindOfOperationKeepsItsFingerprint() {
@@ -132,7 +133,8 @@ class FingerprintTest {
   }
 
   private String formatFingerprint(List<Operation> operations) {
-    return HexFormat.of().formatHex(codec.bind(operations, CATALOG).fingerprint());
+    byte[] request = RequestWire.encode(new Request.OneShot("id", operations));
+    return HexFormat.of().formatHex(codec.bind(RequestView.open(request), CATALOG).fingerprint());
   }
 
   /** Returns a value for each type, under the type's label and in reverse column order. */

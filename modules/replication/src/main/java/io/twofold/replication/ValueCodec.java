@@ -41,6 +41,10 @@ public final class ValueCodec {
     writer.writeByte(INT64).writeSignedVarint(number);
   }
 
+  public static void encodeText(byte[] utf8, int offset, int length, ByteWriter writer) {
+    writer.writeByte(TEXT).writeVarint(length).writeRaw(utf8, offset, length);
+  }
+
   public static Value decode(ByteReader reader) {
     int tag = reader.readByte();
     return switch (tag) {

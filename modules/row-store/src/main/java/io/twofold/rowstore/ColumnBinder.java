@@ -1,113 +1,153 @@
 package io.twofold.rowstore;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.wire.ColumnsView;
+import io.twofold.api.wire.FieldView;
+import io.twofold.api.wire.TextView;
 import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.replication.ValueCodec;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
+import io.twofold.transaction.BoundOperation;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the column maps of an operation against a table. Errors are INVALID. */
+/** Validates the columns of an operation against a table, and encodes them. Errors are INVALID. */
 final class ColumnBinder {
   private ColumnBinder() {}
 
   /** Encodes a key that must have exactly the table's first {@code columnCount} key columns. */
-  static byte[] bindKey(TableLayout layout, Map<String, Value> key, int columnCount) {
-    return appendKeyColumns(layout, layout.getPrefix().bytes(), "key", key, 0, columnCount);
-  }
-
-  /** Appends {@code values}, which must be exactly the key columns of the given index range. */
-  static byte[] appendKeyColumns(
-      TableLayout layout,
-      byte[] prefix,
-      String fieldName,
-      Map<String, Value> values,
-      int fromIndex,
-      int toIndex) {
-    List<Column> keyColumns = layout.getKeyColumns();
-    if (toIndex > keyColumns.size() || values.size() != toIndex - fromIndex) {
-      throw createKeyError(layout, fieldName, values, fromIndex, toIndex);
-    }
-    ByteWriter writer = new ByteWriter(prefix.length + 24).writeRaw(prefix);
-    for (int index = fromIndex; index < toIndex; index++) {
-      Column column = keyColumns.get(index);
-      Value value = values.get(column.name());
-      if (value == null) {
-        throw createKeyError(layout, fieldName, values, fromIndex, toIndex);
-      }
-      KeyCodec.encode(convertValue(layout, column, value, false), writer);
-    }
-    // The limit is on the values: the table prefix and two framing bytes a column are free.
-    if (writer.size() - layout.getPrefix().bytes().length - 2 * toIndex > Limits.MAX_KEY_BYTES) {
-      throw createError(
-          layout, ErrorCode.TOO_LARGE, fieldName + " exceeds " + Limits.MAX_KEY_BYTES + " bytes");
-    }
+  static byte[] bindKey(TableLayout layout, ColumnsView key, int columnCount) {
+    ByteWriter writer = new ByteWriter().writeRaw(layout.getPrefix().bytes());
+    appendKeyColumns(layout, "key", key, 0, columnCount, writer);
     return writer.toByteArray();
   }
 
   /**
-   * Converts the values of columns outside the key, in index order.
+   * Appends {@code values}, which must be exactly the key columns of the given index range.
+   *
+   * @return the size of {@code key} after the partition key, if the range ends that
+   */
+  static int appendKeyColumns(
+      TableLayout layout,
+      String fieldName,
+      ColumnsView values,
+      int fromIndex,
+      int toIndex,
+      ByteWriter key) {
+    List<Column> keyColumns = layout.getKeyColumns();
+    if (toIndex > keyColumns.size() || values.size() != toIndex - fromIndex) {
+      throw createKeyError(layout, fieldName, values, fromIndex, toIndex);
+    }
+    int partitionPrefixLength = 0;
+    for (int index = fromIndex; index < toIndex; index++) {
+      Column column = keyColumns.get(index);
+      FieldView field = values.find(column.name());
+      if (field == null) {
+        throw createKeyError(layout, fieldName, values, fromIndex, toIndex);
+      }
+      convertValue(layout, column, field, false);
+      encodeKeyValue(column, field, key);
+      if (index < layout.getPartitionColumnCount()) {
+        partitionPrefixLength = key.size();
+      }
+    }
+    // The limit is on the values: the table prefix and two framing bytes a column are free.
+    if (key.size() - layout.getPrefix().bytes().length - 2 * toIndex > Limits.MAX_KEY_BYTES) {
+      throw createError(
+          layout, ErrorCode.TOO_LARGE, fieldName + " exceeds " + Limits.MAX_KEY_BYTES + " bytes");
+    }
+    return partitionPrefixLength;
+  }
+
+  /**
+   * Converts the values of columns outside the key.
    *
    * @param rowKey if not null, {@code values} may repeat this key's columns and may contain nulls
+   * @return an entry for each such column in index order, see {@link #getColumn} and {@link
+   *     #getField}
    */
-  static List<ColumnValue> bindValues(
-      TableLayout layout, String fieldName, Map<String, Value> values, byte @Nullable [] rowKey) {
-    List<ColumnValue> bound = new ArrayList<>(values.size());
-    for (Map.Entry<String, Value> entry : values.entrySet()) {
-      int index = layout.findValueIndex(entry.getKey());
+  static LongArrayList bindValues(
+      TableLayout layout,
+      String fieldName,
+      ColumnsView values,
+      @Nullable ColumnsView rowKey,
+      BoundOperation bound) {
+    LongArrayList entries = bound.takeScratchNumbers();
+    for (int position = 0; position < values.size(); position++) {
+      FieldView field = values.get(position);
+      int index = layout.findValueIndex(field.name());
       if (index >= 0) {
         Column column = layout.getValueColumns().get(index);
-        boolean allowsNull = rowKey != null && column.nullable();
-        bound.add(
-            new ColumnValue(index, convertValue(layout, column, entry.getValue(), allowsNull)));
-      } else if (!isRepeatedKeyValue(layout, entry.getKey(), entry.getValue(), rowKey)) {
+        convertValue(layout, column, field, rowKey != null && column.nullable());
+        entries.add((long) index << Integer.SIZE | position);
+      } else if (!isRepeatedKeyValue(layout, field, rowKey)) {
         throw createError(
             layout,
             ErrorCode.MALFORMED,
             "key column "
-                + entry.getKey()
+                + field.name()
                 + (rowKey == null ? " cannot appear in " : " differs between key and ")
                 + fieldName);
       }
     }
-    bound.sort(Comparator.comparingInt(ColumnValue::index));
-    return bound;
+    Arrays.sort(entries.elements(), 0, entries.size());
+    return entries;
   }
 
-  /** Converts values that have been bound to the types of their columns. */
-  static Map<String, Value> convertColumns(TableLayout layout, Map<String, Value> values) {
-    Map<String, Value> copy = null;
-    for (Map.Entry<String, Value> entry : values.entrySet()) {
-      int index = layout.findValueIndex(entry.getKey());
-      Column column =
-          index >= 0
-              ? layout.getValueColumns().get(index)
-              : layout.getKeyColumns().get(layout.findKeyIndex(entry.getKey()));
-      Value converted = column.convert(entry.getValue());
-      if (!converted.equals(entry.getValue())) {
-        copy = copy == null ? new LinkedHashMap<>(values) : copy;
-        copy.put(entry.getKey(), converted);
+  static int getValueIndex(long entry) {
+    return (int) (entry >>> Integer.SIZE);
+  }
+
+  static Column getColumn(TableLayout layout, long entry) {
+    return layout.getValueColumns().get(getValueIndex(entry));
+  }
+
+  static FieldView getField(ColumnsView values, long entry) {
+    return values.get((int) entry);
+  }
+
+  /** Writes the count of the {@code entries}, and the index and stored value of each. */
+  static void encodeValues(
+      TableLayout layout, ColumnsView values, LongArrayList entries, ByteWriter writer) {
+    writer.writeVarint(entries.size());
+    for (int index = 0; index < entries.size(); index++) {
+      long entry = entries.getLong(index);
+      Column column = getColumn(layout, entry);
+      FieldView field = getField(values, entry);
+      writer.writeVarint(getValueIndex(entry));
+      if (!field.isInPlaceAs(column.type())) {
+        ValueCodec.encode(getStoredValue(column, field), writer);
+      } else if (column.type() == ColumnType.INT64) {
+        ValueCodec.encodeInt64(field.number(), writer);
+      } else {
+        TextView text = field.text();
+        ValueCodec.encodeText(text.array(), text.offset(), text.length(), writer);
       }
     }
-    return copy == null ? values : copy;
+  }
+
+  static Value getStoredValue(Column column, FieldView field) {
+    return column.toStored(field.getConvertedValue());
   }
 
   /** Throws unless {@code values} has every NOT NULL column without a default. */
-  static void requireWholeRow(TableLayout layout, Map<String, Value> values) {
+  static void requireWholeRow(TableLayout layout, ColumnsView values) {
     for (Column column : layout.getValueColumns()) {
       if (!column.nullable()
           && column.defaultValue() == null
-          && !values.containsKey(column.name())) {
+          && values.find(column.name()) == null) {
         throw createError(
             layout,
             ErrorCode.MALFORMED,
@@ -116,30 +156,50 @@ final class ColumnBinder {
     }
   }
 
-  static void requireWritable(Column column, Map<String, Value> values) {
-    column.requireWritable(values.getOrDefault(column.name(), Value.NULL));
+  static void requireWritable(Column column, FieldView field) {
+    if (!field.isInPlaceAs(column.type())) {
+      column.requireWritable(field.getValue());
+    }
   }
 
   static TwofoldException createError(TableLayout layout, ErrorCode code, String problem) {
     return TwofoldException.invalid(code, "table " + layout.getName() + ": " + problem);
   }
 
-  private static boolean isRepeatedKeyValue(
-      TableLayout layout, String columnName, Value value, byte @Nullable [] rowKey) {
-    requireKnownColumn(layout, columnName);
-    int index = layout.findKeyIndex(columnName);
-    Value converted = convertValue(layout, layout.getKeyColumns().get(index), value, false);
-    return rowKey != null
-        && KeyCodec.compareValues(converted, layout.decodeKey(rowKey).get(index)) == 0;
+  private static void encodeKeyValue(Column column, FieldView field, ByteWriter key) {
+    if (!field.isInPlaceAs(column.type())) {
+      KeyCodec.encode(getStoredValue(column, field), key);
+    } else if (column.type() == ColumnType.INT64) {
+      KeyCodec.encodeInteger(field.number(), key);
+    } else {
+      TextView text = field.text();
+      KeyCodec.encodeBytes(text.array(), text.offset(), text.length(), key);
+    }
   }
 
-  private static Value convertValue(
-      TableLayout layout, Column column, Value value, boolean allowsNull) {
+  private static boolean isRepeatedKeyValue(
+      TableLayout layout, FieldView field, @Nullable ColumnsView rowKey) {
+    requireKnownColumn(layout, field.name());
+    Column column = layout.getKeyColumns().get(layout.findKeyIndex(field.name()));
+    convertValue(layout, column, field, false);
+    return rowKey != null
+        && KeyCodec.compareValues(
+                getStoredValue(column, field),
+                getStoredValue(column, requireNonNull(rowKey.find(field.name()))))
+            == 0;
+  }
+
+  private static void convertValue(
+      TableLayout layout, Column column, FieldView field, boolean allowsNull) {
+    if (field.isInPlaceAs(column.type())) {
+      return;
+    }
+    Value value = field.getValue();
     if (value instanceof Value.Null && !allowsNull) {
       throw createError(
           layout, ErrorCode.TYPE_MISMATCH, "column " + column.name() + " cannot be null here");
     }
-    return column.toStored(column.convert(value));
+    field.setConvertedValue(column.convert(value));
   }
 
   private static void requireKnownColumn(TableLayout layout, String columnName) {
@@ -149,8 +209,8 @@ final class ColumnBinder {
   }
 
   private static TwofoldException createKeyError(
-      TableLayout layout, String fieldName, Map<String, Value> values, int fromIndex, int toIndex) {
-    Set<String> actualNames = new TreeSet<>(values.keySet());
+      TableLayout layout, String fieldName, ColumnsView values, int fromIndex, int toIndex) {
+    Set<String> actualNames = new TreeSet<>(values.toMap().keySet());
     actualNames.forEach(name -> requireKnownColumn(layout, name));
     List<String> expectedNames =
         layout.getKeyColumns().stream().limit(toIndex).skip(fromIndex).map(Column::name).toList();

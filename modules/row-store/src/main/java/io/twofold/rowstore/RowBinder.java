@@ -1,5 +1,10 @@
 package io.twofold.rowstore;
 
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.wire.ColumnsView;
+import io.twofold.api.wire.RowOperationView;
+import io.twofold.api.wire.RowOperationView.Kind;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
@@ -12,16 +17,19 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.OperationBinder;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.StaleCatalogException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Translates row operations to commands, and the shards' results back. Thread-safe. */
-public final class RowBinder implements OperationBinder<Operation.RowOperation> {
+public final class RowBinder implements OperationBinder<RowOperationView> {
   public static final InternalLimit MAX_PAGE_BYTES =
       new InternalLimit("row_scan_page_bytes", ScanPage.MAX_BYTES, 64);
 
@@ -45,64 +53,63 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
         partitionKey.size() == layout.getKeyColumns().size()
             ? partitionKey.size()
             : layout.getPartitionColumnCount();
-    return layout.locateKey(ColumnBinder.bindKey(layout, partitionKey, columnCount), shardCounts);
+    ColumnsView key = RowOperationView.of(new Operation.RowGet(table, partitionKey, false)).key();
+    return layout.locateKey(ColumnBinder.bindKey(layout, key, columnCount), shardCounts);
+  }
+
+  /** Binds an operation by itself, or throws an INVALID {@link TwofoldException}. */
+  public BoundOperation bind(Operation.RowOperation operation, Catalog catalog) {
+    BoundOperation bound = new BoundOperation();
+    bind(RowOperationView.of(operation), catalog, bound);
+    return bound;
   }
 
   @Override
-  public BoundOperation bind(Operation.RowOperation operation, Catalog catalog) {
+  public void bind(RowOperationView operation, Catalog catalog, BoundOperation bound) {
     TableLayout layout = layouts.getLayout(catalog, operation.table());
-    if (operation instanceof Operation.RowScan scan) {
-      return scanBinder.bind(scan, layout);
+    if (operation.kind() == Kind.SCAN) {
+      scanBinder.bind(operation, layout, bound);
+      return;
     }
-    byte[] key = bindRowKey(operation, layout);
-    RowCommand command = createCommand(operation, layout, key);
-    if (command instanceof RowCommand.Write write && write.kind() != RowCommand.WriteKind.UPDATE) {
-      layout
-          .getKeyColumns()
-          .forEach(column -> ColumnBinder.requireWritable(column, operation.key()));
+    ByteWriter key = bound.takeScratch().writeRaw(layout.getPrefix().bytes());
+    int partitionPrefixLength =
+        ColumnBinder.appendKeyColumns(
+            layout, "key", operation.key(), 0, layout.getKeyColumns().size(), key);
+    bound.shards().add(layout.locatePartition(key.array(), partitionPrefixLength, shardCounts));
+    ByteWriter command = bound.commandWriter();
+    boolean fitsRow = false;
+    switch (operation.kind()) {
+      case GET ->
+          command.writeByte(RowCommand.GET).writeBytes(key).writeBoolean(operation.forUpdate());
+      case INSERT ->
+          fitsRow = bindWrite(operation, RowCommand.WriteKind.INSERT, layout, key, bound);
+      case PUT -> fitsRow = bindWrite(operation, RowCommand.WriteKind.PUT, layout, key, bound);
+      case UPDATE ->
+          fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, layout, key, bound);
+      case ADD -> bindAdd(operation.values(), layout, key, bound);
+      case DELETE -> command.writeByte(RowCommand.DELETE).writeBytes(key);
+      case CHECK -> bindCheck(operation, layout, key, bound);
+      case SCAN -> throw new IllegalArgumentException("a scan has no row key");
     }
-    byte[] bytes = command.toBytes();
-    if (bytes.length > Limits.MAX_ROW_BYTES
-        && !(command instanceof RowCommand.Write write
-            && RowEvaluator.fitsRow(layout, write.values()))) {
+    if (command.size() > Limits.MAX_ROW_BYTES && !fitsRow) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE,
           "the values for "
-              + layout.describeKey(key)
+              + layout.describeKey(key.toByteArray())
               + " exceed "
               + Limits.MAX_ROW_BYTES
               + " bytes");
     }
-    byte[] meaning =
-        command instanceof RowCommand.Get get
-            ? new RowCommand.Get(key, get.forUpdate(), 0).toBytes()
-            : bytes;
-    return new BoundOperation(
-        List.of(layout.locateKey(key, shardCounts)), command.isWrite(), bytes, meaning);
-  }
-
-  @Override
-  public Operation.RowOperation normalizeWrite(Operation.RowOperation write, Catalog catalog) {
-    String table = write.table();
-    TableLayout layout = layouts.getLayout(catalog, table);
-    Map<String, Value> key = ColumnBinder.convertColumns(layout, write.key());
-    return switch (write) {
-      case Operation.RowAdd add ->
-          new Operation.RowAdd(table, key, ColumnBinder.convertColumns(layout, add.deltas()));
-      case Operation.RowInsert insert ->
-          new Operation.RowInsert(table, key, ColumnBinder.convertColumns(layout, insert.values()));
-      case Operation.RowPut put ->
-          new Operation.RowPut(table, key, ColumnBinder.convertColumns(layout, put.values()));
-      case Operation.RowUpdate update ->
-          new Operation.RowUpdate(table, key, ColumnBinder.convertColumns(layout, update.values()));
-      case Operation.RowDelete _ -> new Operation.RowDelete(table, key);
-      default -> throw new IllegalArgumentException("not a write: " + write);
-    };
+    bound.meaningWriter().writeRaw(command);
+    if (operation.kind() == Kind.GET) {
+      command.writeVarint(layout.getColumnCount());
+      bound.meaningWriter().writeVarint(0);
+    }
   }
 
   @Override
   public Result decodeResult(
-      Operation.RowOperation operation, Catalog catalog, List<byte[]> shardResults) {
+      RowOperationView operation, Catalog catalog, List<byte[]> shardResults) {
     if (shardResults.getFirst().length == 0) {
       return Result.NONE;
     }
@@ -112,70 +119,79 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
       throw new StaleCatalogException("table " + layout.getName() + " has gained a column");
     }
     layout = layout.limitColumns(first.columnCount());
-    return operation instanceof Operation.RowScan scan
-        ? ScanBinder.mergePages(scan, layout, shardResults)
-        : new Result.Row(layout.decodeColumns(bindRowKey(operation, layout), first.content()));
+    if (operation.kind() == Kind.SCAN) {
+      return ScanBinder.mergePages(operation, layout, shardResults);
+    }
+    byte[] key = ColumnBinder.bindKey(layout, operation.key(), layout.getKeyColumns().size());
+    return new Result.Row(layout.decodeColumns(key, first.content()));
   }
 
   @Override
-  public long estimateOverheadBytes(
-      Operation.RowOperation operation, Catalog catalog, Result result) {
+  public long estimateOverheadBytes(RowOperationView operation, Catalog catalog, Result result) {
     long rowCount = result instanceof Result.Rows page ? page.rows().size() : 1;
     return rowCount * layouts.getLayout(catalog, operation.table()).getRowOverheadBytes();
   }
 
-  private static byte[] bindRowKey(Operation.RowOperation operation, TableLayout layout) {
-    return ColumnBinder.bindKey(layout, operation.key(), layout.getKeyColumns().size());
-  }
-
-  private static RowCommand createCommand(
-      Operation.RowOperation operation, TableLayout layout, byte[] key) {
-    return switch (operation) {
-      case Operation.RowAdd add -> bindAdd(layout, key, add.deltas());
-      case Operation.RowGet get ->
-          new RowCommand.Get(key, get.forUpdate(), layout.getColumnCount());
-      case Operation.RowInsert insert ->
-          bindWrite(layout, key, RowCommand.WriteKind.INSERT, insert.values());
-      case Operation.RowPut put -> bindWrite(layout, key, RowCommand.WriteKind.PUT, put.values());
-      case Operation.RowUpdate update ->
-          bindWrite(layout, key, RowCommand.WriteKind.UPDATE, update.values());
-      case Operation.RowDelete _ -> new RowCommand.Delete(key);
-      case Operation.RowCheck check -> bindCheck(layout, key, check);
-      case Operation.RowScan _ -> throw new IllegalArgumentException("a scan has no row key");
-    };
-  }
-
-  private static RowCommand bindCheck(TableLayout layout, byte[] key, Operation.RowCheck check) {
-    List<ColumnValue> values = ColumnBinder.bindValues(layout, "values", check.values(), key);
+  private static void bindCheck(
+      RowOperationView check, TableLayout layout, ByteWriter key, BoundOperation bound) {
+    LongArrayList entries =
+        ColumnBinder.bindValues(layout, "values", check.values(), check.key(), bound);
     Boolean exists = check.exists();
-    if (exists == null && values.isEmpty() && !check.values().isEmpty()) {
+    if (exists == null && entries.isEmpty() && !check.values().isEmpty()) {
       // Only key columns are compared, and those are equal exactly if the row exists.
       exists = true;
     }
-    return new RowCommand.Check(
-        key,
-        exists,
-        values,
-        ColumnBinder.bindValues(layout, "min", check.min(), null),
-        ColumnBinder.bindValues(layout, "max", check.max(), null));
+    ByteWriter command = bound.commandWriter().writeByte(RowCommand.CHECK).writeBytes(key);
+    command.writeOptional(exists, (flag, output) -> output.writeBoolean(flag));
+    ColumnBinder.encodeValues(layout, check.values(), entries, command);
+    entries = ColumnBinder.bindValues(layout, "min", check.lowerBound(), null, bound);
+    ColumnBinder.encodeValues(layout, check.lowerBound(), entries, command);
+    entries = ColumnBinder.bindValues(layout, "max", check.upperBound(), null, bound);
+    ColumnBinder.encodeValues(layout, check.upperBound(), entries, command);
   }
 
-  private static RowCommand bindWrite(
-      TableLayout layout, byte[] key, RowCommand.WriteKind kind, Map<String, Value> values) {
-    List<ColumnValue> bound = ColumnBinder.bindValues(layout, "values", values, key);
-    for (ColumnValue value : bound) {
-      ColumnBinder.requireWritable(layout.getValueColumns().get(value.index()), values);
+  /** Returns whether the values are within the limit of a row, which their command may exceed. */
+  private static boolean bindWrite(
+      RowOperationView write,
+      RowCommand.WriteKind kind,
+      TableLayout layout,
+      ByteWriter key,
+      BoundOperation bound) {
+    ColumnsView values = write.values();
+    LongArrayList entries = ColumnBinder.bindValues(layout, "values", values, write.key(), bound);
+    for (int index = 0; index < entries.size(); index++) {
+      long entry = entries.getLong(index);
+      ColumnBinder.requireWritable(
+          ColumnBinder.getColumn(layout, entry), ColumnBinder.getField(values, entry));
     }
     if (kind != RowCommand.WriteKind.UPDATE) {
       ColumnBinder.requireWholeRow(layout, values);
+      for (Column column : layout.getKeyColumns()) {
+        ColumnBinder.requireWritable(column, requireNonNull(write.key().find(column.name())));
+      }
     }
-    return new RowCommand.Write(key, kind, bound);
+    ByteWriter command = bound.commandWriter();
+    command.writeByte(RowCommand.WRITE).writeBytes(key).writeEnum(kind);
+    ColumnBinder.encodeValues(layout, values, entries, command);
+    return command.size() <= Limits.MAX_ROW_BYTES || fitsRow(layout, values, entries);
   }
 
-  private static RowCommand bindAdd(TableLayout layout, byte[] key, Map<String, Value> deltas) {
-    List<ColumnValue> bound = ColumnBinder.bindValues(layout, "deltas", deltas, null);
-    for (ColumnValue delta : bound) {
-      Column column = layout.getValueColumns().get(delta.index());
+  private static boolean fitsRow(TableLayout layout, ColumnsView values, LongArrayList entries) {
+    List<ColumnValue> stored = new ArrayList<>();
+    for (long entry : entries) {
+      Value value =
+          ColumnBinder.getStoredValue(
+              ColumnBinder.getColumn(layout, entry), ColumnBinder.getField(values, entry));
+      stored.add(new ColumnValue(ColumnBinder.getValueIndex(entry), value));
+    }
+    return RowEvaluator.fitsRow(layout, stored);
+  }
+
+  private static void bindAdd(
+      ColumnsView deltas, TableLayout layout, ByteWriter key, BoundOperation bound) {
+    LongArrayList entries = ColumnBinder.bindValues(layout, "deltas", deltas, null, bound);
+    for (int index = 0; index < entries.size(); index++) {
+      Column column = ColumnBinder.getColumn(layout, entries.getLong(index));
       if (!column.type().isNumeric()) {
         throw ColumnBinder.createError(
             layout,
@@ -183,6 +199,7 @@ public final class RowBinder implements OperationBinder<Operation.RowOperation> 
             "cannot add to column " + column.name() + " of type " + column.type().getLabel());
       }
     }
-    return new RowCommand.Add(key, bound.toArray(new ColumnValue[0]));
+    ByteWriter command = bound.commandWriter().writeByte(RowCommand.ADD).writeBytes(key);
+    ColumnBinder.encodeValues(layout, deltas, entries, command);
   }
 }

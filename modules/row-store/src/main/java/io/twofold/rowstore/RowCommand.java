@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * so equal operations have equal encodings. Those are fingerprinted (R15) and must not change.
  */
 sealed interface RowCommand extends Message {
+  int GET = 0;
+  int WRITE = 1;
+  int ADD = 2;
+  int DELETE = 3;
+  int CHECK = 4;
+
   /** Returns the key that the command locks: a row key, or the prefix that a scan covers. */
   byte[] key();
 

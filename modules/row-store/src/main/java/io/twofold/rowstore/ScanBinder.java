@@ -1,20 +1,20 @@
 package io.twofold.rowstore;
 
+import io.twofold.api.wire.ColumnsView;
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.ErrorCode;
-import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
-import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Sends a scan to its partition's shard or to all shards, and merges their pages in key order. A
@@ -32,7 +32,7 @@ final class ScanBinder {
     this.allShards = shardCounts.listShards(Role.ROW);
   }
 
-  BoundOperation bind(Operation.RowScan scan, TableLayout layout) {
+  void bind(RowOperationView scan, TableLayout layout, BoundOperation bound) {
     if (scan.reverse() && scan.key().isEmpty()) {
       throw ColumnBinder.createError(
           layout, ErrorCode.MALFORMED, "a reverse scan needs the key of one partition");
@@ -40,18 +40,19 @@ final class ScanBinder {
     int limit = getLimit(scan, layout);
     int prefixColumnCount = scan.key().isEmpty() ? 0 : layout.getPartitionColumnCount();
     byte[] prefix = ColumnBinder.bindKey(layout, scan.key(), prefixColumnCount);
-    byte[] fromKey = bindBound(layout, prefix, prefixColumnCount, "from", scan.from());
+    byte[] fromKey = bindBound(layout, prefix, prefixColumnCount, "from", scan.lowerBound());
     byte[] toKey =
-        scan.to().isEmpty()
+        scan.upperBound().isEmpty()
             ? KeyCodec.getPrefixEnd(prefix)
-            : bindBound(layout, prefix, prefixColumnCount, "to", scan.to());
+            : bindBound(layout, prefix, prefixColumnCount, "to", scan.upperBound());
     if (Arrays.compareUnsigned(toKey, fromKey) < 0) {
       toKey = fromKey;
     }
-    if (scan.cursor() != null && scan.reverse()) {
-      toKey = decodeCursor(layout, scan.cursor(), fromKey, toKey);
-    } else if (scan.cursor() != null) {
-      fromKey = decodeCursor(layout, scan.cursor(), fromKey, toKey);
+    String cursor = scan.cursor();
+    if (cursor != null && scan.reverse()) {
+      toKey = decodeCursor(layout, cursor, fromKey, toKey);
+    } else if (cursor != null) {
+      fromKey = decodeCursor(layout, cursor, fromKey, toKey);
     }
     List<ShardId> shards =
         scan.key().isEmpty() ? allShards : List.of(layout.locateKey(prefix, shardCounts));
@@ -70,11 +71,13 @@ final class ScanBinder {
             layout.getColumnCount(),
             scan.reverse());
     RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
-    return new BoundOperation(shards, false, command.toBytes(), meaning.toBytes());
+    bound.shards().addAll(shards);
+    command.encode(bound.commandWriter());
+    meaning.encode(bound.meaningWriter());
   }
 
   static Result.Rows mergePages(
-      Operation.RowScan scan, TableLayout layout, List<byte[]> shardResults) {
+      RowOperationView scan, TableLayout layout, List<byte[]> shardResults) {
     ScanPage page =
         ScanPage.merge(
             shardResults.stream()
@@ -97,23 +100,21 @@ final class ScanBinder {
   }
 
   /** Returns the scan's limit, lowered for a table whose rows grow a lot when they are decoded. */
-  private static int getPageRowCount(Operation.RowScan scan, TableLayout layout) {
+  private static int getPageRowCount(RowOperationView scan, TableLayout layout) {
     return Math.min(getLimit(scan, layout), ScanPage.MAX_BYTES / layout.getRowOverheadBytes());
   }
 
-  private static int getLimit(Operation.RowScan scan, TableLayout layout) {
+  private static int getLimit(RowOperationView scan, TableLayout layout) {
     return ScanPage.bindLimit(
         scan.limit(), problem -> ColumnBinder.createError(layout, ErrorCode.MALFORMED, problem));
   }
 
   private static byte[] bindBound(
-      TableLayout layout,
-      byte[] prefix,
-      int fromIndex,
-      String fieldName,
-      Map<String, Value> bound) {
-    return ColumnBinder.appendKeyColumns(
-        layout, prefix, fieldName, bound, fromIndex, fromIndex + bound.size());
+      TableLayout layout, byte[] prefix, int fromIndex, String fieldName, ColumnsView bound) {
+    ByteWriter key = new ByteWriter().writeRaw(prefix);
+    ColumnBinder.appendKeyColumns(
+        layout, fieldName, bound, fromIndex, fromIndex + bound.size(), key);
+    return key.toByteArray();
   }
 
   private static byte[] decodeCursor(

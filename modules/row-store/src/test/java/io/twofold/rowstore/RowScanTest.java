@@ -12,6 +12,7 @@ import static io.twofold.rowstore.TestTables.scanTable;
 import static io.twofold.rowstore.TestTables.toColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.ShardCounts;
@@ -300,7 +301,8 @@ class RowScanTest {
           shards.values().stream()
               .map(rows -> readPage(rows.tailMap(scan.fromKey(), true), 1 + random.nextInt(20)))
               .toList();
-      Result.Rows page = (Result.Rows) binder.decodeResult(operation, shard.catalog, pages);
+      Result.Rows page =
+          (Result.Rows) binder.decodeResult(RowOperationView.of(operation), shard.catalog, pages);
       assertThat(page.rows()).hasSizeLessThanOrEqualTo(operation.limit());
       page.rows().forEach(row -> ids.add(row.get("id").asLong()));
       cursor = page.cursor();

@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.wire.RowOperationView;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -189,7 +190,9 @@ final class RowShardFixture implements ShardRouter {
       List<byte[]> results = reply.withheldBytes() == 0 ? reply.results() : fetchResults();
       return IntStream.range(0, operations.length)
           .mapToObj(
-              index -> binder.decodeResult(operations[index], catalog, List.of(results.get(index))))
+              index ->
+                  binder.decodeResult(
+                      RowOperationView.of(operations[index]), catalog, List.of(results.get(index))))
           .toList();
     }
 

@@ -140,6 +140,16 @@ public final class ByteWriter {
     return size - byteCount;
   }
 
+  /** Writes what {@code source} holds, without a length prefix. */
+  public ByteWriter writeRaw(ByteWriter source) {
+    return writeRaw(source.buffer, 0, source.size);
+  }
+
+  /** Writes what {@code source} holds, with a length prefix. */
+  public ByteWriter writeBytes(ByteWriter source) {
+    return writeVarint(source.size).writeRaw(source);
+  }
+
   /** Writes bytes with a length prefix. */
   public ByteWriter writeBytes(byte[] value) {
     return writeVarint(value.length).writeRaw(value);

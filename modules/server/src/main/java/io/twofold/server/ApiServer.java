@@ -1,10 +1,11 @@
 package io.twofold.server;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
-import io.twofold.model.TransactionService;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.server.access.GuardedServices;
+import io.twofold.server.access.RequestTimer;
 import io.twofold.server.grpc.GrpcServer;
 import io.twofold.server.http.HttpServer;
 import java.io.IOException;
@@ -22,17 +23,14 @@ public final class ApiServer implements AutoCloseable {
   /** Binds both ports, or neither. */
   public static ApiServer start(
       ServerOptions options,
-      TransactionService transactions,
+      CallService transactions,
       ClusterService cluster,
       BufferBudgets budgets,
       PrometheusMeterRegistry meters)
       throws IOException {
     GuardedServices services =
         new GuardedServices(
-            options.authenticator(),
-            new TimedTransactionService(transactions, meters),
-            cluster,
-            budgets);
+            options.authenticator(), transactions, new RequestTimer(meters), cluster, budgets);
     GrpcServer grpc = GrpcServer.start(options, services);
     try {
       return new ApiServer(grpc, HttpServer.start(options, services, meters));

@@ -4,6 +4,8 @@ import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
+import io.twofold.coordinator.gateway.CallService;
+import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -21,7 +23,6 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.model.TransactionService;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.Authenticator;
@@ -59,18 +60,18 @@ final class StubCluster implements ClusterService, AutoCloseable {
   StubCluster(int nodeCount) throws IOException {
     for (int i = 0; i < nodeCount; i++) {
       int nodeIndex = i;
-      TransactionService transactions =
-          new TransactionService() {
+      CallService transactions =
+          new CallService() {
             @Override
             public boolean isSaturated() {
               return isSaturated;
             }
 
             @Override
-            public CompletableFuture<Reply> submit(Request request) {
-              Received call = new Received(nodeIndex, request);
-              received.add(call);
-              return script.apply(call);
+            public void start(ClientCall call) {
+              Received request = new Received(nodeIndex, call.decodeRequest());
+              received.add(request);
+              var _ = script.apply(request).thenAccept(call::complete);
             }
           };
       servers.add(

@@ -1,14 +1,59 @@
 package io.twofold.transaction;
 
 import io.twofold.model.ShardId;
+import io.twofold.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * An operation that was validated against the catalog, encoded and routed.
- *
- * @param shards the shards that run {@code command}: one, except for a table scan
- * @param meaning bytes that are equal exactly for operations that mean the same (R15), whatever the
- *     shard counts and later added columns; often the same array as {@code command}
- */
-public record BoundOperation(
-    List<ShardId> shards, boolean writes, byte[] command, byte[] meaning) {}
+/** The reusable buffers into which an {@link OperationBinder} encodes and routes one operation. */
+public final class BoundOperation {
+  private final ByteWriter command = new ByteWriter(256);
+  private final ByteWriter meaning = new ByteWriter(256);
+  private final List<ShardId> shards = new ArrayList<>();
+  private final ByteWriter scratch = new ByteWriter(256);
+  private final LongArrayList scratchNumbers = new LongArrayList();
+
+  public void clear() {
+    command.truncate(0);
+    meaning.truncate(0);
+    shards.clear();
+  }
+
+  public ByteWriter commandWriter() {
+    return command;
+  }
+
+  /**
+   * Returns the writer of bytes that are equal exactly for operations that mean the same (R15),
+   * whatever the shard counts and later added columns. Their hash is stored, so they never change.
+   */
+  public ByteWriter meaningWriter() {
+    return meaning;
+  }
+
+  /** Returns the mutable list of the shards that run the command: one, except for a scan. */
+  public List<ShardId> shards() {
+    return shards;
+  }
+
+  public byte[] command() {
+    return command.toByteArray();
+  }
+
+  public byte[] meaning() {
+    return meaning.toByteArray();
+  }
+
+  /** Empties and returns a writer for the binder's own use. */
+  public ByteWriter takeScratch() {
+    scratch.truncate(0);
+    return scratch;
+  }
+
+  /** Empties and returns a list for the binder's own use. */
+  public LongArrayList takeScratchNumbers() {
+    scratchNumbers.clear();
+    return scratchNumbers;
+  }
+}

@@ -1,19 +1,18 @@
 package io.twofold.transaction;
 
+import io.twofold.api.wire.OperationView;
 import io.twofold.model.Catalog;
-import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.TwofoldException;
 import java.util.List;
 
 /** Translates between one store's public operations and its commands. Thread-safe. */
-public interface OperationBinder<T extends Operation> {
-  /** Validates and encodes an operation, or throws an INVALID {@link TwofoldException}. */
-  BoundOperation bind(T operation, Catalog catalog);
-
-  /** Returns a valid write with each value in its column's type, as a read would return it. */
-  default T normalizeWrite(T write, Catalog catalog) {
-    return write;
-  }
+public interface OperationBinder<T extends OperationView> {
+  /**
+   * Validates an operation and encodes it into the empty {@code bound}, or throws an INVALID {@link
+   * TwofoldException}.
+   */
+  void bind(T operation, Catalog catalog, BoundOperation bound);
 
   /**
    * Decodes an operation's result from the results of its shards, in the order that bind gave.

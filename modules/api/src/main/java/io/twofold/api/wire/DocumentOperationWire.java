@@ -11,26 +11,25 @@ import static io.twofold.api.v1.Proto.Operation.DOCUMENT_SET_FIELD_NUMBER;
 import static io.twofold.api.v1.Proto.Operation.DOCUMENT_UNSET_FIELD_NUMBER;
 
 import io.twofold.model.Operation;
-import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** The document operations, whose messages number their fields alike. */
 final class DocumentOperationWire {
-  private static final int COLLECTION = 1;
-  private static final int KEY = 2;
-  private static final int PATH = 3;
-  private static final int JSON = 4;
-  private static final int CREATE = 5;
-  private static final int FOR_UPDATE = 6;
-  private static final int EXISTS = 7;
-  private static final int LENGTH = 8;
-  private static final int SLICE = 9;
-  private static final int FROM = 10;
-  private static final int TO = 11;
-  private static final int LIMIT = 12;
-  private static final int CURSOR = 13;
-  private static final int SLICE_START = 1;
-  private static final int SLICE_COUNT = 2;
+  static final int COLLECTION = 1;
+  static final int KEY = 2;
+  static final int PATH = 3;
+  static final int JSON = 4;
+  static final int CREATE = 5;
+  static final int FOR_UPDATE = 6;
+  static final int EXISTS = 7;
+  static final int LENGTH = 8;
+  static final int SLICE = 9;
+  static final int FROM = 10;
+  static final int TO = 11;
+  static final int LIMIT = 12;
+  static final int CURSOR = 13;
+  static final int SLICE_START = 1;
+  static final int SLICE_COUNT = 2;
 
   private DocumentOperationWire() {}
 
@@ -90,73 +89,5 @@ final class DocumentOperationWire {
     writer.writeString(PATH, path);
     writer.writeString(JSON, json);
     return start;
-  }
-
-  /** Reads the message in the field {@code kind} of an {@code Operation}. */
-  static Operation read(WireReader reader, int kind) throws IOException {
-    String collection = "";
-    String key = "";
-    String path = "";
-    String optionalJson = null;
-    boolean create = false;
-    boolean forUpdate = false;
-    Boolean exists = null;
-    Integer length = null;
-    Operation.ArraySlice slice = null;
-    String from = "";
-    String to = "";
-    int limit = 0;
-    String cursor = null;
-    for (int field; (field = reader.nextField()) != 0; ) {
-      switch (field) {
-        case COLLECTION -> collection = reader.readName();
-        case KEY -> key = reader.readString();
-        case PATH -> path = reader.readName();
-        case JSON -> optionalJson = reader.readString();
-        case CREATE -> create = reader.readBoolean();
-        case FOR_UPDATE -> forUpdate = reader.readBoolean();
-        case EXISTS -> exists = reader.readBoolean();
-        case LENGTH -> length = reader.readInt();
-        case SLICE -> slice = readSlice(reader);
-        case FROM -> from = reader.readString();
-        case TO -> to = reader.readString();
-        case LIMIT -> limit = reader.readInt();
-        case CURSOR -> cursor = reader.readString();
-        default -> throw reader.createUnknownFieldException("the document operation");
-      }
-    }
-    String json = optionalJson == null ? "" : optionalJson;
-    return switch (kind) {
-      case DOCUMENT_GET_FIELD_NUMBER ->
-          new Operation.DocumentGet(collection, key, path, forUpdate, slice);
-      case DOCUMENT_SCAN_FIELD_NUMBER ->
-          new Operation.DocumentScan(collection, key, from, to, path, limit, cursor);
-      case DOCUMENT_INSERT_FIELD_NUMBER -> new Operation.DocumentInsert(collection, key, json);
-      case DOCUMENT_PUT_FIELD_NUMBER -> new Operation.DocumentPut(collection, key, json);
-      case DOCUMENT_SET_FIELD_NUMBER ->
-          new Operation.DocumentSet(collection, key, path, json, create);
-      case DOCUMENT_APPEND_FIELD_NUMBER ->
-          new Operation.DocumentAppend(collection, key, path, json, create);
-      case DOCUMENT_UNSET_FIELD_NUMBER -> new Operation.DocumentUnset(collection, key, path);
-      case DOCUMENT_DELETE_FIELD_NUMBER -> new Operation.DocumentDelete(collection, key);
-      case DOCUMENT_CHECK_FIELD_NUMBER ->
-          new Operation.DocumentCheck(collection, key, path, exists, optionalJson, length);
-      default -> throw reader.createUnknownFieldException("Operation");
-    };
-  }
-
-  private static Operation.ArraySlice readSlice(WireReader reader) throws IOException {
-    int outerLimit = reader.beginMessage();
-    int start = 0;
-    int count = Integer.MAX_VALUE;
-    for (int field; (field = reader.nextField()) != 0; ) {
-      switch (field) {
-        case SLICE_START -> start = reader.readInt();
-        case SLICE_COUNT -> count = reader.readInt();
-        default -> throw reader.createUnknownFieldException("ArraySlice");
-      }
-    }
-    reader.endMessage(outerLimit);
-    return new Operation.ArraySlice(start, count);
   }
 }

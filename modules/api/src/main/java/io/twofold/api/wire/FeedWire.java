@@ -49,7 +49,7 @@ public final class FeedWire {
 
   /** Decodes operations or a schema change. The result's other fields are empty. */
   public static FeedTransaction decodeContent(byte[] bytes) {
-    return WireReader.decode(bytes, FeedWire::readTransaction);
+    return WireReader.decode(bytes, reader -> readTransaction(reader, new OperationReader()));
   }
 
   static boolean isRequestKind(int kind) {
@@ -123,12 +123,13 @@ public final class FeedWire {
   static Result readPage(WireReader reader) throws IOException {
     List<FeedTransaction> transactions = new ArrayList<>();
     String cursor = "";
+    OperationReader operationReader = new OperationReader();
     int pageLimit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case Proto.FeedPage.TRANSACTIONS_FIELD_NUMBER -> {
           int limit = reader.beginMessage();
-          transactions.add(readTransaction(reader));
+          transactions.add(readTransaction(reader, operationReader));
           reader.endMessage(limit);
         }
         case Proto.FeedPage.CURSOR_FIELD_NUMBER -> cursor = reader.readString();
@@ -139,7 +140,8 @@ public final class FeedWire {
     return new Result.Feed(transactions, cursor);
   }
 
-  private static FeedTransaction readTransaction(WireReader reader) throws IOException {
+  private static FeedTransaction readTransaction(WireReader reader, OperationReader operationReader)
+      throws IOException {
     String id = "";
     List<Operation> operations = new ArrayList<>(4);
     long commitTimeMs = 0;
@@ -149,8 +151,7 @@ public final class FeedWire {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = reader.readString();
-        // Index 0, because a transaction of several steps may exceed a request's operation limit.
-        case OPERATIONS_FIELD_NUMBER -> operations.add(RequestWire.readOperation(reader, 0));
+        case OPERATIONS_FIELD_NUMBER -> operations.add(operationReader.read(reader).toOperation());
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
         case POSITION_FIELD_NUMBER -> position = reader.readString();
         case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();

@@ -23,6 +23,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The message {@code Reply}. A status's number is its ordinal plus one. */
 public final class ReplyWire {
@@ -69,6 +70,15 @@ public final class ReplyWire {
       writer.writeVarint(COMMIT_TIME_MS_FIELD_NUMBER, reply.commitTime().toEpochMilli());
     }
     writer.writeFlag(RUNNING_FIELD_NUMBER, reply.running());
+  }
+
+  /** Writes the first reply to a commit whose operations have no results. */
+  static void writeCommit(WireWriter writer, @Nullable String id, int operationCount) {
+    writer.writeString(ID_FIELD_NUMBER, id);
+    writer.writeVarint(STATUS_FIELD_NUMBER, Status.COMMITTED.ordinal() + 1L);
+    for (int index = 0; index < operationCount; index++) {
+      writer.endMessage(writer.beginMessage(RESULTS_FIELD_NUMBER));
+    }
   }
 
   static Reply read(WireReader reader) throws IOException {

@@ -14,26 +14,21 @@ import static io.twofold.api.v1.Proto.Request.TRANSACT_FIELD_NUMBER;
 import com.google.protobuf.WireFormat;
 import io.twofold.api.Requests;
 import io.twofold.api.v1.Proto;
-import io.twofold.model.ErrorCode;
-import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
-import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The message {@code Request}. The messages of its kinds number their fields alike. */
 public final class RequestWire {
-  private static final int ID = 1;
-  private static final int OPERATIONS = 2;
-  private static final int TIMEOUT_MS = 3;
-  private static final int HANDLE = 4;
-  private static final int STEP = 5;
-  private static final int LEASE_MS = 6;
-  private static final int FINGERPRINT = 7;
-  private static final int SNAPSHOT = 8;
+  static final int ID = 1;
+  static final int OPERATIONS = 2;
+  static final int TIMEOUT_MS = 3;
+  static final int HANDLE = 4;
+  static final int STEP = 5;
+  static final int LEASE_MS = 6;
+  static final int FINGERPRINT = 7;
+  static final int SNAPSHOT = 8;
 
   private static final ThreadLocal<WireWriter> WRITERS =
       ThreadLocal.withInitial(() -> new WireWriter(512, 4096));
@@ -116,9 +111,15 @@ public final class RequestWire {
     return length == 0 || WireFormat.getTagFieldNumber(bytes[offset] & 0x7F) <= BEGIN_FIELD_NUMBER;
   }
 
+  /** Returns false only for an encoded request that is not about the change feed. */
+  public static boolean mayBeFeedRequest(byte[] bytes) {
+    return bytes.length > 0
+        && FeedWire.isRequestKind(WireFormat.getTagFieldNumber(bytes[0] & 0x7F));
+  }
+
   /** Decodes a request, or throws an INVALID {@link TwofoldException}. */
   public static Request decode(byte[] bytes, int offset, int length) {
-    return WireReader.decode(bytes, offset, length, RequestWire::readRequest);
+    return RequestView.open(bytes, offset, length).toRequest();
   }
 
   /** Returns the generated message, for a unary call. */
@@ -127,98 +128,19 @@ public final class RequestWire {
   }
 
   static void writeOperations(WireWriter writer, List<Operation> operations) {
-    for (Operation operation : operations) {
+    for (int index = 0; index < operations.size(); index++) {
+      Operation operation = operations.get(index);
       int start = writer.beginMessage(OPERATIONS);
-      if (operation instanceof Operation.RowOperation row) {
-        RowOperationWire.write(writer, row);
-      } else {
-        DocumentOperationWire.write(writer, (Operation.DocumentOperation) operation);
+      try {
+        if (operation instanceof Operation.RowOperation row) {
+          RowOperationWire.write(writer, row);
+        } else {
+          DocumentOperationWire.write(writer, (Operation.DocumentOperation) operation);
+        }
+      } catch (TwofoldException e) {
+        throw e.withOperationIndex(index);
       }
       writer.endMessage(start);
-    }
-  }
-
-  private static Request readRequest(WireReader reader) throws IOException {
-    int kind = beginKind(reader, "Request");
-    int limit = reader.beginMessage();
-    Request request =
-        FeedWire.isRequestKind(kind) ? FeedWire.readRequest(reader, kind) : readKind(reader, kind);
-    endKind(reader, limit, "Request");
-    return request;
-  }
-
-  private static Request readKind(WireReader reader, int kind) throws IOException {
-    String id = null;
-    List<Operation> operations = new ArrayList<>(4);
-    int timeoutMs = 0;
-    String handle = "";
-    int step = 0;
-    int leaseMs = 0;
-    String fingerprint = null;
-    String snapshot = null;
-    for (int field; (field = reader.nextField()) != 0; ) {
-      switch (field) {
-        case ID -> id = reader.readString();
-        case OPERATIONS -> operations.add(readOperation(reader, operations.size()));
-        case TIMEOUT_MS -> timeoutMs = reader.readInt();
-        case HANDLE -> handle = reader.readString();
-        case STEP -> step = reader.readInt();
-        case LEASE_MS -> leaseMs = reader.readInt();
-        case FINGERPRINT -> fingerprint = reader.readString();
-        case SNAPSHOT -> snapshot = reader.readString();
-        default -> throw reader.createUnknownFieldException("the request");
-      }
-    }
-    return switch (kind) {
-      case TRANSACT_FIELD_NUMBER -> Requests.createTransaction(id, snapshot, operations, timeoutMs);
-      case BEGIN_FIELD_NUMBER -> new Request.Begin(id, leaseMs, fingerprint);
-      case EXECUTE_FIELD_NUMBER -> new Request.Execute(handle, step, operations, timeoutMs);
-      case COMMIT_FIELD_NUMBER -> new Request.Commit(handle, step, operations, timeoutMs);
-      case ROLLBACK_FIELD_NUMBER -> new Request.Rollback(handle);
-      case ABANDON_FIELD_NUMBER -> new Request.Abandon(handle);
-      case OPEN_SNAPSHOT_FIELD_NUMBER -> new Request.OpenSnapshot(leaseMs);
-      case CLOSE_SNAPSHOT_FIELD_NUMBER ->
-          new Request.CloseSnapshot(snapshot == null ? "" : snapshot);
-      case RESOLVE_FIELD_NUMBER -> new Request.Resolve(id == null ? "" : id);
-      case GET_OUTCOME_FIELD_NUMBER -> new Request.GetOutcome(id == null ? "" : id);
-      default -> throw WireReader.malformed("Request has the unknown field " + kind);
-    };
-  }
-
-  static Operation readOperation(WireReader reader, int index) throws IOException {
-    if (index == Limits.MAX_OPERATIONS) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE, "a request has more than " + Limits.MAX_OPERATIONS + " operations");
-    }
-    try {
-      int outerLimit = reader.beginMessage();
-      int kind = beginKind(reader, "Operation");
-      int limit = reader.beginMessage();
-      Operation operation =
-          kind <= Proto.Operation.ROW_CHECK_FIELD_NUMBER
-              ? RowOperationWire.read(reader, kind)
-              : DocumentOperationWire.read(reader, kind);
-      endKind(reader, limit, "Operation");
-      reader.endMessage(outerLimit);
-      return operation;
-    } catch (TwofoldException e) {
-      throw new TwofoldException(
-          e.getStatus(), new TransactionError(e.getError().code(), e.getError().message(), index));
-    }
-  }
-
-  private static int beginKind(WireReader reader, String messageName) throws IOException {
-    int kind = reader.nextField();
-    if (kind == 0) {
-      throw WireReader.malformed(messageName + " has no kind");
-    }
-    return kind;
-  }
-
-  private static void endKind(WireReader reader, int limit, String messageName) throws IOException {
-    reader.endMessage(limit);
-    if (reader.nextField() != 0) {
-      throw WireReader.malformed(messageName + " has more than one kind");
     }
   }
 }

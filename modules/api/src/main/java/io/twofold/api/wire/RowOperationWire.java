@@ -11,21 +11,20 @@ import static io.twofold.api.v1.Proto.Operation.ROW_UPDATE_FIELD_NUMBER;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Value;
-import java.io.IOException;
 import java.util.Map;
 
 /** The row operations, whose messages number their fields alike. */
 final class RowOperationWire {
-  private static final int TABLE = 1;
-  private static final int KEY = 2;
-  private static final int VALUES = 3;
-  private static final int FOR_UPDATE = 4;
-  private static final int EXISTS = 5;
-  private static final int LOWER_BOUND = 6;
-  private static final int UPPER_BOUND = 7;
-  private static final int LIMIT = 8;
-  private static final int CURSOR = 9;
-  private static final int REVERSE = 10;
+  static final int TABLE = 1;
+  static final int KEY = 2;
+  static final int VALUES = 3;
+  static final int FOR_UPDATE = 4;
+  static final int EXISTS = 5;
+  static final int LOWER_BOUND = 6;
+  static final int UPPER_BOUND = 7;
+  static final int LIMIT = 8;
+  static final int CURSOR = 9;
+  static final int REVERSE = 10;
 
   private RowOperationWire() {}
 
@@ -69,47 +68,5 @@ final class RowOperationWire {
     ValueWire.writeColumns(writer, KEY, operation.key());
     ValueWire.writeColumns(writer, VALUES, values);
     return start;
-  }
-
-  /** Reads the message in the field {@code kind} of an {@code Operation}. */
-  static Operation read(WireReader reader, int kind) throws IOException {
-    String table = "";
-    Map<String, Value> key = Map.of();
-    Map<String, Value> values = Map.of();
-    Map<String, Value> lower = Map.of();
-    Map<String, Value> upper = Map.of();
-    boolean forUpdate = false;
-    Boolean exists = null;
-    int limit = 0;
-    String cursor = null;
-    boolean reverse = false;
-    for (int field; (field = reader.nextField()) != 0; ) {
-      switch (field) {
-        case TABLE -> table = reader.readName();
-        case KEY -> key = ValueWire.readColumn(reader, key);
-        case VALUES -> values = ValueWire.readColumn(reader, values);
-        case FOR_UPDATE -> forUpdate = reader.readBoolean();
-        case EXISTS -> exists = reader.readBoolean();
-        case LOWER_BOUND -> lower = ValueWire.readColumn(reader, lower);
-        case UPPER_BOUND -> upper = ValueWire.readColumn(reader, upper);
-        case LIMIT -> limit = reader.readInt();
-        case CURSOR -> cursor = reader.readString();
-        case REVERSE -> reverse = reader.readBoolean();
-        default -> throw reader.createUnknownFieldException("the row operation");
-      }
-    }
-    return switch (kind) {
-      case ROW_GET_FIELD_NUMBER -> new Operation.RowGet(table, key, forUpdate);
-      case ROW_SCAN_FIELD_NUMBER ->
-          new Operation.RowScan(table, key, lower, upper, limit, cursor, reverse);
-      case ROW_INSERT_FIELD_NUMBER -> new Operation.RowInsert(table, key, values);
-      case ROW_PUT_FIELD_NUMBER -> new Operation.RowPut(table, key, values);
-      case ROW_UPDATE_FIELD_NUMBER -> new Operation.RowUpdate(table, key, values);
-      case ROW_ADD_FIELD_NUMBER -> new Operation.RowAdd(table, key, values);
-      case ROW_DELETE_FIELD_NUMBER -> new Operation.RowDelete(table, key);
-      case ROW_CHECK_FIELD_NUMBER ->
-          new Operation.RowCheck(table, key, exists, values, lower, upper);
-      default -> throw new IllegalArgumentException("kind " + kind + " is not a row operation");
-    };
   }
 }

@@ -12,6 +12,7 @@ import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The messages {@code RequestBatch} and {@code ReplyBatch}. A batch is its entries, concatenated.
@@ -53,12 +54,27 @@ public final class StreamWire {
   }
 
   public static void addReply(WireWriter batch, long tag, Reply reply) {
-    int start = batch.beginMessage(ENTRIES);
-    batch.writeVarint(TAG, tag);
+    int start = beginEntry(batch, tag);
     int replyStart = batch.beginMessage(PAYLOAD);
     ReplyWire.write(batch, reply);
     batch.endMessage(replyStart);
     batch.endMessage(start);
+  }
+
+  /** Adds the first reply to a commit whose operations have no results. */
+  public static void addCommit(
+      WireWriter batch, long tag, @Nullable String id, int operationCount) {
+    int start = beginEntry(batch, tag);
+    int replyStart = batch.beginMessage(PAYLOAD);
+    ReplyWire.writeCommit(batch, id, operationCount);
+    batch.endMessage(replyStart);
+    batch.endMessage(start);
+  }
+
+  private static int beginEntry(WireWriter batch, long tag) {
+    int start = batch.beginMessage(ENTRIES);
+    batch.writeVarint(TAG, tag);
+    return start;
   }
 
   public static void addLeadership(WireWriter batch, Proto.Leadership leadership) {

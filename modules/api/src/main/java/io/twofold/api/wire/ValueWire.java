@@ -4,6 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import io.twofold.api.v1.Proto;
 import io.twofold.model.ColumnType;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.time.DateTimeException;
@@ -89,7 +90,7 @@ public final class ValueWire {
       return ColumnArray.of(name, value);
     }
     if (columns.containsKey(name)) {
-      throw WireReader.malformed("column " + name + " is given twice");
+      throw createDuplicateException(name);
     }
     if (columns instanceof ColumnArray few && few.size() < ColumnArray.MAX_SIZE) {
       return few.with(name, value);
@@ -98,6 +99,10 @@ public final class ValueWire {
         columns instanceof ColumnArray ? new LinkedHashMap<>(columns) : columns;
     many.put(name, value);
     return many;
+  }
+
+  static TwofoldException createDuplicateException(String name) {
+    return WireReader.malformed("column " + name + " is given twice");
   }
 
   private static void writeValue(WireWriter writer, Value value) {
@@ -132,21 +137,25 @@ public final class ValueWire {
   private static Value readValue(WireReader reader) throws IOException {
     Value value = Value.NULL;
     for (int field; (field = reader.nextField()) != 0; ) {
-      value =
-          switch (field) {
-            case INT64 -> Value.of(CodedInputStream.decodeZigZag64(reader.readLong()));
-            case FLOAT64 -> Value.of(reader.readDouble());
-            case STRING -> Value.of(reader.readString());
-            case BOOL -> Value.of(reader.readBoolean());
-            case BYTES -> Value.of(reader.readBytes());
-            case TIMESTAMP -> Value.of(toInstant(Proto.Timestamp.parseFrom(reader.readBytes())));
-            case DECIMAL -> ColumnType.DECIMAL.parseValue(reader.readString());
-            case DATE -> ColumnType.DATE.parseValue(reader.readString());
-            case UUID -> ColumnType.UUID.parseValue(reader.readString());
-            default -> throw reader.createUnknownFieldException("Value");
-          };
+      value = readKind(reader, field);
     }
     return value;
+  }
+
+  /** Reads one field of a {@code Value}. */
+  static Value readKind(WireReader reader, int field) throws IOException {
+    return switch (field) {
+      case INT64 -> Value.of(CodedInputStream.decodeZigZag64(reader.readLong()));
+      case FLOAT64 -> Value.of(reader.readDouble());
+      case STRING -> Value.of(reader.readString());
+      case BOOL -> Value.of(reader.readBoolean());
+      case BYTES -> Value.of(reader.readBytes());
+      case TIMESTAMP -> Value.of(toInstant(Proto.Timestamp.parseFrom(reader.readBytes())));
+      case DECIMAL -> ColumnType.DECIMAL.parseValue(reader.readString());
+      case DATE -> ColumnType.DATE.parseValue(reader.readString());
+      case UUID -> ColumnType.UUID.parseValue(reader.readString());
+      default -> throw reader.createUnknownFieldException("Value");
+    };
   }
 
   private static Instant toInstant(Proto.Timestamp timestamp) {

@@ -2,9 +2,9 @@ package io.twofold.api.wire;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Parser;
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.protobuf.WireFormat;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
@@ -18,7 +18,7 @@ final class WireReader {
     T decode(WireReader reader) throws IOException;
   }
 
-  private final byte[] bytes;
+  private byte[] bytes = {};
   private int position;
 
   /** The end of the innermost open message. */
@@ -26,10 +26,11 @@ final class WireReader {
 
   private int tag;
 
-  private WireReader(byte[] bytes, int offset, int length) {
-    this.bytes = bytes;
+  WireReader wrap(byte[] newBytes, int offset, int length) {
+    bytes = newBytes;
     position = offset;
     limit = offset + length;
+    return this;
   }
 
   static <T> T decode(byte[] bytes, Decoder<T> decoder) {
@@ -39,9 +40,9 @@ final class WireReader {
   /** Decodes a message, or throws an INVALID {@link TwofoldException}. */
   static <T> T decode(byte[] bytes, int offset, int length, Decoder<T> decoder) {
     try {
-      return decoder.decode(new WireReader(bytes, offset, length));
+      return decoder.decode(new WireReader().wrap(bytes, offset, length));
     } catch (IOException e) {
-      throw malformed("malformed protobuf message: " + e.getMessage());
+      throw malformed(e);
     }
   }
 
@@ -56,6 +57,27 @@ final class WireReader {
 
   static TwofoldException malformed(String message) {
     return TwofoldException.invalid(ErrorCode.MALFORMED, message);
+  }
+
+  static TwofoldException malformed(IOException cause) {
+    return malformed("malformed protobuf message: " + cause.getMessage());
+  }
+
+  /** Returns the field number of a message that consists of a oneof. */
+  int readKind(String messageName) throws IOException {
+    int kind = nextField();
+    if (kind == 0) {
+      throw malformed(messageName + " has no kind");
+    }
+    return kind;
+  }
+
+  /** Leaves the message in a oneof, which must be the only field. */
+  void endKind(int outerLimit, String messageName) throws IOException {
+    endMessage(outerLimit);
+    if (nextField() != 0) {
+      throw malformed(messageName + " has more than one kind");
+    }
   }
 
   /** Returns the next field's number, or 0 at the end of the message. */
@@ -90,6 +112,23 @@ final class WireReader {
     return length;
   }
 
+  /** Like {@link #skipMessage}, for valid UTF-8. */
+  int skipString() throws IOException {
+    int length = skipMessage();
+    int signBits = 0;
+    for (int index = position - length; index < position; index++) {
+      signBits |= bytes[index];
+    }
+    if (signBits < 0) {
+      requireUtf8(length);
+    }
+    return length;
+  }
+
+  byte[] getBytes() {
+    return bytes;
+  }
+
   int getPosition() {
     return position;
   }
@@ -120,7 +159,11 @@ final class WireReader {
 
   /** Reads a string that other requests are likely to repeat. */
   String readName() throws IOException {
-    int length = skipMessage();
+    return decodeName(skipMessage());
+  }
+
+  /** Decodes a name from the {@code length} bytes before the position. */
+  String decodeName(int length) throws IOException {
     if (length > NameCache.MAX_NAME_BYTES) {
       return decodeString(length);
     }
@@ -153,11 +196,16 @@ final class WireReader {
   private String decodeString(int length) throws IOException {
     String text = new String(bytes, position - length, length, UTF_8);
     // The constructor replaces invalid input with U+FFFD, which valid input may contain too.
-    if (text.indexOf('\uFFFD') >= 0
-        && !ByteString.copyFrom(bytes, position - length, length).isValidUtf8()) {
-      throw new IOException("a string has invalid UTF-8");
+    if (text.indexOf('\uFFFD') >= 0) {
+      requireUtf8(length);
     }
     return text;
+  }
+
+  private void requireUtf8(int length) throws IOException {
+    if (!UnsafeByteOperations.unsafeWrap(bytes, position - length, length).isValidUtf8()) {
+      throw new IOException("a string has invalid UTF-8");
+    }
   }
 
   private int readLength() throws IOException {

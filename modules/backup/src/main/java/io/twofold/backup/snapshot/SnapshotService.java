@@ -1,5 +1,6 @@
 package io.twofold.backup.snapshot;
 
+import io.twofold.api.wire.RequestView;
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.CutScheduler;
 import io.twofold.backup.cut.Lease;
@@ -9,7 +10,6 @@ import io.twofold.backup.cut.ViewAddress;
 import io.twofold.backup.cut.ViewClient;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.feed.FeedCursor;
-import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -21,7 +21,6 @@ import io.twofold.model.Result;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteReader;
@@ -38,10 +37,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the requests about snapshots, and passes all others on. A snapshot's name is its encoded
- * {@link Cut}, so any node can serve it.
+ * Serves the requests about snapshots. A snapshot's name is its encoded {@link Cut}, so any node
+ * can serve it.
  */
-public final class SnapshotService implements TransactionService {
+public final class SnapshotService {
   private static final String NAME_PREFIX = "s";
   private static final int MAX_NAME_CHARS = 64 << 10;
   private static final int DEFAULT_LEASE_MS = 60_000;
@@ -50,7 +49,6 @@ public final class SnapshotService implements TransactionService {
   private static final InternalLimit MAX_TRACKED_LEASES =
       new InternalLimit("tracked_lease_count", 1_024, 0);
 
-  private final TransactionService transactions;
   private final EventLoop loop;
   private final ClusterContext context;
   private final ViewClient client;
@@ -67,14 +65,12 @@ public final class SnapshotService implements TransactionService {
 
   /** Creates the service on the {@code loop} of {@code client} and {@code scheduler}. */
   public SnapshotService(
-      TransactionService transactions,
       EventLoop loop,
       ClusterContext context,
       ViewClient client,
       CutScheduler scheduler,
       OperationCodec codec,
       Executor worker) {
-    this.transactions = transactions;
     this.loop = loop;
     this.context = context;
     this.client = client;
@@ -84,29 +80,15 @@ public final class SnapshotService implements TransactionService {
     this.shards = Cut.listShards(context.shardCounts());
   }
 
-  @Override
-  public CompletableFuture<Reply> submit(Request request) {
-    if (!(request instanceof Request.SnapshotRequest snapshotRequest)) {
-      return transactions.submit(request);
-    }
-    return CompletableFuture.completedFuture(snapshotRequest)
-        .thenComposeAsync(this::dispatch, loop)
+  /** {@code encodedRequest} is {@code request} as wire bytes. The future completes normally. */
+  public CompletableFuture<Reply> submit(Request.SnapshotRequest request, byte[] encodedRequest) {
+    return CompletableFuture.completedFuture(request)
+        .thenComposeAsync(_ -> dispatch(request, encodedRequest), loop)
         .exceptionally(ShardResponse::toFailureReply);
   }
 
-  @Override
-  public CompletableFuture<Reply> submitInBatch(Request request) {
-    return request instanceof Request.SnapshotRequest
-        ? submit(request)
-        : transactions.submitInBatch(request);
-  }
-
-  @Override
-  public boolean isSaturated() {
-    return transactions.isSaturated();
-  }
-
-  private CompletableFuture<Reply> dispatch(Request.SnapshotRequest request) {
+  private CompletableFuture<Reply> dispatch(
+      Request.SnapshotRequest request, byte[] encodedRequest) {
     return switch (request) {
       case Request.OpenSnapshot(int leaseMs) ->
           takeCut(
@@ -114,7 +96,8 @@ public final class SnapshotService implements TransactionService {
                   loop.nowMs() + OPEN_RETRY_MS)
               .thenApply(cut -> createReply(Status.ACTIVE, listFeedPage(cut), formatName(cut)));
       case Request.ReadSnapshot read ->
-          readSnapshot(read).thenApply(results -> createReply(Status.COMMITTED, results, null));
+          readSnapshot(read, encodedRequest)
+              .thenApply(results -> createReply(Status.COMMITTED, results, null));
       case Request.CloseSnapshot(String name) -> {
         Cut cut = parseName(name);
         yield client
@@ -138,12 +121,12 @@ public final class SnapshotService implements TransactionService {
             task -> loop.schedule(OPEN_RETRY_DELAY_MS, task));
   }
 
-  private CompletableFuture<List<Result>> readSnapshot(Request.ReadSnapshot read) {
+  private CompletableFuture<List<Result>> readSnapshot(
+      Request.ReadSnapshot read, byte[] encodedRequest) {
     Cut cut = parseName(read.snapshot());
     int timeoutMs =
         Limits.resolveDuration(read.timeoutMs(), Limits.DEFAULT_TIMEOUT_MS, "timeout_ms");
-    List<Operation> operations = read.operations();
-    requireReadOnly(operations);
+    requireReadOnly(read.operations());
     renewLease(cut);
     ShardReads reads =
         new ShardReads(loop, client, cut, loop.nowMs() + timeoutMs, context.budgets().replies());
@@ -151,9 +134,14 @@ public final class SnapshotService implements TransactionService {
         .thenCompose(
             catalog ->
                 CompletableFuture.supplyAsync(
-                        () -> codec.bind(operations, catalog).decodeCommandsByShard(), worker)
+                        () ->
+                            codec
+                                .bind(RequestView.open(encodedRequest), catalog)
+                                .decodeCommandsByShard(),
+                        worker)
                     .thenComposeAsync(reads::run, loop)
-                    .thenApplyAsync(results -> decodeResults(operations, catalog, results), worker))
+                    .thenApplyAsync(
+                        results -> decodeResults(encodedRequest, catalog, results), worker))
         .whenCompleteAsync(
             (_, _) -> {
               reads.releaseMemory();
@@ -163,10 +151,11 @@ public final class SnapshotService implements TransactionService {
   }
 
   private List<Result> decodeResults(
-      List<Operation> operations, Catalog catalog, List<ShardResult> shardResults) {
-    List<Result> results = codec.decodeResults(operations, catalog, shardResults);
+      byte[] encodedRequest, Catalog catalog, List<ShardResult> shardResults) {
+    List<Result> results =
+        codec.decodeResults(RequestView.open(encodedRequest), catalog, shardResults);
     if (results == null) {
-      throw new TwofoldException(Status.ABORTED, Gateway.OVERSIZE_RESULTS);
+      throw new TwofoldException(Status.ABORTED, OperationCodec.OVERSIZE_RESULTS);
     }
     return results;
   }

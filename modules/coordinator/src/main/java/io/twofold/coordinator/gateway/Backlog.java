@@ -1,7 +1,6 @@
 package io.twofold.coordinator.gateway;
 
 import io.twofold.coordinator.CoordinatorReply;
-import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,15 +28,8 @@ final class Backlog {
     this.limit = limit;
   }
 
-  /** Counts a request and returns true, unless it would start a transaction above the limit. */
-  boolean tryAdd(CoordinatorRequest request) {
-    if (request.startsTransaction()
-        && requestCount.get()
-            >= (request.isBatched() ? (long) BATCH_LIMIT_FACTOR * limit : limit)) {
-      return false;
-    }
-    add(1);
-    return true;
+  boolean admitsTransaction(boolean isBatched) {
+    return requestCount.get() < (isBatched ? (long) BATCH_LIMIT_FACTOR * limit : limit);
   }
 
   /** Streams stop at this level, which leaves the rest to callers that cannot wait. */

@@ -70,27 +70,24 @@ final class CoordinatorRouter {
     return backlog.isHalfFull();
   }
 
-  /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
-  void deliver(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
-    deliver(chooseShard(request), request, responder);
+  boolean admitsTransaction(boolean isBatched) {
+    return backlog.admitsTransaction(isBatched);
   }
 
-  void deliver(ShardId shard, CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+  /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
+  void deliver(RoutedCall call) {
+    deliver(chooseShard(call.getCoordinatorRequest()), call);
+  }
+
+  void deliver(ShardId shard, RoutedCall call) {
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
     if (leader == null) {
-      forwardWithinLimit(forwarder, shard, request, responder);
-      return;
+      forwardWithinLimit(forwarder, shard, call.getCoordinatorRequest(), call::onCoordinatorReply);
+    } else {
+      call.setFallback(forwarder, shard);
+      leader.submit(call);
     }
-    leader.submit(
-        request,
-        reply -> {
-          if (reply.status() == Status.UNKNOWN && reply.equals(Coordinator.NOT_LEADER)) {
-            forwarder.forward(shard, request, true, responder);
-          } else {
-            responder.accept(reply);
-          }
-        });
   }
 
   /** Refuses new transactions while the node forwards as many requests as one shard may run. */
@@ -150,6 +147,10 @@ final class CoordinatorRouter {
     }
     int byteCount = reader.remaining();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
+    if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
+      responder.accept(Backlog.REFUSAL);
+      return;
+    }
     ByteBudget budget = context.budgets().requests();
     if (!budget.tryReserve(
         byteCount,
@@ -165,10 +166,11 @@ final class CoordinatorRouter {
       return;
     }
     leader.submit(
-        request,
-        reply -> {
-          budget.release(byteCount);
-          serverLoop.execute(() -> responder.accept(reply));
-        });
+        RoutedCall.of(
+            request,
+            reply -> {
+              budget.release(byteCount);
+              serverLoop.execute(() -> responder.accept(reply));
+            }));
   }
 }

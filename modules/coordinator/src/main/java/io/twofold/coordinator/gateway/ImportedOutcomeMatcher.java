@@ -2,13 +2,13 @@ package io.twofold.coordinator.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.api.Requests;
 import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.Outcome;
 import io.twofold.coordinator.OutcomeImport;
-import io.twofold.coordinator.gateway.RequestBinder.BoundRequest;
 import io.twofold.model.Catalog;
 import io.twofold.model.Operation;
-import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayList;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ImportedOutcomeMatcher(RequestBinder binder) {
   /** The stored reply to a request, whose results are encoded under {@code source}. */
-  record Match(Catalog source, BoundRequest bound, CoordinatorReply reply) {}
+  record Match(Catalog source, CoordinatorReply reply) {}
 
   /** Returns the imported catalogs under which {@code outcome} may have been decided. */
   static List<Catalog> listSources(Outcome outcome, Catalog catalog) {
@@ -38,14 +38,14 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
   }
 
   /**
-   * Returns null unless {@code request} is the outcome's own. Among several {@code sources}, each
-   * that defines the request's table ids differently must match too, and no results are returned.
+   * Returns null unless {@code call} is the outcome's own. Among several {@code sources}, each that
+   * defines the request's table ids differently must match too, and no results are returned.
    */
-  @Nullable Match findMatch(Request request, Outcome outcome, List<Catalog> sources) {
+  @Nullable Match findMatch(ClientCall call, Outcome outcome, List<Catalog> sources) {
     List<Match> matches = new ArrayList<>();
     List<Catalog> mismatches = new ArrayList<>();
     for (Catalog source : sources) {
-      Match match = compareUnder(source, request, outcome);
+      Match match = compareUnder(source, call, outcome);
       if (match == null) {
         mismatches.add(source);
       } else {
@@ -56,30 +56,35 @@ record ImportedOutcomeMatcher(RequestBinder binder) {
       return null;
     }
     Match first = matches.getFirst();
-    if (mismatches.stream().anyMatch(other -> definesIdsDifferently(other, first))) {
+    List<Operation> operations = Requests.getOperations(call.decodeRequest());
+    if (mismatches.stream()
+        .anyMatch(other -> definesIdsDifferently(other, first.source, operations))) {
       return null;
     }
-    return matches.stream().skip(1).anyMatch(other -> definesIdsDifferently(other.source, first))
-        ? new Match(first.source, first.bound, first.reply.withoutResults())
+    return matches.stream()
+            .skip(1)
+            .anyMatch(other -> definesIdsDifferently(other.source, first.source, operations))
+        ? new Match(first.source, first.reply.withoutResults())
         : first;
   }
 
-  private @Nullable Match compareUnder(Catalog source, Request request, Outcome outcome) {
-    BoundRequest bound;
+  private @Nullable Match compareUnder(Catalog source, ClientCall call, Outcome outcome) {
+    CoordinatorRequest bound;
     try {
-      bound = binder.bind(request, source, false);
+      bound = binder.bind(call.openRequest(), source, call);
     } catch (TwofoldException _) {
       return null;
     }
-    CoordinatorReply reply = outcome.replyUnderOwnCatalog(bound.request());
-    return reply.status() == Status.ID_CONFLICT ? null : new Match(source, bound, reply);
+    CoordinatorReply reply = outcome.replyUnderOwnCatalog(bound);
+    return reply.status() == Status.ID_CONFLICT ? null : new Match(source, reply);
   }
 
-  private static boolean definesIdsDifferently(Catalog other, Match match) {
-    Map<Long, byte[]> definitions = OutcomeImport.encodeDefinitions(match.source);
+  private static boolean definesIdsDifferently(
+      Catalog other, Catalog source, List<Operation> operations) {
+    Map<Long, byte[]> definitions = OutcomeImport.encodeDefinitions(source);
     Map<Long, byte[]> otherDefinitions = OutcomeImport.encodeDefinitions(other);
-    return match.bound.operations().stream()
-        .map(operation -> getStoreKey(operation, match.source))
+    return operations.stream()
+        .map(operation -> getStoreKey(operation, source))
         .filter(otherDefinitions::containsKey)
         .anyMatch(key -> !Arrays.equals(definitions.get(key), otherDefinitions.get(key)));
   }

@@ -1,158 +1,143 @@
 package io.twofold.coordinator.gateway;
 
-import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.api.wire.DocumentOperationView;
+import io.twofold.api.wire.OperationView;
+import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RowOperationView;
+import io.twofold.api.wire.TextView;
+import io.twofold.api.wire.WireWriter;
 import io.twofold.coordinator.ShardResult;
 import io.twofold.coordinator.Work;
 import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.OperationBinder;
+import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the operations of a request to shards, and decodes their results. Thread-safe. */
 public final class OperationCodec {
-  private final OperationBinder<Operation.RowOperation> rowBinder;
-  private final OperationBinder<Operation.DocumentOperation> documentBinder;
-  private final Function<List<Operation>, byte[]> feedEncoder;
+  public static final TransactionError OVERSIZE_RESULTS =
+      new TransactionError(
+          ErrorCode.TOO_LARGE,
+          "the column names and defaults in the results exceed "
+              + Limits.MAX_RESULT_OVERHEAD_BYTES
+              + " bytes");
+
+  private final OperationBinder<RowOperationView> rowBinder;
+  private final OperationBinder<DocumentOperationView> documentBinder;
 
   public OperationCodec(
-      OperationBinder<Operation.RowOperation> rowBinder,
-      OperationBinder<Operation.DocumentOperation> documentBinder,
-      Function<List<Operation>, byte[]> feedEncoder) {
-    this.feedEncoder = feedEncoder;
+      OperationBinder<RowOperationView> rowBinder,
+      OperationBinder<DocumentOperationView> documentBinder) {
     this.rowBinder = rowBinder;
     this.documentBinder = documentBinder;
   }
 
-  /** Returns the 128-bit hash by which requests are compared (R15). */
-  static byte[] computeFingerprint(byte[] bytes, int length) {
-    return Hashing.xxh3_128().hashBytesTo128Bits(bytes, 0, length).toByteArray();
-  }
-
   /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
-  public Work bind(List<Operation> operations, Catalog catalog) {
-    if (operations.size() > Limits.MAX_OPERATIONS) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE,
-          "request has "
-              + operations.size()
-              + " operations, the limit is "
-              + Limits.MAX_OPERATIONS);
+  public Work bind(RequestView request, Catalog catalog) {
+    WorkBuilder builder = WorkBuilder.acquire();
+    try {
+      return bind(request, catalog, builder);
+    } finally {
+      builder.release(request.getByteCount());
     }
-    BoundOperation[] boundOperations = new BoundOperation[operations.size()];
-    ByteWriter meaning = new ByteWriter(384);
-    long byteCount = 0;
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
-      BoundOperation bound = bindOperation(operation, index, catalog);
-      byteCount += (long) bound.command().length * bound.shards().size();
-      if (byteCount > Limits.MAX_REQUEST_BYTES) {
-        throw TwofoldException.invalid(
-            ErrorCode.TOO_LARGE, "request exceeds " + Limits.MAX_REQUEST_BYTES + " bytes");
-      }
-      meaning.writeBoolean(operation instanceof Operation.RowOperation).writeBytes(bound.meaning());
-      boundOperations[index] = bound;
-    }
-    return Work.create(
-        catalog.version(),
-        computeFingerprint(meaning.array(), meaning.size()),
-        boundOperations,
-        computeGroupKey(operations),
-        catalog.hasFeed() ? encodeFeedWrites(operations, catalog) : Work.NO_FEED_WRITES);
   }
 
-  private byte[] encodeFeedWrites(List<Operation> operations, Catalog catalog) {
-    List<Operation> writes = new ArrayList<>(operations.size());
-    for (Operation operation : operations) {
-      if (operation.isWrite()) {
-        writes.add(
-            operation instanceof Operation.RowOperation row
-                ? rowBinder.normalizeWrite(row, catalog)
-                : operation);
+  private Work bind(RequestView request, Catalog catalog, WorkBuilder builder) {
+    WireWriter feedWrites = catalog.hasFeed() ? new WireWriter(request.getByteCount()) : null;
+    boolean isStep = request.kind() != RequestView.Kind.TRANSACT;
+    IntSet storeIds = isStep ? new IntLinkedOpenHashSet(4) : IntSet.of();
+    boolean onlyWrites = true;
+    int groupKey = Work.NO_GROUP;
+    for (int index = 0; index < request.getOperationCount(); index++) {
+      OperationView operation = request.readOperation(index);
+      bindOperation(operation, index, catalog, builder.beginOperation());
+      builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
+      onlyWrites &= operation.isWrite();
+      if (groupKey == Work.NO_GROUP && operation instanceof DocumentOperationView document) {
+        groupKey = computeGroupKey(document);
+      }
+      if (feedWrites != null && operation.isWrite()) {
+        request.copyOperation(index, operation, feedWrites);
+      }
+      if (isStep) {
+        storeIds.add(operation.getStoreId(catalog));
       }
     }
-    byte[] encoded = feedEncoder.apply(writes);
-    if (encoded.length > Limits.MAX_FEED_TRANSACTION_BYTES) {
+    if (feedWrites != null && feedWrites.size() > Limits.MAX_FEED_TRANSACTION_BYTES) {
       throw new TwofoldException(Status.INVALID, FeedLog.OVERSIZE_WRITES);
     }
-    return encoded;
-  }
-
-  /** Returns a hash of the first document of a request that only writes. */
-  private static int computeGroupKey(List<Operation> operations) {
-    int groupKey = Work.NO_GROUP;
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
-      if (!operation.isWrite()) {
-        return Work.NO_GROUP;
-      }
-      if (groupKey == Work.NO_GROUP && operation instanceof Operation.DocumentOperation write) {
-        groupKey = 31 * write.collection().hashCode() + write.key().hashCode();
-      }
-    }
-    return groupKey;
+    Work work =
+        builder.build(
+            catalog.version(),
+            onlyWrites ? groupKey : Work.NO_GROUP,
+            feedWrites == null ? Work.NO_FEED_WRITES : feedWrites.toByteArray());
+    return isStep ? work.withStoreIds(List.copyOf(storeIds)) : work;
   }
 
   /** Returns one result for each operation, or null if they would not fit a reply. */
   public @Nullable List<Result> decodeResults(
-      List<Operation> operations, Catalog catalog, List<ShardResult> shardResults) {
-    if (shardResults.isEmpty()) {
-      return Collections.nCopies(operations.size(), Result.NONE);
-    }
-    Map<Integer, List<byte[]>> resultsByIndex = new HashMap<>();
-    for (ShardResult result : shardResults) {
-      resultsByIndex
-          .computeIfAbsent(result.operationIndex(), _ -> new ArrayList<>(1))
-          .add(result.bytes());
-    }
-    List<Result> results = new ArrayList<>(operations.size());
+      RequestView request, Catalog catalog, List<ShardResult> shardResults) {
+    Result[] results = new Result[request.getOperationCount()];
+    Arrays.fill(results, Result.NONE);
+    List<ShardResult> sorted = new ArrayList<>(shardResults);
+    sorted.sort(Comparator.comparingInt(ShardResult::operationIndex));
     long overheadBytes = 0;
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
-      List<byte[]> encoded = resultsByIndex.get(index);
-      Result result = encoded == null ? Result.NONE : decodeResult(operation, catalog, encoded);
-      if (encoded != null && operation instanceof Operation.RowOperation row) {
-        overheadBytes += rowBinder.estimateOverheadBytes(row, catalog, result);
+    for (int position = 0; position < sorted.size(); ) {
+      int index = sorted.get(position).operationIndex();
+      List<byte[]> encoded = new ArrayList<>(1);
+      while (position < sorted.size() && sorted.get(position).operationIndex() == index) {
+        encoded.add(sorted.get(position++).bytes());
+      }
+      if (index >= results.length) {
+        // A stored outcome has the results of the step that committed, whichever step is resent.
+        break;
+      }
+      switch (request.readOperation(index)) {
+        case RowOperationView row -> {
+          results[index] = rowBinder.decodeResult(row, catalog, encoded);
+          overheadBytes += rowBinder.estimateOverheadBytes(row, catalog, results[index]);
+        }
+        case DocumentOperationView document ->
+            results[index] = documentBinder.decodeResult(document, catalog, encoded);
       }
       if (overheadBytes > Limits.MAX_RESULT_OVERHEAD_BYTES) {
         return null;
       }
-      results.add(result);
     }
-    return results;
+    return Arrays.asList(results);
   }
 
-  private BoundOperation bindOperation(Operation operation, int index, Catalog catalog) {
+  private void bindOperation(
+      OperationView operation, int index, Catalog catalog, BoundOperation bound) {
     try {
-      return switch (operation) {
-        case Operation.RowOperation row -> rowBinder.bind(row, catalog);
-        case Operation.DocumentOperation document -> documentBinder.bind(document, catalog);
-      };
+      switch (operation) {
+        case RowOperationView row -> rowBinder.bind(row, catalog, bound);
+        case DocumentOperationView document -> documentBinder.bind(document, catalog, bound);
+      }
     } catch (TwofoldException e) {
-      throw new TwofoldException(
-          e.getStatus(), new TransactionError(e.getError().code(), e.getError().message(), index));
+      throw e.withOperationIndex(index);
     }
   }
 
-  private Result decodeResult(Operation operation, Catalog catalog, List<byte[]> encoded) {
-    return switch (operation) {
-      case Operation.RowOperation row -> rowBinder.decodeResult(row, catalog, encoded);
-      case Operation.DocumentOperation document ->
-          documentBinder.decodeResult(document, catalog, encoded);
-    };
+  private static int computeGroupKey(DocumentOperationView operation) {
+    TextView key = operation.key();
+    int keyHash = 0;
+    for (int index = key.offset(); index < key.offset() + key.length(); index++) {
+      keyHash = 31 * keyHash + key.array()[index];
+    }
+    return 31 * operation.collection().hashCode() + keyHash;
   }
 }

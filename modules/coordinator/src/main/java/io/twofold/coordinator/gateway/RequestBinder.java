@@ -3,6 +3,8 @@ package io.twofold.coordinator.gateway;
 import static io.twofold.model.Limits.DEFAULT_TIMEOUT_MS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.Work;
@@ -20,20 +22,11 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.transaction.AttemptId;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
 final class RequestBinder {
   private static final int DEFAULT_LEASE_MS = 5_000;
-
-  /**
-   * A request that is ready to send.
-   *
-   * @param id the id to echo, which a read-only {@code request} does not carry
-   */
-  record BoundRequest(
-      @Nullable String id, List<Operation> operations, CoordinatorRequest request) {}
 
   private final OperationCodec codec;
   private final ShardCounts shardCounts;
@@ -46,39 +39,27 @@ final class RequestBinder {
   }
 
   /** Throws an INVALID {@link TwofoldException} if the request is malformed or over a limit. */
-  BoundRequest bind(Request request, Catalog catalog, boolean isBatched) {
-    return switch (request) {
-      case Request.OneShot oneShot -> bindOneShot(oneShot, catalog, isBatched);
-      case Request.Begin begin -> bindBegin(begin);
-      case Request.Execute(String handle, int step, List<Operation> operations, int timeoutMs) ->
-          bindStep(Action.EXECUTE, handle, step, operations, timeoutMs, catalog);
-      case Request.Commit(String handle, int step, List<Operation> operations, int timeoutMs) ->
-          bindStep(Action.COMMIT, handle, step, operations, timeoutMs, catalog);
-      case Request.Rollback(String handle) ->
-          bindStep(Action.ROLLBACK, handle, 0, List.of(), 0, catalog);
-      case Request.Abandon(String handle) ->
-          bindStep(Action.ABANDON, handle, 0, List.of(), 0, catalog);
-      case Request.Resolve(String id) -> bindQuery(new CoordinatorRequest.Resolve(id));
-      case Request.GetOutcome(String id) -> bindQuery(new CoordinatorRequest.GetOutcome(id));
-      case Request.SnapshotRequest _, Request.FeedRequest _ ->
-          throw new IllegalArgumentException("no coordinator shard serves " + request);
+  CoordinatorRequest bind(RequestView request, Catalog catalog, ClientCall call) {
+    return switch (request.kind()) {
+      case TRANSACT -> bindOneShot(request, catalog, call);
+      case BEGIN -> bindBegin(request, call.isPreemptible());
+      case EXECUTE -> bindStep(Action.EXECUTE, request, catalog);
+      case COMMIT -> bindStep(Action.COMMIT, request, catalog);
+      case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog);
+      case ABANDON -> bindStep(Action.ABANDON, request, catalog);
+      case RESOLVE -> new CoordinatorRequest.Resolve(readId(request));
+      case GET_OUTCOME -> new CoordinatorRequest.GetOutcome(readId(request));
+      case OPEN_SNAPSHOT, CLOSE_SNAPSHOT, FEED ->
+          throw new IllegalArgumentException("no coordinator shard serves " + request.kind());
     };
   }
 
   /** Returns whether {@link #bind} might not have thrown {@code error} under other schemas. */
   static boolean dependsOnSchemas(Request request, TransactionError error) {
-    if (error.operationIndex() == TransactionError.NO_OPERATION) {
-      return false;
-    }
-    List<Operation> operations =
-        switch (request) {
-          case Request.OneShot oneShot -> oneShot.operations();
-          case Request.Execute execute -> execute.operations();
-          case Request.Commit commit -> commit.operations();
-          default -> throw new IllegalArgumentException("request has no operations: " + request);
-        };
-    return error.code() == ErrorCode.UNKNOWN_COLLECTION
-        || operations.get(error.operationIndex()) instanceof Operation.RowOperation;
+    return error.operationIndex() != TransactionError.NO_OPERATION
+        && (error.code() == ErrorCode.UNKNOWN_COLLECTION
+            || Requests.getOperations(request).get(error.operationIndex())
+                instanceof Operation.RowOperation);
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
@@ -99,40 +80,29 @@ final class RequestBinder {
     return new AttemptId(handle.coordinatorShard(), handle.term(), handle.sequence());
   }
 
-  private BoundRequest bindOneShot(Request.OneShot request, Catalog catalog, boolean isBatched) {
-    require(!request.operations().isEmpty(), "operations is empty");
-    Work work = bindWork(request.id(), request.operations(), catalog);
-    int timeoutMs = Limits.resolveDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
-    String loggedId = work.writes() ? request.id() : null;
-    return new BoundRequest(
-        request.id(),
-        request.operations(),
-        new CoordinatorRequest.OneShot(loggedId, timeoutMs, work, isBatched));
+  private CoordinatorRequest bindOneShot(RequestView request, Catalog catalog, ClientCall call) {
+    require(request.getOperationCount() > 0, "operations is empty");
+    String id = request.id().isPresent() ? readId(request) : null;
+    Work work = bindWork(id, request, catalog);
+    int timeoutMs = resolveTimeoutMs(request) - call.getQueuedMs();
+    return new CoordinatorRequest.OneShot(
+        work.writes() ? id : null, timeoutMs, work, call.isBatched());
   }
 
-  private static BoundRequest bindBegin(Request.Begin request) {
-    validateId(request.id());
+  private static CoordinatorRequest bindBegin(RequestView request, boolean isPreemptible) {
+    String id = request.id().isPresent() ? readId(request) : null;
     byte[] fingerprint = CoordinatorRequest.ANY_FINGERPRINT;
     if (request.fingerprint() != null) {
       // The prefix keeps a description from equalling the encoding of any list of operations.
       byte[] description = ("description:" + request.fingerprint()).getBytes(UTF_8);
-      fingerprint = OperationCodec.computeFingerprint(description, description.length);
+      fingerprint = WorkBuilder.computeFingerprint(description, description.length);
     }
     int leaseMs = Limits.resolveDuration(request.leaseMs(), DEFAULT_LEASE_MS, "lease_ms");
-    return new BoundRequest(
-        request.id(),
-        List.of(),
-        new CoordinatorRequest.Begin(request.id(), leaseMs, fingerprint, request.isPreemptible()));
+    return new CoordinatorRequest.Begin(id, leaseMs, fingerprint, isPreemptible);
   }
 
-  private BoundRequest bindStep(
-      Action action,
-      String handleText,
-      int step,
-      List<Operation> operations,
-      int timeoutMs,
-      Catalog catalog) {
-    Handle handle = Handle.parse(handleText);
+  private CoordinatorRequest bindStep(Action action, RequestView request, Catalog catalog) {
+    Handle handle = Handle.parse(request.handle());
     String id = handle.id();
     boolean isOfThisCluster =
         id == null
@@ -146,43 +116,35 @@ final class RequestBinder {
           new TransactionError(ErrorCode.UNAVAILABLE, "this node has not heard from its cluster"));
     }
     require(isOfThisCluster, "handle is not one that begin returned");
-    require(step >= (action == Action.EXECUTE ? 1 : 0), "step counts from 1");
-    return new BoundRequest(
-        id,
-        operations,
-        new CoordinatorRequest.Step(
-            id,
-            toAttemptId(handle),
-            action,
-            step,
-            Limits.resolveDuration(timeoutMs, DEFAULT_TIMEOUT_MS, "timeout_ms"),
-            bindWork(id, operations, catalog).withStoreIds(listStoreIds(operations, catalog))));
+    require(request.step() >= (action == Action.EXECUTE ? 1 : 0), "step counts from 1");
+    int timeoutMs = resolveTimeoutMs(request);
+    if (id != null) {
+      validateIdLength(id.getBytes(UTF_8).length);
+    }
+    return new CoordinatorRequest.Step(
+        id, toAttemptId(handle), action, request.step(), timeoutMs, bindWork(id, request, catalog));
   }
 
-  private static List<Integer> listStoreIds(List<Operation> operations, Catalog catalog) {
-    return operations.stream().map(catalog::getStoreId).distinct().toList();
-  }
-
-  private static BoundRequest bindQuery(CoordinatorRequest query) {
-    validateId(query.id());
-    return new BoundRequest(query.id(), List.of(), query);
-  }
-
-  private Work bindWork(@Nullable String id, List<Operation> operations, Catalog catalog) {
-    validateId(id);
-    Work work = codec.bind(operations, catalog);
+  private Work bindWork(@Nullable String id, RequestView request, Catalog catalog) {
+    Work work = codec.bind(request, catalog);
     require(id != null || !work.writes(), "a transaction that writes needs an id");
     return work;
   }
 
-  private static void validateId(@Nullable String id) {
-    if (id != null) {
-      int byteCount = Limits.requireWellFormed(id, "id").getBytes(UTF_8).length;
-      if (byteCount < 1 || byteCount > Limits.MAX_ID_BYTES) {
-        throw TwofoldException.invalid(
-            ErrorCode.MALFORMED,
-            "id has " + byteCount + " bytes, expected 1 to " + Limits.MAX_ID_BYTES);
-      }
+  private static int resolveTimeoutMs(RequestView request) {
+    return Limits.resolveDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
+  }
+
+  private static String readId(RequestView request) {
+    validateIdLength(request.id().length());
+    return request.id().toString();
+  }
+
+  private static void validateIdLength(int byteCount) {
+    if (byteCount < 1 || byteCount > Limits.MAX_ID_BYTES) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "id has " + byteCount + " bytes, expected 1 to " + Limits.MAX_ID_BYTES);
     }
   }
 

@@ -2,9 +2,13 @@ package io.twofold.document.participant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.api.wire.DocumentOperationView;
+import io.twofold.api.wire.DocumentOperationView.Kind;
+import io.twofold.api.wire.TextView;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonPointers;
-import io.twofold.document.json.ParsedJson;
+import io.twofold.document.json.JsonScanner;
+import io.twofold.document.json.JsonValidator;
 import io.twofold.document.participant.DocumentCommand.Precondition;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.RangeLister;
@@ -17,7 +21,6 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.BoundOperation;
@@ -25,15 +28,13 @@ import io.twofold.transaction.OperationBinder;
 import java.util.List;
 
 /** Validates document operations and translates them to {@link DocumentCommand}s. */
-public final class DocumentBinder implements OperationBinder<Operation.DocumentOperation> {
+public final class DocumentBinder implements OperationBinder<DocumentOperationView> {
   /** With one document of the largest size on top, a page still fits a reply. */
   public static final InternalLimit MAX_PAGE_BYTES =
       new InternalLimit("document_scan_page_bytes", 15 << 20, 64);
 
   /** Starts every meaning, so that none equals the meaning of a row operation. */
   private static final int MEANING_TAG = 0xD0;
-
-  private static final ParsedJson NO_VALUE = new ParsedJson(new byte[0], new byte[0]);
 
   private final ShardCounts shardCounts;
 
@@ -53,137 +54,149 @@ public final class DocumentBinder implements OperationBinder<Operation.DocumentO
 
   /** Returns the shard of a document, or throws an INVALID {@link TwofoldException}. */
   public ShardId locate(String collection, String key, Catalog catalog) {
-    return DocumentKeys.locate(encodeKey(collection, key, catalog), shardCounts);
+    return bind(new Operation.DocumentDelete(collection, key), catalog).shards().getFirst();
+  }
+
+  /** Binds an operation by itself, or throws an INVALID {@link TwofoldException}. */
+  public BoundOperation bind(Operation.DocumentOperation operation, Catalog catalog) {
+    BoundOperation bound = new BoundOperation();
+    bind(DocumentOperationView.of(operation), catalog, bound);
+    return bound;
   }
 
   /** The meaning is the command with the canonical form in place of the value's text. */
   @Override
-  public BoundOperation bind(Operation.DocumentOperation operation, Catalog catalog) {
-    if (operation instanceof Operation.DocumentScan scan) {
+  public void bind(DocumentOperationView operation, Catalog catalog, BoundOperation bound) {
+    if (operation.kind() == Kind.SCAN) {
       if (!allowsScans) {
-        throw TwofoldException.invalid(
-            ErrorCode.MALFORMED,
-            "with an external document store, document.scan runs only on a snapshot");
+        throw createError("with an external document store, document.scan runs only on a snapshot");
       }
-      return ScanBinder.bind(scan, catalog, shardCounts.listShards(Role.DOCUMENT), maxPageBytes);
+      bound.shards().addAll(shardCounts.listShards(Role.DOCUMENT));
+      ScanBinder.bind(
+          (Operation.DocumentScan) operation.toOperation(), catalog, maxPageBytes, bound);
+      return;
     }
-    ByteKey key = encodeKey(operation.collection(), operation.key(), catalog);
-    ParsedJson value = validateAndParseValue(operation);
-    DocumentCommand command = toCommand(operation, key, value.text());
-
-    ByteWriter writer =
-        new ByteWriter(Math.max(value.text().length, value.canonicalForm().length) + 64);
-    command.encode(writer);
-    byte[] commandBytes = writer.toByteArray();
-    writer.truncate(0);
-    toCommand(operation, key, value.canonicalForm()).encode(writer.writeByte(MEANING_TAG));
-    return new BoundOperation(
-        List.of(DocumentKeys.locate(key, shardCounts)),
-        command instanceof DocumentCommand.Write,
-        commandBytes,
-        writer.toByteArray());
+    int collectionId = operation.getStoreId(catalog);
+    TextView name = operation.key();
+    if (name.length() == 0) {
+      throw createError("document key is empty");
+    }
+    requireKeyLength(name.length(), "document key");
+    ByteWriter key = bound.takeScratch();
+    DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
+    bound.shards().add(DocumentKeys.locate(key, shardCounts));
+    bound.meaningWriter().writeByte(MEANING_TAG);
+    switch (operation.kind()) {
+      case GET -> bindGet(operation, key, bound);
+      case CHECK -> bindCheck(operation, key, bound);
+      default -> bindWrite(operation, key, bound);
+    }
   }
 
   @Override
   public Result decodeResult(
-      Operation.DocumentOperation operation, Catalog catalog, List<byte[]> shardResults) {
-    if (operation instanceof Operation.DocumentScan scan) {
-      return ScanBinder.mergePages(scan, shardResults);
+      DocumentOperationView operation, Catalog catalog, List<byte[]> shardResults) {
+    if (operation.kind() == Kind.SCAN) {
+      return ScanBinder.mergePages((Operation.DocumentScan) operation.toOperation(), shardResults);
     }
     byte[] text = shardResults.getFirst();
     return text.length == 0 ? Result.NONE : new Result.Document(new String(text, UTF_8));
   }
 
-  private static ByteKey encodeKey(String collection, String name, Catalog catalog) {
-    int collectionId = catalog.getCollection(collection).id();
-    if (name.isEmpty()) {
-      throw TwofoldException.invalid(ErrorCode.MALFORMED, "document key is empty");
-    }
-    return encodeBound(collectionId, name, "document key");
-  }
-
-  static ByteKey encodeBound(int collectionId, String name, String fieldName) {
-    // A character takes at most three bytes, so only a long key is worth measuring.
-    if (name.length() > Limits.MAX_KEY_BYTES / 3
-        && name.getBytes(UTF_8).length > Limits.MAX_KEY_BYTES) {
+  static void requireKeyLength(int byteCount, String fieldName) {
+    if (byteCount > Limits.MAX_KEY_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, fieldName + " has more than " + Limits.MAX_KEY_BYTES + " bytes");
     }
-    return DocumentKeys.encode(collectionId, Limits.requireWellFormed(name, fieldName));
+  }
+
+  static TwofoldException createError(String problem) {
+    return TwofoldException.invalid(ErrorCode.MALFORMED, problem);
+  }
+
+  private static void bindGet(DocumentOperationView get, ByteWriter key, BoundOperation bound) {
+    JsonPointers.validate(get.path());
+    Operation.ArraySlice slice = get.slice();
+    if (slice != null && slice.count() < 0) {
+      throw createError("the slice's count is " + slice.count() + ", expected at least 0");
+    }
+    ByteWriter command = bound.commandWriter();
+    command
+        .writeByte(slice == null ? DocumentCommand.GET : DocumentCommand.GET_SLICE)
+        .writeBytes(key);
+    writePath(get, command).writeBoolean(get.forUpdate());
+    if (slice != null) {
+      command.writeSignedVarint(slice.start()).writeVarint(slice.count());
+    }
+    bound.meaningWriter().writeRaw(command);
+  }
+
+  private static void bindCheck(DocumentOperationView check, ByteWriter key, BoundOperation bound) {
+    JsonPointers.validate(check.path());
+    Integer length = check.length();
+    if (check.exists() == null && !check.json().isPresent() && length == null) {
+      throw createError("document.check needs at least one of exists, value and length");
+    }
+    if (length != null && length < 0) {
+      throw createError("length is " + length + ", expected at least 0");
+    }
+    ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK).writeBytes(key);
+    writePath(check, command)
+        .writeOptional(check.exists(), (flag, output) -> output.writeBoolean(flag))
+        .writeBoolean(check.json().isPresent());
+    bound.meaningWriter().writeRaw(command);
+    if (check.json().isPresent()) {
+      bindValue(check.json(), 0, bound);
+    }
+    for (ByteWriter writer : List.of(command, bound.meaningWriter())) {
+      writer.writeOptional(length, (count, output) -> output.writeVarint(count));
+    }
   }
 
   /** A path fixes the depth of its value, so the nesting limit needs no stored document. */
-  private static ParsedJson validateAndParseValue(Operation.DocumentOperation operation) {
-    return switch (operation) {
-      case Operation.DocumentInsert insert -> ParsedJson.parse(insert.json(), 0);
-      case Operation.DocumentPut put -> ParsedJson.parse(put.json(), 0);
-      case Operation.DocumentSet set ->
-          ParsedJson.parse(set.json(), JsonPointers.validate(set.path()));
-      case Operation.DocumentAppend append -> {
-        int arrayDepth = JsonPointers.validate(append.path()) + 1;
-        yield ParsedJson.parse(append.json(), arrayDepth);
+  private static void bindWrite(DocumentOperationView write, ByteWriter key, BoundOperation bound) {
+    Kind kind = write.kind();
+    ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.WRITE).writeBytes(key);
+    command.writeEnum(getPrecondition(write));
+    int depth = 0;
+    if (kind == Kind.SET || kind == Kind.APPEND || kind == Kind.UNSET) {
+      depth = JsonPointers.validate(write.path());
+      if (kind == Kind.UNSET && depth == 0) {
+        throw createError("document.unset needs a path; document.delete removes it all");
       }
-      case Operation.DocumentCheck check -> validateCheck(check);
-      case Operation.DocumentGet get -> {
-        JsonPointers.validate(get.path());
-        if (get.slice() != null && get.slice().count() < 0) {
-          throw TwofoldException.invalid(
-              ErrorCode.MALFORMED,
-              "the slice's count is " + get.slice().count() + ", expected at least 0");
-        }
-        yield NO_VALUE;
-      }
-      case Operation.DocumentUnset unset -> {
-        if (JsonPointers.validate(unset.path()) == 0) {
-          throw TwofoldException.invalid(
-              ErrorCode.MALFORMED, "document.unset needs a path; document.delete removes it all");
-        }
-        yield NO_VALUE;
-      }
-      case Operation.DocumentDelete _, Operation.DocumentScan _ -> NO_VALUE;
+      command.writeByte(
+          kind == Kind.SET ? Edit.ASSIGN : kind == Kind.APPEND ? Edit.APPEND : Edit.UNSET);
+      writePath(write, command);
+    } else {
+      command.writeByte(kind == Kind.DELETE ? Edit.DELETE : Edit.REPLACE);
+    }
+    bound.meaningWriter().writeRaw(command);
+    if (kind != Kind.UNSET && kind != Kind.DELETE) {
+      bindValue(write.json(), kind == Kind.APPEND ? depth + 1 : depth, bound);
+    }
+  }
+
+  private static Precondition getPrecondition(DocumentOperationView write) {
+    return switch (write.kind()) {
+      case INSERT -> Precondition.ABSENT;
+      case SET, APPEND -> write.create() ? Precondition.NONE : Precondition.PRESENT;
+      default -> Precondition.NONE;
     };
   }
 
-  private static ParsedJson validateCheck(Operation.DocumentCheck check) {
-    JsonPointers.validate(check.path());
-    if (check.exists() == null && check.json() == null && check.length() == null) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED, "document.check needs at least one of exists, value and length");
-    }
-    if (check.length() != null && check.length() < 0) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED, "length is " + check.length() + ", expected at least 0");
-    }
-    return check.json() == null ? NO_VALUE : ParsedJson.parse(check.json(), 0);
+  private static ByteWriter writePath(DocumentOperationView operation, ByteWriter writer) {
+    TextView path = operation.pathText();
+    return writer.writeVarint(path.length()).writeRaw(path.array(), path.offset(), path.length());
   }
 
-  private static DocumentCommand toCommand(
-      Operation.DocumentOperation operation, ByteKey key, byte[] value) {
-    return switch (operation) {
-      case Operation.DocumentGet get ->
-          new DocumentCommand.Get(key, get.path(), get.forUpdate(), get.slice());
-      case Operation.DocumentCheck check ->
-          new DocumentCommand.Check(
-              key, check.path(), check.exists(), value.length == 0 ? null : value, check.length());
-      case Operation.DocumentInsert _ ->
-          new DocumentCommand.Write(key, Precondition.ABSENT, new Edit.Replace(value));
-      case Operation.DocumentPut _ ->
-          new DocumentCommand.Write(key, Precondition.NONE, new Edit.Replace(value));
-      case Operation.DocumentSet set ->
-          new DocumentCommand.Write(
-              key, toPrecondition(set.create()), new Edit.Assign(set.path(), value));
-      case Operation.DocumentAppend append ->
-          new DocumentCommand.Write(
-              key, toPrecondition(append.create()), new Edit.Append(append.path(), value));
-      case Operation.DocumentUnset unset ->
-          new DocumentCommand.Write(key, Precondition.NONE, new Edit.Unset(unset.path()));
-      case Operation.DocumentDelete _ ->
-          new DocumentCommand.Write(key, Precondition.NONE, new Edit.Delete());
-      case Operation.DocumentScan _ -> throw new IllegalArgumentException("a scan has no key");
-    };
-  }
-
-  private static Precondition toPrecondition(boolean create) {
-    return create ? Precondition.NONE : Precondition.PRESENT;
+  /** Appends a value's compact text to the command, and its canonical form to the meaning. */
+  private static void bindValue(TextView json, int parentDepth, BoundOperation bound) {
+    ByteWriter canonicalForm = bound.takeScratch();
+    int compactLength =
+        JsonValidator.validate(
+            json.array(), json.offset(), json.length(), parentDepth, canonicalForm);
+    bound.meaningWriter().writeBytes(canonicalForm);
+    ByteWriter command = bound.commandWriter().writeVarint(compactLength);
+    JsonScanner.writeCompact(json.array(), json.offset(), json.length(), compactLength, command);
   }
 }

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A document operation as a participant receives it. */
 sealed interface DocumentCommand extends Message {
+  int GET = 0;
+  int CHECK = 1;
+  int WRITE = 2;
+  int GET_SLICE = 3;
+
   ByteKey key();
 
   String path();

@@ -5,11 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
-import io.twofold.model.ShardId;
-import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -24,45 +21,39 @@ final class ScanBinder {
 
   private ScanBinder() {}
 
-  static BoundOperation bind(
-      Operation.DocumentScan scan, Catalog catalog, List<ShardId> shards, int maxPageBytes) {
+  static void bind(
+      Operation.DocumentScan scan, Catalog catalog, int maxPageBytes, BoundOperation bound) {
     int collectionId = catalog.getCollection(scan.collection()).id();
-    int limit = ScanPage.bindLimit(scan.limit(), ScanBinder::createError);
+    int limit = ScanPage.bindLimit(scan.limit(), DocumentBinder::createError);
     JsonPointers.validate(scan.path());
-    ByteKey prefix = DocumentBinder.encodeBound(collectionId, scan.prefix(), "prefix");
+    ByteKey prefix = encodeBound(collectionId, scan.prefix(), "prefix");
     ByteKey fromKey =
-        Collections.max(
-            List.of(prefix, DocumentBinder.encodeBound(collectionId, scan.from(), "from")));
+        Collections.max(List.of(prefix, encodeBound(collectionId, scan.from(), "from")));
     // No UTF-8 sequence contains 0xFF.
     ByteKey toKey =
         new ByteKey(new ByteWriter().writeRaw(prefix.bytes()).writeByte(0xFF).toByteArray());
     if (!scan.to().isEmpty()) {
-      toKey =
-          Collections.min(
-              List.of(toKey, DocumentBinder.encodeBound(collectionId, scan.to(), "to")));
+      toKey = Collections.min(List.of(toKey, encodeBound(collectionId, scan.to(), "to")));
     }
     toKey = Collections.max(List.of(fromKey, toKey));
     if (scan.cursor() != null) {
       fromKey =
           new ByteKey(
               ScanPage.parseCursor(
-                  scan.cursor(), fromKey.bytes(), toKey.bytes(), ScanBinder::createError));
+                  scan.cursor(), fromKey.bytes(), toKey.bytes(), DocumentBinder::createError));
     }
-    int shardLimit = ScanPage.estimateShardEntryCount(limit, shards.size());
-    return new BoundOperation(
-        shards,
-        false,
-        new DocumentCommand.Scan(
-                fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shards.size())
-            .toBytes(),
-        new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0).toBytes());
+    int shardCount = bound.shards().size();
+    int shardLimit = ScanPage.estimateShardEntryCount(limit, shardCount);
+    new DocumentCommand.Scan(fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount)
+        .encode(bound.commandWriter());
+    new DocumentCommand.Scan(fromKey, toKey, scan.path(), limit, 0).encode(bound.meaningWriter());
   }
 
   static Result mergePages(Operation.DocumentScan scan, List<byte[]> shardResults) {
     ScanPage page =
         ScanPage.merge(
             shardResults.stream().map(result -> ScanPage.decode(new ByteReader(result))).toList(),
-            ScanPage.bindLimit(scan.limit(), ScanBinder::createError),
+            ScanPage.bindLimit(scan.limit(), DocumentBinder::createError),
             false);
     return new Result.Documents(
         page.entries().stream().map(ScanBinder::decodeDocument).toList(), page.formatCursor());
@@ -74,7 +65,8 @@ final class ScanBinder {
         entry.value().length == 0 ? null : new String(entry.value(), UTF_8));
   }
 
-  private static TwofoldException createError(String problem) {
-    return TwofoldException.invalid(ErrorCode.MALFORMED, problem);
+  private static ByteKey encodeBound(int collectionId, String name, String fieldName) {
+    DocumentBinder.requireKeyLength(name.getBytes(UTF_8).length, fieldName);
+    return DocumentKeys.encode(collectionId, name);
   }
 }

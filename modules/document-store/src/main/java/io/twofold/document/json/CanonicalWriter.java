@@ -5,6 +5,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntComparator;
 import java.util.Arrays;
 
 /**
@@ -20,15 +21,18 @@ import java.util.Arrays;
  * </pre>
  */
 final class CanonicalWriter {
-  private final ByteWriter output;
+  private final IntComparator nameOrder = this::compareNames;
+  private ByteWriter output = new ByteWriter(0);
 
   /** The offsets of the members of all open objects. */
   private int[] memberStarts = new int[8];
 
   private int memberCount;
+  private int[] order = new int[8];
 
-  CanonicalWriter(ByteWriter output) {
-    this.output = output;
+  void reset(ByteWriter newOutput) {
+    output = newOutput;
+    memberCount = 0;
   }
 
   /** Writes a bracket of an array, or the first letter of a literal. */
@@ -99,27 +103,29 @@ final class CanonicalWriter {
     output.writeByte('}');
   }
 
+  /** Appends the members in order, and then moves them over the unsorted ones. */
   private void sortMembers(int firstMember) {
-    int[] order = new int[memberCount - firstMember];
-    for (int index = 0; index < order.length; index++) {
+    int count = memberCount - firstMember;
+    order = IntArrays.grow(order, count);
+    for (int index = 0; index < count; index++) {
       order[index] = firstMember + index;
     }
-    IntArrays.mergeSort(order, this::compareNames);
-    int start = memberStarts[firstMember];
-    memberStarts[memberCount] = output.size();
-    byte[] unsorted = Arrays.copyOfRange(output.array(), start, output.size());
-    for (int index = 1; index < order.length; index++) {
-      if (compareNames(order[index - 1], order[index]) == 0) {
+    IntArrays.mergeSort(order, 0, count, nameOrder);
+    int end = output.size();
+    memberStarts[memberCount] = end;
+    for (int index = 0; index < count; index++) {
+      int member = order[index];
+      if (index > 0 && compareNames(order[index - 1], member) == 0) {
         throw TwofoldException.invalid(
             ErrorCode.MALFORMED,
-            "value has the duplicate key '%.100s'".formatted(readName(order[index])));
+            "value has the duplicate key '%.100s'".formatted(readName(member)));
       }
-    }
-    output.truncate(start);
-    for (int member : order) {
       output.writeRaw(
-          unsorted, memberStarts[member] - start, memberStarts[member + 1] - memberStarts[member]);
+          output.array(), memberStarts[member], memberStarts[member + 1] - memberStarts[member]);
     }
+    int start = memberStarts[firstMember];
+    System.arraycopy(output.array(), end, output.array(), start, end - start);
+    output.truncate(end);
   }
 
   /** Compares in place for as long as every varint is one byte. */

@@ -9,6 +9,12 @@ import java.util.List;
 
 /** One change to a document's body. Values are compact text, and paths are valid pointers. */
 public sealed interface Edit extends Message {
+  int REPLACE = 0;
+  int DELETE = 1;
+  int ASSIGN = 2;
+  int APPEND = 3;
+  int UNSET = 4;
+
   /** An edit that writes a value. */
   sealed interface WithValue extends Edit {
     byte[] value();

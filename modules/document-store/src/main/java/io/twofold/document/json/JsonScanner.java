@@ -2,7 +2,6 @@ package io.twofold.document.json;
 
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteWriter;
-import java.util.Arrays;
 
 /** Finds the boundaries of values in text that is known to be valid JSON. */
 public final class JsonScanner {
@@ -69,22 +68,21 @@ public final class JsonScanner {
     return position;
   }
 
-  /** Returns compact text. Overwrites {@code text}. */
-  static byte[] removeWhitespace(byte[] text) {
-    int size = 0;
-    for (int position = 0; position < text.length; ) {
+  /** Writes text without its whitespace, which leaves {@code compactLength} bytes. */
+  public static void writeCompact(
+      byte[] text, int offset, int length, int compactLength, ByteWriter writer) {
+    int start = offset;
+    int position = offset;
+    for (int whitespaceCount = length - compactLength; whitespaceCount > 0; ) {
       if (text[position] == '"') {
-        int end = skipString(text, position);
-        if (size < position) {
-          System.arraycopy(text, position, text, size, end - position);
-        }
-        size += end - position;
-        position = end;
-      } else if (text[position++] > ' ') {
-        text[size++] = text[position - 1];
+        position = skipString(text, position);
+      } else if (text[position++] <= ' ') {
+        writer.writeRaw(text, start, position - 1 - start);
+        start = position;
+        whitespaceCount--;
       }
     }
-    return size == text.length ? text : Arrays.copyOf(text, size);
+    writer.writeRaw(text, start, offset + length - start);
   }
 
   private static int skipString(byte[] text, int start) {

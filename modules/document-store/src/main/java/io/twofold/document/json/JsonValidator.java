@@ -12,28 +12,54 @@ import java.util.HexFormat;
  * Checks UTF-8 text against the grammar of RFC 8259 and writes its canonical form, in one pass and
  * with no object for a token (journal/documents.md compares it with a general parser).
  */
-final class JsonValidator {
+public final class JsonValidator {
   private static final int MAX_EXPONENT_CHARS = 18;
   private static final int END_OF_TEXT = -1;
+  private static final byte[] NO_TEXT = {};
 
-  private final byte[] text;
-  private final CanonicalWriter canonical;
+  /** Bounds the memory that a thread's validator keeps. */
+  private static final int MAX_REUSED_BYTES = 16 << 10;
+
+  private static final ThreadLocal<JsonValidator> VALIDATORS =
+      ThreadLocal.withInitial(JsonValidator::new);
+
+  private final CanonicalWriter canonical = new CanonicalWriter();
+  private byte[] text = NO_TEXT;
+  private int textStart;
+  private int textEnd;
   private int position;
-  private boolean hasWhitespace;
+  private int whitespaceCount;
 
-  private JsonValidator(byte[] text, ByteWriter canonicalForm) {
-    this.text = text;
-    this.canonical = new CanonicalWriter(canonicalForm);
-  }
+  private JsonValidator() {}
 
-  /** Returns the compact text, for which it may overwrite {@code text}, or throws. */
-  static byte[] validate(byte[] text, int parentDepth, ByteWriter canonicalForm) {
-    JsonValidator validator = new JsonValidator(text, canonicalForm);
+  /**
+   * Validates one JSON value in valid UTF-8, or throws an INVALID {@link TwofoldException}.
+   *
+   * @param parentDepth the number of containers around the value in its document
+   * @return the length of the value's compact text, see {@link JsonScanner#writeCompact}
+   */
+  public static int validate(
+      byte[] text, int offset, int length, int parentDepth, ByteWriter canonicalForm) {
+    JsonValidator validator =
+        text.length <= MAX_REUSED_BYTES ? VALIDATORS.get() : new JsonValidator();
+    validator.text = text;
+    validator.textStart = offset;
+    validator.textEnd = offset + length;
+    validator.position = offset;
+    validator.whitespaceCount = 0;
+    validator.canonical.reset(canonicalForm);
     validator.readValue(parentDepth);
     if (validator.peekToken() != END_OF_TEXT) {
       throw validator.createError("the end of the value");
     }
-    return validator.hasWhitespace ? JsonScanner.removeWhitespace(text) : text;
+    int compactLength = length - validator.whitespaceCount;
+    if (compactLength > Limits.MAX_DOCUMENT_BYTES) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "value has %d bytes, the limit is %d"
+              .formatted(compactLength, Limits.MAX_DOCUMENT_BYTES));
+    }
+    return compactLength;
   }
 
   private void readValue(int parentDepth) {
@@ -87,7 +113,7 @@ final class JsonValidator {
   private void readString(boolean isName) {
     int start = position;
     int end = start + 1;
-    while (end < text.length && text[end] >= ' ' && text[end] != '"' && text[end] != '\\') {
+    while (end < textEnd && text[end] >= ' ' && text[end] != '"' && text[end] != '\\') {
       end++;
     }
     position = end;
@@ -162,7 +188,7 @@ final class JsonValidator {
 
   private void skipDigits(String expected) {
     int end = position;
-    while (end < text.length && text[end] >= '0' && text[end] <= '9') {
+    while (end < textEnd && text[end] >= '0' && text[end] <= '9') {
       end++;
     }
     if (end == position) {
@@ -191,7 +217,7 @@ final class JsonValidator {
   private int peekToken() {
     int next = peekByte();
     while (next <= ' ' && (next == ' ' || next == '\n' || next == '\t' || next == '\r')) {
-      hasWhitespace = true;
+      whitespaceCount++;
       position++;
       next = peekByte();
     }
@@ -199,17 +225,17 @@ final class JsonValidator {
   }
 
   private int peekByte() {
-    return position < text.length ? text[position] & 0xFF : END_OF_TEXT;
+    return position < textEnd ? text[position] & 0xFF : END_OF_TEXT;
   }
 
   private TwofoldException createError(String expected) {
     String found =
-        position == text.length
+        position == textEnd
             ? "the end of the text"
-            : "'" + new String(text, position, Math.min(20, text.length - position), UTF_8) + "'";
+            : "'" + new String(text, position, Math.min(20, textEnd - position), UTF_8) + "'";
     return TwofoldException.invalid(
         ErrorCode.MALFORMED,
         "value is not valid JSON: expected %s at byte %d, found %s"
-            .formatted(expected, position, found));
+            .formatted(expected, position - textStart, found));
   }
 }

@@ -2,7 +2,6 @@ package io.twofold.document.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
@@ -25,13 +24,10 @@ public record ParsedJson(byte[] text, byte[] canonicalForm) {
   public static ParsedJson parse(String json, int parentDepth) {
     byte[] bytes = Limits.requireWellFormed(json, "value").getBytes(UTF_8);
     ByteWriter canonicalForm = new ByteWriter(bytes.length + 16);
-    byte[] text = JsonValidator.validate(bytes, parentDepth, canonicalForm);
-    if (text.length > Limits.MAX_DOCUMENT_BYTES) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE,
-          "value has %d bytes, the limit is %d".formatted(text.length, Limits.MAX_DOCUMENT_BYTES));
-    }
-    return new ParsedJson(text, canonicalForm.toByteArray());
+    int length = JsonValidator.validate(bytes, 0, bytes.length, parentDepth, canonicalForm);
+    ByteWriter text = new ByteWriter(length);
+    JsonScanner.writeCompact(bytes, 0, bytes.length, length, text);
+    return new ParsedJson(text.array(), canonicalForm.toByteArray());
   }
 
   /** Returns whether two compact texts are the same value. */

@@ -21,7 +21,13 @@ public final class DocumentKeys {
   public static ByteKey encode(int collectionId, String name) {
     byte[] nameBytes = name.getBytes(UTF_8);
     ByteWriter writer = new ByteWriter(nameBytes.length + 10);
-    return new ByteKey(writer.writeVarint(collectionId).writeRaw(nameBytes).toByteArray());
+    encode(collectionId, nameBytes, 0, nameBytes.length, writer);
+    return new ByteKey(writer.toByteArray());
+  }
+
+  public static void encode(
+      int collectionId, byte[] name, int offset, int length, ByteWriter writer) {
+    writer.writeVarint(collectionId).writeRaw(name, offset, length);
   }
 
   public static int getCollectionId(ByteKey key) {
@@ -44,6 +50,10 @@ public final class DocumentKeys {
     // No UTF-8 sequence contains 0xFF.
     return new ByteKey(
         new ByteWriter().writeVarint(getCollectionId(key)).writeByte(0xFF).toByteArray());
+  }
+
+  public static ShardId locate(ByteWriter key, ShardCounts shardCounts) {
+    return shardCounts.locate(Role.DOCUMENT, key.array(), 0, key.size());
   }
 
   public static ShardId locate(ByteKey key, ShardCounts shardCounts) {

@@ -86,7 +86,7 @@ public final class KeyCodec {
     return Arrays.copyOf(key, key.length + 1);
   }
 
-  static void encodeInteger(long number, ByteWriter writer) {
+  public static void encodeInteger(long number, ByteWriter writer) {
     long magnitude = number < 0 ? ~number : number;
     int byteCount = (Long.SIZE - Long.numberOfLeadingZeros(magnitude) + 7) / Byte.SIZE;
     writer.writeByte(number < 0 ? ZERO_MARKER - 1 - byteCount : ZERO_MARKER + byteCount);
@@ -107,13 +107,19 @@ public final class KeyCodec {
   }
 
   private static void encodeBytes(byte[] bytes, ByteWriter writer) {
-    for (byte next : bytes) {
-      writer.writeByte(next);
-      if (next == 0) {
-        writer.writeByte(ESCAPE);
+    encodeBytes(bytes, 0, bytes.length, writer);
+  }
+
+  /** Encodes bytes, or a string from its UTF-8. */
+  public static void encodeBytes(byte[] bytes, int offset, int length, ByteWriter writer) {
+    int start = offset;
+    for (int index = offset; index < offset + length; index++) {
+      if (bytes[index] == 0) {
+        writer.writeRaw(bytes, start, index + 1 - start).writeByte(ESCAPE);
+        start = index + 1;
       }
     }
-    writer.writeByte(0).writeByte(TERMINATOR);
+    writer.writeRaw(bytes, start, offset + length - start).writeByte(0).writeByte(TERMINATOR);
   }
 
   private static byte[] decodeBytes(ByteReader reader) {

@@ -225,8 +225,13 @@ public final class TableLayout {
    * partition keys of different tables share a shard.
    */
   public ShardId locateKey(byte[] key, ShardCounts shardCounts) {
+    return locatePartition(key, getPartitionPrefixLength(key), shardCounts);
+  }
+
+  /** Like {@link #locateKey}, given the key's {@link #getPartitionPrefixLength}. */
+  public ShardId locatePartition(byte[] key, int partitionPrefixLength, ShardCounts shardCounts) {
     int offset = prefix.bytes().length;
-    return shardCounts.locate(Role.ROW, key, offset, getPartitionPrefixLength(key) - offset);
+    return shardCounts.locate(Role.ROW, key, offset, partitionPrefixLength - offset);
   }
 
   /** Names a row, a partition or the table in an error message. */

@@ -1,14 +1,15 @@
 package io.twofold.server.access;
 
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ClusterService;
-import io.twofold.model.TransactionService;
 import io.twofold.runtime.BufferBudgets;
 import org.jspecify.annotations.Nullable;
 
 /** The node's services, and the authenticator that guards them. */
 public record GuardedServices(
     Authenticator authenticator,
-    TransactionService transactions,
+    CallService transactions,
+    RequestTimer timer,
     ClusterService cluster,
     BufferBudgets budgets) {
   /**
@@ -17,6 +18,7 @@ public record GuardedServices(
    * @param replyBuffer is charged with the results of the session's replies
    */
   public Session openSession(@Nullable String authorization, ClientBuffer replyBuffer) {
-    return new Session(this, new Grant(authenticator, authorization), transactions, replyBuffer);
+    return new Session(
+        this, new Grant(authenticator, authorization), new ResultLimits(replyBuffer, null));
   }
 }

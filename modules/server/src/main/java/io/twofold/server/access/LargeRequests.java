@@ -19,6 +19,15 @@ public final class LargeRequests {
 
   private LargeRequests() {}
 
+  /** Starts {@code call} at once, or on a worker if its request has many bytes. */
+  public static void start(SessionCall call) {
+    if (call.getEncodedRequest().length <= MAX_INLINE_BYTES) {
+      call.start();
+    } else {
+      WORKERS.execute(call::start);
+    }
+  }
+
   /** Runs {@code starter} at once, or on a worker if its request has many bytes. */
   public static <T> CompletableFuture<T> start(
       int byteCount, Supplier<CompletableFuture<T>> starter) {

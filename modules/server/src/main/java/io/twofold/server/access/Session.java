@@ -1,5 +1,7 @@
 package io.twofold.server.access;
 
+import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
@@ -12,11 +14,11 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,39 +32,71 @@ public final class Session {
 
   private final GuardedServices services;
   private final Grant grant;
-  private final BudgetedReplies transactionService;
+  private final ResultLimits resultLimits;
 
-  Session(
-      GuardedServices services,
-      Grant grant,
-      TransactionService transactions,
-      ClientBuffer replyBuffer) {
+  Session(GuardedServices services, Grant grant, ResultLimits resultLimits) {
     this.services = services;
     this.grant = grant;
-    this.transactionService = new BudgetedReplies(transactions, replyBuffer);
+    this.resultLimits = resultLimits;
   }
 
   /** Decodes and submits a request. The future completes normally, with INVALID for bad input. */
   public CompletableFuture<Reply> submit(@Nullable String id, Supplier<Request> decoder) {
     try {
-      Request request = decoder.get();
-      if (grant.getRight() == Right.READ) {
-        requireRight(Right.findRequired(request));
-        if (request instanceof Request.Begin begin) {
-          request = new Request.Begin(null, begin.leaseMs(), begin.fingerprint(), true);
-        }
-      } else if (request instanceof Request.FeedRequest) {
+      return submitEncoded(RequestWire.encode(decoder.get()));
+    } catch (RuntimeException e) {
+      return CompletableFuture.completedFuture(createFailureReply(id, e));
+    }
+  }
+
+  /** Like {@link #submit}, for the wire bytes of a request. */
+  public CompletableFuture<Reply> submitEncoded(byte[] encodedRequest) {
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    new SessionCall(this, encodedRequest) {
+      @Override
+      protected void sendReply(Reply reply) {
+        future.complete(reply);
+      }
+    }.start();
+    return future;
+  }
+
+  void start(SessionCall call) {
+    String id = null;
+    try {
+      boolean isReader = grant.getRight() == Right.READ;
+      // Any other request needs at most the right WRITE.
+      if (isReader || RequestWire.mayBeFeedRequest(call.getEncodedRequest())) {
+        Request request = call.decodeRequest();
+        id = Requests.getId(request);
         requireRight(Right.findRequired(request));
         if (request instanceof Request.DisableFeed disable) {
           requireChangeToken(disable.token());
         }
       }
-      return transactionService.submit(request);
+      if (isReader) {
+        call.markPreemptible();
+      }
+      if (resultLimits.batchBytes() != null) {
+        call.markBatched();
+      }
+      services.transactions().start(call);
     } catch (RuntimeException e) {
-      TwofoldException cause = toTwofoldException(e);
-      return CompletableFuture.completedFuture(
-          Reply.ofError(id, cause.getStatus(), cause.getError()));
+      call.complete(createFailureReply(id, e));
     }
+  }
+
+  RequestTimer getTimer() {
+    return services.timer();
+  }
+
+  Reply reserveResults(SessionCall call, Reply reply) {
+    return resultLimits.reserveResults(call, reply);
+  }
+
+  private static Reply createFailureReply(@Nullable String id, RuntimeException failure) {
+    TwofoldException cause = toTwofoldException(failure);
+    return Reply.ofError(id, cause.getStatus(), cause.getError());
   }
 
   /**
@@ -81,8 +115,7 @@ public final class Session {
               + MAX_BATCH_TRANSACTIONS);
     }
     Session batchSession =
-        new Session(
-            services, grant, new Batch(services.transactions()), transactionService.buffer());
+        new Session(services, grant, new ResultLimits(resultLimits.buffer(), new AtomicLong()));
     List<CompletableFuture<Reply>> replies =
         transactions.stream()
             .map(transaction -> submitter.apply(batchSession, transaction))

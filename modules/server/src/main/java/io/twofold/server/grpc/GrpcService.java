@@ -14,11 +14,9 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
-import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
-import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.LargeRequests;
@@ -28,7 +26,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
@@ -236,12 +233,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       return CompletableFuture.completedFuture(
           Reply.ofError(id, refusal.getStatus(), refusal.getError()));
     }
-    Supplier<Request> decoder =
-        () -> {
-          byte[] bytes = request.toByteArray();
-          return RequestWire.decode(bytes, 0, bytes.length);
-        };
-    return LargeRequests.start(byteCount, () -> session.submit(id, decoder))
+    return LargeRequests.start(byteCount, () -> session.submitEncoded(request.toByteArray()))
         .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 

@@ -13,8 +13,8 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
-import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
+import java.util.Arrays;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +35,9 @@ final class RequestStream implements StreamObserver<byte[]> {
   private static final Reply STEP_REFUSAL = createRefusal(true);
 
   private final ServerCallStreamObserver<byte[]> sender;
-  private final Session session;
+  final Session session;
   private final LeadershipWatcher leadership;
-  private final StreamScheduler scheduler;
+  final StreamScheduler scheduler;
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final WireWriter batch = new WireWriter(1024);
@@ -45,6 +45,7 @@ final class RequestStream implements StreamObserver<byte[]> {
   private @Nullable Future<?> ticker;
 
   private int inFlightCount;
+  private int batchRefusalCount;
 
   /** The results in {@link #batch}, for which {@link #replyBuffer} is charged. */
   private long batchResultBytes;
@@ -89,6 +90,7 @@ final class RequestStream implements StreamObserver<byte[]> {
   public void onNext(byte[] requests) {
     isReading = false;
     batchArrivalNanos = System.nanoTime();
+    batchRefusalCount = 0;
     if (requests.length == 0) {
       sendBatch();
     }
@@ -97,25 +99,30 @@ final class RequestStream implements StreamObserver<byte[]> {
     } catch (TwofoldException e) {
       abort(io.grpc.Status.INVALID_ARGUMENT, e.getError().message());
     }
-    resumeReading();
+    flush();
   }
 
   private void submit(long tag, byte[] requests, int offset, int length) {
     // Reading pauses at the limit, so only an oversize batch gets this far past it.
-    if (++inFlightCount > 2 * MAX_IN_FLIGHT_REQUESTS) {
+    if (inFlightCount + batchRefusalCount >= 2 * MAX_IN_FLIGHT_REQUESTS) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "a batch has more than " + MAX_IN_FLIGHT_REQUESTS + " requests");
     }
-    int byteCount = length + REQUEST_OVERHEAD_BYTES;
     boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
-    boolean isAdmitted = tryAdmit(byteCount, startsTransaction);
-    StreamCall call = new StreamCall(this, tag, batchArrivalNanos, isAdmitted ? byteCount : 0);
-    if (!isAdmitted) {
-      scheduler.answer(call, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
-    } else if (startsTransaction) {
-      scheduler.startTransaction(call, requests, offset, length);
+    if (!tryAdmit(length + REQUEST_OVERHEAD_BYTES, startsTransaction)) {
+      batchRefusalCount++;
+      StreamWire.addReply(batch, tag, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
+      sendBatchIfFull();
+      return;
+    }
+    inFlightCount++;
+    // A copy, so that a request that waits for a lock does not keep its whole batch in memory.
+    byte[] request = Arrays.copyOfRange(requests, offset, offset + length);
+    StreamCall call = new StreamCall(this, tag, batchArrivalNanos, request);
+    if (startsTransaction) {
+      scheduler.startTransaction(call);
     } else {
-      run(call, requests, offset, length);
+      LargeRequests.start(call);
     }
   }
 
@@ -125,17 +132,10 @@ final class RequestStream implements StreamObserver<byte[]> {
     if (!startsTransaction) {
       return requestMemory.tryReserve(byteCount, priority);
     }
-    return inFlightCount <= MAX_IN_FLIGHT_REQUESTS / 2
+    return inFlightCount < MAX_IN_FLIGHT_REQUESTS / 2
         && requestMemory.tryReserve(
             byteCount,
             priority == ByteBudget.Priority.HIGH ? ByteBudget.Priority.MEDIUM : priority);
-  }
-
-  /** Decodes a request and passes it to the node. */
-  void run(StreamCall call, byte[] requests, int offset, int length) {
-    LargeRequests.start(
-            length, () -> session.submit(null, () -> RequestWire.decode(requests, offset, length)))
-        .thenAccept(reply -> scheduler.answer(call, reply));
   }
 
   private static Reply createRefusal(boolean hasHandle) {
@@ -162,15 +162,17 @@ final class RequestStream implements StreamObserver<byte[]> {
     return isClosed;
   }
 
-  void addAnswer(StreamCall call, Reply reply) {
+  void addAnswer(StreamCall call) {
     hasUnflushedAnswers = true;
     inFlightCount--;
-    requestMemory.release(call.reservedBytes);
-    if (isClosed) {
-      return;
+    requestMemory.release(call.requestBytes + REQUEST_OVERHEAD_BYTES);
+    if (!isClosed) {
+      batchResultBytes += call.encodeReply(batch);
+      sendBatchIfFull();
     }
-    StreamWire.addReply(batch, call.tag, reply);
-    batchResultBytes += ResultSizes.estimateByteCount(reply);
+  }
+
+  private void sendBatchIfFull() {
     if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
       sendBatch();
     }

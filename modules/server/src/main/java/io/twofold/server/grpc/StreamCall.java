@@ -1,24 +1,52 @@
 package io.twofold.server.grpc;
 
+import io.twofold.api.wire.RequestWire;
+import io.twofold.api.wire.StreamWire;
+import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
+import io.twofold.server.access.ResultSizes;
+import io.twofold.server.access.SessionCall;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a stream, from its arrival until its reply is encoded. */
-final class StreamCall {
+final class StreamCall extends SessionCall {
   final RequestStream stream;
-  final long tag;
   final long arrivalNanos;
+  final int requestBytes;
+  final boolean startsTransaction;
+  private final long tag;
 
-  /** What the request holds of the node's budget. */
-  final int reservedBytes;
+  /** Null for a commit without results. */
+  private @Nullable Reply reply;
 
-  /** Set by the thread that hands the call back to the I/O thread. */
-  @Nullable Reply reply;
-
-  StreamCall(RequestStream stream, long tag, long arrivalNanos, int reservedBytes) {
+  StreamCall(RequestStream stream, long tag, long arrivalNanos, byte[] encodedRequest) {
+    super(stream.session, encodedRequest);
     this.stream = stream;
     this.tag = tag;
     this.arrivalNanos = arrivalNanos;
-    this.reservedBytes = reservedBytes;
+    this.requestBytes = encodedRequest.length;
+    this.startsTransaction = RequestWire.startsTransaction(encodedRequest, 0, requestBytes);
+  }
+
+  /** Adds the reply to {@code batch}, and returns its {@link ResultSizes}. */
+  long encodeReply(WireWriter batch) {
+    if (reply == null) {
+      StreamWire.addCommit(batch, tag, getId(), getOperationCount());
+      return 0;
+    }
+    StreamWire.addReply(batch, tag, reply);
+    return ResultSizes.estimateByteCount(reply);
+  }
+
+  @Override
+  protected void sendReply(Reply newReply) {
+    reply = newReply;
+    stream.scheduler.answer(this);
+  }
+
+  @Override
+  protected void onCommit() {
+    stopTimer();
+    stream.scheduler.answer(this);
   }
 }

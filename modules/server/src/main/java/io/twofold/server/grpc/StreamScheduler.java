@@ -1,17 +1,17 @@
 package io.twofold.server.grpc;
 
-import static java.util.Objects.requireNonNull;
-
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.api.Batcher;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.server.access.LargeRequests;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -37,12 +37,10 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
           new TransactionError(
               ErrorCode.OVERLOADED, "the node is saturated, so the request did not start"));
 
-  private record WaitingCall(StreamCall call, byte[] batch, int offset, int length) {}
-
   final EventExecutor ioThread;
   private final BooleanSupplier isSaturated;
   private final Batcher<StreamCall> answeredCalls;
-  private final Queue<WaitingCall> waitingCalls = new ArrayDeque<>();
+  private final Queue<StreamCall> waitingCalls = new ArrayDeque<>();
 
   StreamScheduler(EventExecutor ioThread, BooleanSupplier isSaturated) {
     this.ioThread = ioThread;
@@ -51,8 +49,8 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   }
 
   /** Queues a new transaction. The node's budget bounds the queue. */
-  void startTransaction(StreamCall call, byte[] batch, int offset, int length) {
-    waitingCalls.add(new WaitingCall(call, batch, offset, length));
+  void startTransaction(StreamCall call) {
+    waitingCalls.add(call);
     answeredCalls.requestDrain();
   }
 
@@ -63,10 +61,13 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     }
   }
 
-  /** Thread-safe. */
-  void answer(StreamCall call, Reply reply) {
-    call.reply = reply;
-    answeredCalls.add(call);
+  /** Replies to steps go first, since their transactions hold locks. Thread-safe. */
+  void answer(StreamCall call) {
+    if (call.startsTransaction) {
+      answeredCalls.add(call);
+    } else {
+      answeredCalls.addUrgent(call);
+    }
   }
 
   @Override
@@ -78,7 +79,7 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
       if (!call.stream.hasUnflushedAnswers()) {
         answeredStreams.add(call.stream);
       }
-      call.stream.addAnswer(call, requireNonNull(call.reply));
+      call.stream.addAnswer(call);
     }
     answeredStreams.forEach(RequestStream::flush);
     startWaitingCalls();
@@ -93,16 +94,17 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   /** Runs the waiting calls that the node has room for, and refuses the late and the abandoned. */
   private void startWaitingCalls() {
     long startNanos = System.nanoTime();
-    for (WaitingCall waiting; (waiting = waitingCalls.peek()) != null; waitingCalls.remove()) {
-      StreamCall call = waiting.call;
+    for (StreamCall call; (call = waitingCalls.peek()) != null; waitingCalls.remove()) {
       boolean mustWait = isSaturated.getAsBoolean();
-      long maxWaitNanos = mustWait ? MAX_SATURATED_WAIT_NANOS : MAX_WAIT_NANOS;
-      if (call.stream.isClosed() || startNanos - call.arrivalNanos > maxWaitNanos) {
-        answer(call, OVERLOADED);
+      long waitedNanos = startNanos - call.arrivalNanos;
+      if (call.stream.isClosed()
+          || waitedNanos > (mustWait ? MAX_SATURATED_WAIT_NANOS : MAX_WAIT_NANOS)) {
+        call.complete(OVERLOADED);
       } else if (mustWait || System.nanoTime() - startNanos > MAX_SLICE_NANOS) {
         return;
       } else {
-        call.stream.run(call, waiting.batch, waiting.offset, waiting.length);
+        call.setQueuedMs((int) TimeUnit.NANOSECONDS.toMillis(waitedNanos));
+        LargeRequests.start(call);
       }
     }
   }

@@ -208,6 +208,7 @@ public final class JsonInput {
   private Value toDecimal() {
     return ColumnType.DECIMAL.parseValue(text) instanceof Value.Decimal decimal
             && (decimal.value().signum() != 0 || !text.startsWith("-"))
+            && decimal.format().length() <= Value.Decimal.MAX_TEXT_CHARS
         ? decimal
         : Value.of(Double.parseDouble(text));
   }

@@ -29,7 +29,7 @@ class HttpTimeoutTest {
     Routes routes =
         new Routes(
             new OriginGuard("localhost", true),
-            new GuardedServices(Authenticator.TRUST_ALL, null, null, budgets),
+            new GuardedServices(Authenticator.TRUST_ALL, null, null, null, budgets),
             meters);
     EmbeddedChannel channel =
         new EmbeddedChannel(new HttpServerCodec(), new HttpConnection(routes, budgets));

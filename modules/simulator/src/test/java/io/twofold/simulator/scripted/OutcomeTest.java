@@ -237,7 +237,7 @@ final class OutcomeTest extends ScriptedCluster {
     Operation read = new Operation.DocumentGet(StoreKind.COLLECTION, "large", "", false);
     Request request = createOneShot(ID, 0, read, first.increment());
 
-    Reply refusal = waitFor(findFollowerGateway().node().transactions().submitInBatch(request));
+    Reply refusal = waitFor(findFollowerGateway().node().transactions().submit(request, true));
 
     assertThat(refusal.status()).isEqualTo(Status.INVALID);
     assertThat(refusal.error().code()).isEqualTo(ErrorCode.TOO_LARGE);

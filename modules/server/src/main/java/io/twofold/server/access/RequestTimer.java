@@ -1,20 +1,17 @@
-package io.twofold.server;
+package io.twofold.server.access;
 
 import io.micrometer.core.instrument.Clock;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
-import io.twofold.model.Reply;
-import io.twofold.model.Request;
-import io.twofold.model.TransactionService;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Times every request, or a sample once they are so many that histogram updates would contend. */
-final class TimedTransactionService implements TransactionService {
+public final class RequestTimer {
+  private static final long NOT_SAMPLED = Long.MIN_VALUE;
   private static final int SAMPLE_INTERVAL = 16;
   private static final int MAX_UNSAMPLED_PER_SECOND = 1_000;
   private static final List<Integer> BUCKET_BOUNDS_MS =
@@ -22,7 +19,6 @@ final class TimedTransactionService implements TransactionService {
           1, 2, 3, 5, 7, 10, 15, 20, 30, 50, 75, 100, 200, 500, 1000, 2000, 5000, 10_000, 60_000,
           600_000);
 
-  private final TransactionService delegate;
   private final Timer timer;
   private final Clock clock;
 
@@ -32,8 +28,7 @@ final class TimedTransactionService implements TransactionService {
   private volatile long countedSecond;
   private volatile boolean isBusy;
 
-  TimedTransactionService(TransactionService delegate, MeterRegistry meters) {
-    this.delegate = delegate;
+  public RequestTimer(MeterRegistry meters) {
     clock = meters.config().clock();
     timer =
         Timer.builder("twofold.request.duration")
@@ -45,21 +40,15 @@ final class TimedTransactionService implements TransactionService {
             .register(meters);
   }
 
-  @Override
-  public CompletableFuture<Reply> submit(Request request) {
-    return isSampled() ? time(Timer.start(), delegate.submit(request)) : delegate.submit(request);
+  /** Returns the argument for {@link #stop}. */
+  long start() {
+    return isSampled() ? clock.monotonicTime() : NOT_SAMPLED;
   }
 
-  @Override
-  public CompletableFuture<Reply> submitInBatch(Request request) {
-    return isSampled()
-        ? time(Timer.start(), delegate.submitInBatch(request))
-        : delegate.submitInBatch(request);
-  }
-
-  @Override
-  public boolean isSaturated() {
-    return delegate.isSaturated();
+  void stop(long startNanos) {
+    if (startNanos != NOT_SAMPLED) {
+      timer.record(clock.monotonicTime() - startNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   private boolean isSampled() {
@@ -77,9 +66,5 @@ final class TimedTransactionService implements TransactionService {
       isBusy = true;
     }
     return true;
-  }
-
-  private CompletableFuture<Reply> time(Timer.Sample sample, CompletableFuture<Reply> reply) {
-    return reply.whenComplete((_, _) -> sample.stop(timer));
   }
 }

@@ -1,4 +1,4 @@
-package io.twofold.server;
+package io.twofold.server.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,16 +6,12 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MockClock;
 import io.micrometer.core.instrument.simple.SimpleConfig;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.model.Request;
-import io.twofold.model.TransactionService;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-class TimedTransactionServiceTest {
+class RequestTimerTest {
   private final MockClock clock = new MockClock();
   private final MeterRegistry meters = new SimpleMeterRegistry(SimpleConfig.DEFAULT, clock);
-  private final TransactionService service =
-      new TimedTransactionService(_ -> CompletableFuture.completedFuture(null), meters);
+  private final RequestTimer timer = new RequestTimer(meters);
 
   @Test
   void timesEveryRequestUnlessTheNodeIsBusy() {
@@ -30,7 +26,7 @@ class TimedTransactionServiceTest {
   private long countTimedInOneSecond(int requestCount) {
     long countBefore = meters.get("twofold.request.duration").timer().count();
     for (int index = 0; index < requestCount; index++) {
-      service.submit(new Request.GetOutcome("id")).join();
+      timer.stop(timer.start());
     }
     clock.addSeconds(1);
     return meters.get("twofold.request.duration").timer().count() - countBefore;

@@ -1,0 +1,225 @@
+package io.twofold.api.wire;
+
+import io.twofold.api.Requests;
+import io.twofold.api.v1.Proto;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Request;
+import io.twofold.model.TwofoldException;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a {@code Request} in place, and each of its operations on demand. Malformed input throws an
+ * INVALID {@link TwofoldException}.
+ */
+public final class RequestView {
+  /** In the order of the fields of {@code Request}. */
+  public enum Kind {
+    TRANSACT,
+    BEGIN,
+    EXECUTE,
+    COMMIT,
+    ROLLBACK,
+    RESOLVE,
+    GET_OUTCOME,
+    ABANDON,
+    OPEN_SNAPSHOT,
+    CLOSE_SNAPSHOT,
+    /** Any request about the change feed. */
+    FEED
+  }
+
+  /** Bounds what a thread's view keeps reachable. */
+  private static final int MAX_REUSED_BYTES = 16 << 10;
+
+  private static final Kind[] KINDS = Kind.values();
+  private static final ThreadLocal<RequestView> VIEWS = ThreadLocal.withInitial(RequestView::new);
+
+  private final WireReader reader = new WireReader();
+  private final OperationReader operationReader = new OperationReader();
+  private final TextView id = new TextView();
+  private Kind kind = Kind.TRANSACT;
+  private int timeoutMs;
+  private String handle = "";
+  private int step;
+  private int leaseMs;
+  private @Nullable String fingerprint;
+  private @Nullable String snapshot;
+  private @Nullable Request feedRequest;
+
+  /** The position of each operation's tag. */
+  private int[] operationStarts = new int[8];
+
+  private int operationCount;
+  private int end;
+
+  private RequestView() {}
+
+  /** Returns a view that is valid until the thread opens another. */
+  public static RequestView open(byte[] bytes) {
+    return open(bytes, 0, bytes.length);
+  }
+
+  static RequestView open(byte[] bytes, int offset, int length) {
+    RequestView view = bytes.length <= MAX_REUSED_BYTES ? VIEWS.get() : new RequestView();
+    try {
+      view.read(bytes, offset, length);
+      return view;
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    }
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  /** Returns whether the request is about a snapshot or the feed, and so needs no coordinator. */
+  public boolean isAboutSnapshotOrFeed() {
+    return kind.compareTo(Kind.OPEN_SNAPSHOT) >= 0 || (kind == Kind.TRANSACT && snapshot != null);
+  }
+
+  public TextView id() {
+    return id;
+  }
+
+  public int timeoutMs() {
+    return timeoutMs;
+  }
+
+  public String handle() {
+    return handle;
+  }
+
+  public int step() {
+    return step;
+  }
+
+  public int leaseMs() {
+    return leaseMs;
+  }
+
+  public @Nullable String fingerprint() {
+    return fingerprint;
+  }
+
+  public int getByteCount() {
+    return reader.getBytes().length;
+  }
+
+  public int getOperationCount() {
+    return operationCount;
+  }
+
+  public OperationView readOperation(int index) {
+    int start = operationStarts[Objects.checkIndex(index, operationCount)];
+    reader.wrap(reader.getBytes(), start, end - start);
+    try {
+      reader.nextField();
+      return operationReader.read(reader);
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    } catch (TwofoldException e) {
+      throw e.withOperationIndex(index);
+    }
+  }
+
+  /**
+   * Writes the operation that was read last as {@link FeedWire#encodeOperations} does, with each
+   * value as it was converted.
+   */
+  public void copyOperation(int index, OperationView operation, WireWriter writer) {
+    if (operation instanceof RowOperationView row && row.isChangedByConversion()) {
+      RequestWire.writeOperations(writer, List.of(row.toOperation()));
+    } else {
+      int start = operationStarts[index];
+      writer.writeFields(reader.getBytes(), start, reader.getPosition() - start);
+    }
+  }
+
+  public Request toRequest() {
+    List<Operation> operations = new ArrayList<>(operationCount);
+    for (int index = 0; index < operationCount; index++) {
+      operations.add(readOperation(index).toOperation());
+    }
+    return switch (kind) {
+      case TRANSACT ->
+          Requests.createTransaction(id.toOptionalString(), snapshot, operations, timeoutMs);
+      case BEGIN -> new Request.Begin(id.toOptionalString(), leaseMs, fingerprint);
+      case EXECUTE -> new Request.Execute(handle, step, operations, timeoutMs);
+      case COMMIT -> new Request.Commit(handle, step, operations, timeoutMs);
+      case ROLLBACK -> new Request.Rollback(handle);
+      case RESOLVE -> new Request.Resolve(id.toString());
+      case GET_OUTCOME -> new Request.GetOutcome(id.toString());
+      case ABANDON -> new Request.Abandon(handle);
+      case OPEN_SNAPSHOT -> new Request.OpenSnapshot(leaseMs);
+      case CLOSE_SNAPSHOT -> new Request.CloseSnapshot(snapshot == null ? "" : snapshot);
+      case FEED -> Objects.requireNonNull(feedRequest);
+    };
+  }
+
+  private void read(byte[] bytes, int offset, int length) throws IOException {
+    id.clear();
+    timeoutMs = 0;
+    handle = "";
+    step = 0;
+    leaseMs = 0;
+    fingerprint = null;
+    snapshot = null;
+    operationCount = 0;
+    end = offset + length;
+    reader.wrap(bytes, offset, length);
+    int field = reader.readKind("Request");
+    if (field > Proto.Request.READ_FEED_FIELD_NUMBER) {
+      throw reader.createUnknownFieldException("Request");
+    }
+    kind = KINDS[Math.min(field, KINDS.length) - 1];
+    int limit = reader.beginMessage();
+    if (kind == Kind.FEED) {
+      feedRequest = FeedWire.readRequest(reader, field);
+    } else {
+      readFields();
+    }
+    reader.endKind(limit, "Request");
+    if (kind != Kind.TRANSACT && kind != Kind.EXECUTE && kind != Kind.COMMIT) {
+      operationCount = 0;
+      step = 0;
+      timeoutMs = 0;
+    }
+  }
+
+  private void readFields() throws IOException {
+    int start = reader.getPosition();
+    for (int field; (field = reader.nextField()) != 0; start = reader.getPosition()) {
+      switch (field) {
+        case RequestWire.ID -> id.read(reader);
+        case RequestWire.OPERATIONS -> skipOperation(start);
+        case RequestWire.TIMEOUT_MS -> timeoutMs = reader.readInt();
+        case RequestWire.HANDLE -> handle = reader.readString();
+        case RequestWire.STEP -> step = reader.readInt();
+        case RequestWire.LEASE_MS -> leaseMs = reader.readInt();
+        case RequestWire.FINGERPRINT -> fingerprint = reader.readString();
+        case RequestWire.SNAPSHOT -> snapshot = reader.readString();
+        default -> throw reader.createUnknownFieldException("the request");
+      }
+    }
+  }
+
+  private void skipOperation(int start) throws IOException {
+    if (operationCount == Limits.MAX_OPERATIONS) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE, "a request has more than " + Limits.MAX_OPERATIONS + " operations");
+    }
+    if (operationCount == operationStarts.length) {
+      operationStarts = Arrays.copyOf(operationStarts, 2 * operationCount);
+    }
+    operationStarts[operationCount++] = start;
+    reader.skipMessage();
+  }
+}

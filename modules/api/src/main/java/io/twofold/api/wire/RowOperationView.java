@@ -1,0 +1,149 @@
+package io.twofold.api.wire;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.Operation;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** A row operation. The fields that its kind does not have mean nothing. */
+public final class RowOperationView implements OperationView {
+  /** In the order of the fields of {@code Operation}. */
+  public enum Kind {
+    GET,
+    SCAN,
+    INSERT,
+    PUT,
+    UPDATE,
+    ADD,
+    DELETE,
+    CHECK
+  }
+
+  static final Kind[] KINDS = Kind.values();
+
+  private final ColumnsView key = new ColumnsView();
+  private final ColumnsView values = new ColumnsView();
+  private final ColumnsView lowerBound = new ColumnsView();
+  private final ColumnsView upperBound = new ColumnsView();
+  private Kind kind = Kind.GET;
+  private String table = "";
+  private boolean forUpdate;
+  private @Nullable Boolean exists;
+  private int limit;
+  private @Nullable String cursor;
+  private boolean reverse;
+
+  RowOperationView() {}
+
+  /** Returns a view that nothing reuses. */
+  public static RowOperationView of(Operation.RowOperation operation) {
+    return (RowOperationView) OperationReader.createView(operation);
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  public String table() {
+    return table;
+  }
+
+  public ColumnsView key() {
+    return key;
+  }
+
+  /** Returns the values of a write or check, or the deltas of an add. */
+  public ColumnsView values() {
+    return values;
+  }
+
+  public ColumnsView lowerBound() {
+    return lowerBound;
+  }
+
+  public ColumnsView upperBound() {
+    return upperBound;
+  }
+
+  public boolean forUpdate() {
+    return forUpdate;
+  }
+
+  public @Nullable Boolean exists() {
+    return exists;
+  }
+
+  public int limit() {
+    return limit;
+  }
+
+  public @Nullable String cursor() {
+    return cursor;
+  }
+
+  public boolean reverse() {
+    return reverse;
+  }
+
+  @Override
+  public boolean isWrite() {
+    return kind != Kind.GET && kind != Kind.SCAN && kind != Kind.CHECK;
+  }
+
+  @Override
+  public int getStoreId(Catalog catalog) {
+    return catalog.getTable(table).id();
+  }
+
+  @Override
+  public Operation toOperation() {
+    return switch (kind) {
+      case GET -> new Operation.RowGet(table, key.toMap(), forUpdate);
+      case SCAN ->
+          new Operation.RowScan(
+              table, key.toMap(), lowerBound.toMap(), upperBound.toMap(), limit, cursor, reverse);
+      case INSERT -> new Operation.RowInsert(table, key.toMap(), values.toMap());
+      case PUT -> new Operation.RowPut(table, key.toMap(), values.toMap());
+      case UPDATE -> new Operation.RowUpdate(table, key.toMap(), values.toMap());
+      case ADD -> new Operation.RowAdd(table, key.toMap(), values.toMap());
+      case DELETE -> new Operation.RowDelete(table, key.toMap());
+      case CHECK ->
+          new Operation.RowCheck(
+              table, key.toMap(), exists, values.toMap(), lowerBound.toMap(), upperBound.toMap());
+    };
+  }
+
+  boolean isChangedByConversion() {
+    return key.isChangedByConversion() || values.isChangedByConversion();
+  }
+
+  RowOperationView read(WireReader reader, Kind newKind) throws IOException {
+    kind = newKind;
+    table = "";
+    key.clear();
+    values.clear();
+    lowerBound.clear();
+    upperBound.clear();
+    forUpdate = false;
+    exists = null;
+    limit = 0;
+    cursor = null;
+    reverse = false;
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case RowOperationWire.TABLE -> table = reader.readName();
+        case RowOperationWire.KEY -> key.readField(reader);
+        case RowOperationWire.VALUES -> values.readField(reader);
+        case RowOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();
+        case RowOperationWire.EXISTS -> exists = reader.readBoolean();
+        case RowOperationWire.LOWER_BOUND -> lowerBound.readField(reader);
+        case RowOperationWire.UPPER_BOUND -> upperBound.readField(reader);
+        case RowOperationWire.LIMIT -> limit = reader.readInt();
+        case RowOperationWire.CURSOR -> cursor = reader.readString();
+        case RowOperationWire.REVERSE -> reverse = reader.readBoolean();
+        default -> throw reader.createUnknownFieldException("the row operation");
+      }
+    }
+    return this;
+  }
+}

@@ -1,0 +1,277 @@
+package io.twofold.coordinator.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.wire.OperationView;
+import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.Coordinator;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.coordinator.CoordinatorRequest;
+import io.twofold.coordinator.Outcome;
+import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
+import io.twofold.replication.ClusterContext;
+import io.twofold.runtime.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Admits and binds a client's call, has its coordinator shard run it, and binds it again if the
+ * schemas were stale. Thread-safe.
+ */
+final class CallRunner {
+  private static final int PENDING_CHANGE_POLL_INTERVAL_MS = 5;
+  private static final int PENDING_CHANGE_TIMEOUT_MS = 1_000;
+  private static final TransactionError TIMEOUT_IN_QUEUE =
+      new TransactionError(ErrorCode.OVERLOADED, "the timeout passed in the node's queue");
+
+  private final EventLoop timerLoop;
+  private final ClusterContext context;
+  private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
+  private final CoordinatorRouter router;
+  private final RequestBinder binder;
+  private final CallResponder responder;
+  private final ResultWorker resultWorker;
+
+  CallRunner(
+      EventLoop timerLoop,
+      Executor worker,
+      ClusterContext context,
+      OperationCodec codec,
+      Supplier<CompletableFuture<Catalog>> catalogFetcher,
+      CoordinatorRouter router) {
+    this.timerLoop = timerLoop;
+    this.context = context;
+    this.catalogFetcher = catalogFetcher;
+    this.router = router;
+    this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
+    this.responder = new CallResponder(codec, context.meters());
+    this.resultWorker = new ResultWorker(worker);
+  }
+
+  /** {@code request} is the view of the call's request. */
+  void start(ClientCall call, RequestView request) {
+    call.runner = this;
+    call.catalog = context.catalog().get();
+    TransactionError refusal = findRefusal(call, request);
+    if (refusal != null) {
+      responder.refuse(call, Status.RETRY, refusal);
+    } else {
+      run(call, request, 0);
+    }
+  }
+
+  void onReply(ClientCall call, CoordinatorReply reply) {
+    if (reply.equals(CoordinatorReply.COMMITTED)) {
+      responder.reportCommit(call);
+    } else if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
+      restartWithNewestCatalog(call);
+    } else if (reply.importedOutcome() != null) {
+      matchImportedOutcome(call, reply.importedOutcome(), reply);
+    } else {
+      resultWorker.runDecoder(reply, () -> decodeReply(call, reply));
+    }
+  }
+
+  /** Decides whether a new transaction starts, before anything is built for it. */
+  private @Nullable TransactionError findRefusal(ClientCall call, RequestView request) {
+    if (request.kind() != RequestView.Kind.TRANSACT && request.kind() != RequestView.Kind.BEGIN) {
+      return null;
+    }
+    int timeoutMs = request.timeoutMs() > 0 ? request.timeoutMs() : Limits.DEFAULT_TIMEOUT_MS;
+    if (call.getQueuedMs() >= timeoutMs) {
+      return TIMEOUT_IN_QUEUE;
+    }
+    return router.admitsTransaction(call.isBatched()) ? null : Backlog.REFUSAL.error();
+  }
+
+  /** {@code waitedMs} is how long the call has waited for schema changes to reach the feed. */
+  private void run(ClientCall call, RequestView request, int waitedMs) {
+    CoordinatorRequest bound;
+    try {
+      bound = binder.bind(request, call.catalog, call);
+    } catch (TwofoldException e) {
+      onUnbound(call, e);
+      return;
+    }
+    boolean isUnloggedId =
+        request.kind() == RequestView.Kind.TRANSACT
+            && bound.id() == null
+            && request.id().isPresent();
+    call.id = isUnloggedId ? request.id().toString() : bound.id();
+    call.operationCount = request.getOperationCount();
+    call.setCoordinatorRequest(bound);
+    if (hasPendingChange(request, call.catalog)) {
+      timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));
+    } else if (isUnloggedId) {
+      // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
+      CoordinatorRequest check = new CoordinatorRequest.CheckId(call.id, null, 0);
+      checkId(call, check, () -> router.deliver(call), UnaryOperator.identity());
+    } else {
+      router.deliver(call);
+    }
+  }
+
+  /** Returns whether the request has a write that could precede its schema in the feed. */
+  private static boolean hasPendingChange(RequestView request, Catalog catalog) {
+    if (catalog.pendingChanges().isEmpty()) {
+      return false;
+    }
+    for (int index = 0; index < request.getOperationCount(); index++) {
+      OperationView operation = request.readOperation(index);
+      if (operation.isWrite() && catalog.hasPendingChange(operation.getStoreId(catalog))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Answers with {@code unmatched}, unless the request is the imported outcome's own. */
+  private void matchImportedOutcome(ClientCall call, Outcome outcome, CoordinatorReply unmatched) {
+    List<Catalog> sources = ImportedOutcomeMatcher.listSources(outcome, call.catalog);
+    boolean isSourceFound = requireNonNull(outcome.origin()).isCatalogKnown() && !sources.isEmpty();
+    if (!isSourceFound && !call.isCatalogFetched) {
+      restartWithNewestCatalog(call);
+      return;
+    }
+    ImportedOutcomeMatcher.Match match =
+        new ImportedOutcomeMatcher(binder).findMatch(call, outcome, sources);
+    if (match == null) {
+      decodeReply(call, unmatched);
+    } else if (!responder.tryDecodeReply(call, match.reply(), match.source())) {
+      // An imported catalog has no newer version to fetch.
+      decodeReply(call, match.reply().withoutResults());
+    }
+  }
+
+  private void decodeReply(ClientCall call, CoordinatorReply reply) {
+    if (!responder.tryDecodeReply(call, reply, call.catalog)) {
+      restartWithNewestCatalog(call);
+    }
+  }
+
+  /**
+   * Answers a request that could not be bound. If the schemas are the cause, an earlier copy may
+   * have run before they changed, and INVALID would then claim that nothing has changed.
+   */
+  private void onUnbound(ClientCall call, TwofoldException cause) {
+    Request request;
+    try {
+      request = call.decodeRequest();
+    } catch (TwofoldException malformed) {
+      responder.refuse(call, malformed.getStatus(), malformed.getError());
+      return;
+    }
+    TransactionError error = cause.getError();
+    if (!RequestBinder.dependsOnSchemas(request, error)) {
+      responder.refuse(call, cause.getStatus(), error);
+    } else if (!call.isCatalogFetched) {
+      restartWithNewestCatalog(call);
+    } else {
+      checkId(
+          call,
+          RequestBinder.createIdCheck(request),
+          () -> responder.refuse(call, Status.INVALID, error),
+          conflict ->
+              new TransactionError(
+                  ErrorCode.ID_CONFLICT,
+                  conflict.message()
+                      + ", or for this one under earlier schemas: "
+                      + error.message()));
+    }
+  }
+
+  /** Replies with what the id's outcome means for the request, unless there is no outcome. */
+  private void checkId(
+      ClientCall call,
+      CoordinatorRequest check,
+      Runnable onUndecided,
+      UnaryOperator<TransactionError> conflictDescriber) {
+    if (check.id() == null) {
+      onUndecided.run();
+      return;
+    }
+    Consumer<CoordinatorReply> onChecked =
+        reply -> {
+          // A step after the commit of its own attempt has not applied either.
+          boolean isLateStep =
+              reply.status() == Status.COMMITTED
+                  && !reply.duplicate()
+                  && call.openRequest().kind() == RequestView.Kind.EXECUTE;
+          if (reply.status() == Status.UNDECIDED || isLateStep) {
+            onUndecided.run();
+            return;
+          }
+          TransactionError error = reply.error();
+          responder.complete(
+              call,
+              new Reply(
+                  check.id(),
+                  reply.status(),
+                  List.of(),
+                  reply.status() == Status.ID_CONFLICT
+                      ? conflictDescriber.apply(requireNonNull(error))
+                      : error,
+                  reply.duplicate(),
+                  error == null,
+                  null,
+                  reply.outcome()));
+        };
+    router.deliver(RoutedCall.of(check, onChecked));
+  }
+
+  /** Waits until the feed may have the schema change that the request's writes must follow. */
+  private void restartWithNextCatalog(ClientCall call, int waitedMs) {
+    Catalog local = context.catalog().get();
+    if (local.version() > call.catalog.version()) {
+      call.catalog = local;
+      run(call, call.openRequest(), waitedMs);
+    } else if (waitedMs
+        >= Math.min(call.getCoordinatorRequest().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS)) {
+      refuseAsUnavailable(
+          call, "a schema change that the request depends on is not in the feed yet");
+    } else {
+      timerLoop.schedule(
+          PENDING_CHANGE_POLL_INTERVAL_MS,
+          () -> restartWithNextCatalog(call, waitedMs + PENDING_CHANGE_POLL_INTERVAL_MS));
+    }
+  }
+
+  private void restartWithNewestCatalog(ClientCall call) {
+    catalogFetcher
+        .get()
+        .thenAccept(
+            newest -> {
+              call.catalog = newest;
+              call.isCatalogFetched = true;
+              run(call, call.openRequest(), 0);
+            })
+        .exceptionally(
+            failure -> {
+              refuseAsUnavailable(
+                  call,
+                  "cannot read the current schemas: "
+                      + requireNonNull(failure.getCause()).getMessage());
+              return null;
+            });
+  }
+
+  private void refuseAsUnavailable(ClientCall call, String message) {
+    // To a commit, RETRY would say that no earlier copy of it has applied (R14).
+    responder.refuse(
+        call,
+        call.openRequest().kind() == RequestView.Kind.COMMIT ? Status.UNKNOWN : Status.RETRY,
+        new TransactionError(ErrorCode.UNAVAILABLE, message));
+  }
+}

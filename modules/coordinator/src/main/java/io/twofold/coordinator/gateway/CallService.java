@@ -1,0 +1,50 @@
+package io.twofold.coordinator.gateway;
+
+import io.twofold.api.Requests;
+import io.twofold.api.wire.RequestWire;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.TransactionService;
+import io.twofold.model.TwofoldException;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's {@link TransactionService}, which takes requests as wire bytes. Thread-safe. */
+public interface CallService extends TransactionService {
+  /** Runs a call, which gets a reply even if its request is malformed. */
+  void start(ClientCall call);
+
+  /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
+  boolean isSaturated();
+
+  @Override
+  default CompletableFuture<Reply> submit(Request request) {
+    return submit(request, false);
+  }
+
+  /** See {@link ClientCall#markBatched}. */
+  default CompletableFuture<Reply> submit(Request request, boolean isBatched) {
+    byte[] encodedRequest;
+    try {
+      encodedRequest = RequestWire.encode(request);
+    } catch (TwofoldException e) {
+      return CompletableFuture.completedFuture(
+          Reply.ofError(Requests.getId(request), e.getStatus(), e.getError()));
+    }
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    ClientCall call =
+        new ClientCall(encodedRequest) {
+          @Override
+          protected void onReply(Reply reply) {
+            future.complete(reply);
+          }
+        };
+    if (isBatched) {
+      call.markBatched();
+    }
+    if (request instanceof Request.Begin begin && begin.isPreemptible()) {
+      call.markPreemptible();
+    }
+    start(call);
+    return future;
+  }
+}

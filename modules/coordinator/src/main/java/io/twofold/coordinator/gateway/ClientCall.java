@@ -1,0 +1,137 @@
+package io.twofold.coordinator.gateway;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.CoordinatorReply;
+import io.twofold.model.Catalog;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.Status;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One client request, from its wire bytes to its reply. It is the only object that waits for the
+ * coordinator, and one thread at a time uses it.
+ */
+public abstract class ClientCall extends RoutedCall {
+  private final byte[] encodedRequest;
+  private boolean isBatched;
+  private boolean isPreemptible;
+  private int queuedMs;
+  private boolean isAnswered;
+
+  // The state of the CallRunner.
+  @Nullable CallRunner runner;
+  Catalog catalog = Catalog.EMPTY;
+  boolean isCatalogFetched;
+  @Nullable String id;
+  int operationCount;
+
+  /** {@code encodedRequest} is the message {@code Request}, which may be malformed. */
+  protected ClientCall(byte[] encodedRequest) {
+    this.encodedRequest = encodedRequest;
+  }
+
+  /** Receives the reply, once, on any thread. It must not block. */
+  protected abstract void onReply(Reply reply);
+
+  /**
+   * Runs in place of {@link #onReply} for the first reply to a commit without results, which {@link
+   * #getId} and {@link #getOperationCount} describe fully.
+   */
+  protected void onCommit() {
+    List<Result> results = Collections.nCopies(operationCount, Result.NONE);
+    onReply(new Reply(id, Status.COMMITTED, results, null, false, false, null, null));
+  }
+
+  public final byte[] getEncodedRequest() {
+    return encodedRequest;
+  }
+
+  /** Decodes the whole request, or throws an INVALID {@link TwofoldException}. */
+  public final Request decodeRequest() {
+    Request request = openRequest().toRequest();
+    return isPreemptible && request instanceof Request.Begin begin
+        ? new Request.Begin(begin.id(), begin.leaseMs(), begin.fingerprint(), true)
+        : request;
+  }
+
+  /** Returns whether a valid request is a read that is no step, and so can simply run again. */
+  public final boolean isReadOnly() {
+    RequestView request = openRequest();
+    if (request.kind() != RequestView.Kind.TRANSACT) {
+      return request.kind() == RequestView.Kind.FEED
+          && request.toRequest() instanceof Request.ReadFeed;
+    }
+    return IntStream.range(0, request.getOperationCount())
+        .noneMatch(index -> request.readOperation(index).isWrite());
+  }
+
+  /** Returns the transaction id of a request that has been bound. */
+  public final @Nullable String getId() {
+    return id;
+  }
+
+  public final int getOperationCount() {
+    return operationCount;
+  }
+
+  /**
+   * Notes that the caller may have to discard the results. A transaction that writes is then
+   * INVALID, and changes nothing, if a resend could not repeat its results.
+   */
+  public final void markBatched() {
+    isBatched = true;
+  }
+
+  /** See {@link Request.Begin#isPreemptible}. */
+  public final void markPreemptible() {
+    isPreemptible = true;
+  }
+
+  /** Sets how much of a new transaction's timeout has passed before the call starts. */
+  public final void setQueuedMs(int durationMs) {
+    queuedMs = durationMs;
+  }
+
+  /** Answers the call, unless it has been answered. */
+  public final void complete(Reply reply) {
+    if (!isAnswered) {
+      isAnswered = true;
+      onReply(reply);
+    }
+  }
+
+  final void completeWithCommit() {
+    if (!isAnswered) {
+      isAnswered = true;
+      onCommit();
+    }
+  }
+
+  final RequestView openRequest() {
+    return RequestView.open(encodedRequest);
+  }
+
+  final boolean isBatched() {
+    return isBatched;
+  }
+
+  final boolean isPreemptible() {
+    return isPreemptible;
+  }
+
+  final int getQueuedMs() {
+    return queuedMs;
+  }
+
+  @Override
+  final void onCoordinatorReply(CoordinatorReply reply) {
+    requireNonNull(runner).onReply(this, reply);
+  }
+}

@@ -1,0 +1,113 @@
+package io.twofold.coordinator.gateway;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.coordinator.Work;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.ShardId;
+import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.BoundOperation;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Collects a request's bound operations, and groups them by shard. Reusable. */
+final class WorkBuilder {
+  /** Bounds the memory that a thread's builder keeps. */
+  private static final int MAX_REUSED_BYTES = 64 << 10;
+
+  private static final ThreadLocal<WorkBuilder> BUILDERS =
+      ThreadLocal.withInitial(WorkBuilder::new);
+
+  private final BoundOperation operation = new BoundOperation();
+  private final ByteWriter meanings = new ByteWriter(1024);
+  private final ByteWriter commands = new ByteWriter(1024);
+  private final ByteWriter parts = new ByteWriter(1024);
+
+  /** The offset of each operation in {@link #commands}, and then the end of the last. */
+  private final IntArrayList commandOffsets = new IntArrayList();
+
+  /** For each command on each shard, from the highest bits: shard code, operation index, writes. */
+  private final LongArrayList routes = new LongArrayList();
+
+  private long byteCount;
+  private boolean writes;
+
+  private WorkBuilder() {}
+
+  /** Returns the thread's builder, empty. The caller must {@link #release} it. */
+  static WorkBuilder acquire() {
+    WorkBuilder builder = BUILDERS.get();
+    builder.meanings.truncate(0);
+    builder.commands.truncate(0);
+    builder.parts.truncate(0);
+    builder.commandOffsets.clear();
+    builder.commandOffsets.add(0);
+    builder.routes.clear();
+    builder.byteCount = 0;
+    builder.writes = false;
+    return builder;
+  }
+
+  /** Returns the 128-bit hash by which requests are compared (R15). */
+  static byte[] computeFingerprint(byte[] bytes, int length) {
+    return Hashing.xxh3_128().hashBytesTo128Bits(bytes, 0, length).toByteArray();
+  }
+
+  void release(int requestBytes) {
+    if (requestBytes + byteCount > MAX_REUSED_BYTES) {
+      BUILDERS.remove();
+    }
+  }
+
+  /** Returns the empty buffers for the next operation. */
+  BoundOperation beginOperation() {
+    operation.clear();
+    return operation;
+  }
+
+  void endOperation(boolean isRowOperation, boolean isWrite) {
+    List<ShardId> shards = operation.shards();
+    byteCount += (long) operation.commandWriter().size() * shards.size();
+    if (byteCount > Limits.MAX_REQUEST_BYTES) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE, "request exceeds " + Limits.MAX_REQUEST_BYTES + " bytes");
+    }
+    int indexAndFlag = (commandOffsets.size() - 1) << 1 | (isWrite ? 1 : 0);
+    for (int index = 0; index < shards.size(); index++) {
+      routes.add((long) shards.get(index).code() << Integer.SIZE | indexAndFlag);
+    }
+    commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
+    meanings.writeBoolean(isRowOperation).writeBytes(operation.meaningWriter());
+    writes |= isWrite;
+  }
+
+  Work build(long catalogVersion, int groupKey, byte[] feedWrites) {
+    long[] sorted = routes.elements();
+    Arrays.sort(sorted, 0, routes.size());
+    for (int start = 0, end = 0; start < routes.size(); start = end) {
+      long shardCode = sorted[start] >>> Integer.SIZE;
+      boolean partWrites = false;
+      for (; end < routes.size() && sorted[end] >>> Integer.SIZE == shardCode; end++) {
+        partWrites |= (sorted[end] & 1) != 0;
+      }
+      int partOffset = Work.beginPart(parts, shardCode, partWrites);
+      parts.writeVarint(end - start);
+      for (int index = start; index < end; index++) {
+        int operationIndex = (int) sorted[index] >>> 1;
+        int offset = commandOffsets.getInt(operationIndex);
+        int length = commandOffsets.getInt(operationIndex + 1) - offset;
+        parts
+            .writeVarint(operationIndex)
+            .writeVarint(length)
+            .writeRaw(commands.array(), offset, length);
+      }
+      Work.endPart(parts, partOffset);
+    }
+    byte[] fingerprint = computeFingerprint(meanings.array(), meanings.size());
+    return new Work(
+        catalogVersion, fingerprint, writes, parts.toByteArray(), List.of(), groupKey, feedWrites);
+  }
+}

@@ -1,0 +1,34 @@
+package io.twofold.server.access;
+
+import io.twofold.coordinator.gateway.ClientCall;
+import io.twofold.model.Reply;
+
+/** A call of a {@link Session}, which times it and limits its results. */
+public abstract class SessionCall extends ClientCall {
+  private final Session session;
+  private final long startNanos;
+
+  protected SessionCall(Session session, byte[] encodedRequest) {
+    super(encodedRequest);
+    this.session = session;
+    this.startNanos = session.getTimer().start();
+  }
+
+  /** Passes the reply on to the client. Runs on any thread. */
+  protected abstract void sendReply(Reply reply);
+
+  /** Runs the call, if the session has the right to. Whatever fails, the call gets a reply. */
+  public final void start() {
+    session.start(this);
+  }
+
+  @Override
+  protected final void onReply(Reply reply) {
+    stopTimer();
+    sendReply(session.reserveResults(this, reply));
+  }
+
+  protected final void stopTimer() {
+    session.getTimer().stop(startNanos);
+  }
+}

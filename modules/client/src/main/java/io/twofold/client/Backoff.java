@@ -1,6 +1,6 @@
 package io.twofold.client;
 
-import io.twofold.model.ErrorCode;
+import io.twofold.api.RetryBudget;
 import io.twofold.model.TransactionError;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -18,8 +18,7 @@ final class Backoff {
 
   static long computeNanos(int earlierBackoffCount, @Nullable TransactionError cause) {
     long ceilingMs = Math.min(INITIAL_MS << Math.min(earlierBackoffCount, 16), MAX_MS);
-    if (cause != null
-        && (cause.code() == ErrorCode.OVERLOADED || cause.code() == ErrorCode.LOCK_TIMEOUT)) {
+    if (RetryBudget.isOverload(cause)) {
       ceilingMs *= OVERLOAD_FACTOR;
     }
     long ceilingNanos = TimeUnit.MILLISECONDS.toNanos(ceilingMs);

@@ -12,15 +12,17 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** One request and the history of its sends, which decides what may be resent and reported. */
-final class Call {
+/**
+ * One request, the history of its sends, and the future of its reply. The history decides what may
+ * be resent and reported. After its submission only its dispatcher's thread uses these fields.
+ */
+final class Call extends CompletableFuture<Reply> {
   /** Lets the node's own refusal, which names the cause, arrive before the client's timeout. */
-  private static final long REPLY_GRACE_MS = 250;
+  private static final long REPLY_GRACE_NANOS = 250_000_000;
 
   /** By how much the node's timeout may outlast the client's before the request is rewritten. */
   private static final int TIMEOUT_TOLERANCE_MS = 25;
@@ -28,19 +30,27 @@ final class Call {
   /** A call takes one permit, and one more for each multiple of this size. */
   static final int BYTES_PER_PERMIT = 2048;
 
-  final CompletableFuture<Reply> future = new CompletableFuture<>();
-  final byte[] encodedRequest;
+  private static final byte[] NO_BYTES = {};
+
+  final @Nullable String id;
   final int shardIndex;
-  final long deadlineNanos;
-  private final @Nullable String id;
+
+  /** Whether the call belongs to an open transaction, which may hold locks while it waits. */
+  final boolean isStep;
+
+  final int permitCount;
+  private final long timeoutEndNanos;
   private final boolean canCommit;
-  private final boolean hasHandle;
+  private byte[] encodedRequest;
 
   /** The timeout that a node reads in {@code encodedRequest}, or 0 if its kind has none. */
   private final int nodeTimeoutMs;
 
   int sendCount;
-  long lastSendNanos;
+
+  /** The time of the last send, or of the next one while the call is in its backoff. */
+  long sendNanos;
+
   private int backoffCount;
   private boolean mayHaveCommitted;
   private @Nullable TransactionError lastError;
@@ -56,7 +66,8 @@ final class Call {
           "a request of %s bytes is over the limit of %s"
               .formatted(encodedRequest.length, Limits.MAX_REQUEST_BYTES));
     }
-    hasHandle = Requests.getHandle(request) != null;
+    permitCount = 1 + encodedRequest.length / BYTES_PER_PERMIT;
+    isStep = Requests.getHandle(request) != null;
     canCommit = id != null && canCommit(request);
     int timeoutMs = Requests.getTimeoutMs(request);
     boolean hasOperations =
@@ -65,23 +76,9 @@ final class Call {
             || request instanceof Request.Execute
             || request instanceof Request.Commit;
     nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
-    deadlineNanos =
+    timeoutEndNanos =
         System.nanoTime()
-            + TimeUnit.MILLISECONDS.toNanos(
-                (timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis()) + REPLY_GRACE_MS);
-  }
-
-  /** Reads calls that another core has written, so that their cache misses overlap. */
-  static void preload(List<Call> calls) {
-    int bits = 0;
-    for (int i = 0; i < calls.size(); i++) {
-      Call call = calls.get(i);
-      bits |= call.encodedRequest.length | call.future.getNumberOfDependents();
-    }
-    // Using the result keeps the compiler from removing the reads.
-    if (bits < 0) {
-      throw new IllegalStateException("a length is negative");
-    }
+            + TimeUnit.MILLISECONDS.toNanos(timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis());
   }
 
   static boolean canCommit(Request request) {
@@ -89,17 +86,22 @@ final class Call {
         || (request instanceof Request.OneShot oneShot && oneShot.id() != null);
   }
 
-  int countPermits() {
-    return 1 + encodedRequest.length / BYTES_PER_PERMIT;
+  int getRequestSize() {
+    return encodedRequest.length;
+  }
+
+  /** Returns the time at which the client stops waiting for a reply. */
+  long getDeadlineNanos() {
+    return timeoutEndNanos + REPLY_GRACE_NANOS;
   }
 
   boolean canSendAt(long timeNanos) {
-    return getRemainingMs(timeNanos) > 0;
+    return timeoutEndNanos - timeNanos > 0;
   }
 
   /** Returns the request with a timeout at which the node gives up before the client does. */
   byte[] encodeForSend(long nowNanos) {
-    long remainingMs = Math.max(1, getRemainingMs(nowNanos));
+    long remainingMs = Math.max(1, (timeoutEndNanos - nowNanos) / 1_000_000);
     return nodeTimeoutMs > remainingMs + TIMEOUT_TOLERANCE_MS
         ? RequestWire.replaceTimeout(encodedRequest, (int) remainingMs)
         : encodedRequest;
@@ -118,7 +120,7 @@ final class Call {
     }
     // A refused step needs a new Begin, and a lost snapshot a new OpenSnapshot.
     return reply.status() == Status.RETRY
-        && !hasHandle
+        && !isStep
         && (lastError == null || lastError.code() != ErrorCode.SNAPSHOT_LOST);
   }
 
@@ -159,7 +161,9 @@ final class Call {
     return Backoff.computeNanos(backoffCount++, lastError);
   }
 
-  private long getRemainingMs(long timeNanos) {
-    return TimeUnit.NANOSECONDS.toMillis(deadlineNanos - timeNanos) - REPLY_GRACE_MS;
+  /** Completes the future, which the caller may keep for long, and frees the request. */
+  void finish(Reply reply) {
+    encodedRequest = NO_BYTES;
+    complete(reply);
   }
 }

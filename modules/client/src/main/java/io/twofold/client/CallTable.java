@@ -33,6 +33,10 @@ final class CallTable {
     return tag;
   }
 
+  @Nullable Call get(int tag) {
+    return calls[tag];
+  }
+
   /** Frees the tag of a reply, and returns its call unless {@link #removeIf} has taken that. */
   @Nullable Call takeAnswered(int tag) {
     Call call = calls[tag];

@@ -10,6 +10,8 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +29,8 @@ import org.slf4j.LoggerFactory;
  * <p>A call goes to the node that says it leads the call's coordinator shard. If no ready node says
  * so it goes to any ready node, which forwards it. While no advertised address is reachable, the
  * addresses that the caller gave serve instead, since they may belong to a load balancer.
+ *
+ * <p>Steps hold locks, so they and their replies precede other calls in every queue.
  */
 final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final Logger logger = LoggerFactory.getLogger(Dispatcher.class);
@@ -35,6 +39,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final int SILENCE_RESET_TICKS = 5000 / NodeStream.TICK_MS;
   static final TransactionError CLOSED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the client is closed");
+
+  private static final TransactionError TIMED_OUT_UNSENT =
+      new TransactionError(ErrorCode.OVERLOADED, "the timeout passed in the client's queue");
 
   private final EventLoop loop;
   private final ClientOptions options;
@@ -51,7 +58,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   /** The calls that wait for any stream to become ready. */
   private final Queue<Call> unroutedCalls = new ArrayDeque<>();
 
-  private final Map<Integer, NodeStream> leadersByShard = new HashMap<>();
+  /** The calls that the current batch of replies has ended, and the final reply of each. */
+  private final List<Call> answeredCalls = new ArrayList<>();
+
+  private final List<Reply> finalReplies = new ArrayList<>();
+  private @Nullable NodeStream[] leadersByShard = {};
   private List<NodeStream> readyStreams = List.of();
   private TwofoldException lastFailure =
       TwofoldException.unavailable("no coordinator node has answered");
@@ -65,7 +76,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     this.options = options;
     submittedCalls = new Batcher<>(loop, this);
     this.inFlight = inFlight;
-    refusedCalls = new ResendScheduler(loop, submittedCalls::add);
+    refusedCalls = new ResendScheduler(loop, this::enqueue);
   }
 
   void start() {
@@ -87,9 +98,13 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     return refusedCalls.getPermitCount();
   }
 
+  boolean isCurrentThread() {
+    return loop.inEventLoop();
+  }
+
   /** Takes over a call and its permits. Thread-safe. */
   void submit(Call call) {
-    submittedCalls.add(call);
+    enqueue(call);
     if (isClosed) {
       failSubmittedCalls();
     }
@@ -104,18 +119,17 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
           List.copyOf(streams.values())
               .forEach(stream -> stream.fail(new TwofoldException(Status.RETRY, CLOSED)));
           resubmitUnroutedCalls();
-          for (Call call; (call = refusedCalls.evict()) != null; ) {
-            failUnsent(call, CLOSED);
-          }
+          refusedCalls.removeIf(call -> true).forEach(call -> failUnsent(call, CLOSED));
           failSubmittedCalls();
         });
   }
 
   @Override
   public int accept(List<Call> calls) {
-    Call.preload(calls);
-    long nowNanos = System.nanoTime();
-    calls.forEach(call -> send(call, nowNanos));
+    for (int i = 0; i < calls.size(); i++) {
+      route(calls.get(i));
+    }
+    evictRefusedCalls();
     int streamCount = 0;
     for (NodeStream stream : readyStreams) {
       streamCount += stream.flush() ? 1 : 0;
@@ -123,25 +137,20 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     return streamCount;
   }
 
-  private void send(Call call, long nowNanos) {
-    if (isClosed || call.future.isDone()) {
-      failUnsent(call, CLOSED);
-      return;
+  private void enqueue(Call call) {
+    if (call.isStep) {
+      submittedCalls.addUrgent(call);
+    } else {
+      submittedCalls.add(call);
     }
-    for (Call evicted;
-        refusedCalls.getPermitCount() > 0
-            && inFlight.getUsedPermits() > inFlight.getLimit()
-            && (evicted = refusedCalls.evict()) != null; ) {
-      complete(evicted, evicted.toFailureReply());
-    }
+  }
+
+  private void route(Call call) {
     NodeStream stream = chooseStream(call);
-    if (stream != null) {
-      if (++call.sendCount > 1) {
-        resends.incrementAndGet();
-        retriedRequests.addAndGet(call.sendCount == 2 ? 1 : 0);
-      }
-      call.lastSendNanos = nowNanos;
-      stream.add(call, nowNanos);
+    if (isClosed || call.isDone()) {
+      failUnsent(call, CLOSED);
+    } else if (stream != null) {
+      stream.add(call);
     } else if (lastFailure.getStatus() == Status.INVALID) {
       call.recordUnsent(lastFailure.getError());
       complete(
@@ -151,18 +160,61 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
   }
 
+  private void evictRefusedCalls() {
+    for (Call evicted;
+        inFlight.getUsedPermits() > inFlight.getLimit()
+            && (evicted = refusedCalls.evict()) != null; ) {
+      complete(evicted, evicted.toFailureReply());
+    }
+  }
+
+  @Override
+  public boolean beginSend(Call call, long nowNanos) {
+    // A late step still goes once, with a timeout of 1 ms, or its locks would wait for the lease.
+    boolean isLate = !call.canSendAt(nowNanos) && !(call.isStep && call.sendCount == 0);
+    if (isLate || call.isDone()) {
+      failUnsent(call, TIMED_OUT_UNSENT);
+      return false;
+    }
+    if (++call.sendCount > 1) {
+      resends.incrementAndGet();
+      retriedRequests.addAndGet(call.sendCount == 2 ? 1 : 0);
+    }
+    call.sendNanos = nowNanos;
+    return true;
+  }
+
   @Override
   public void onReply(Call call, Reply reply, long nowNanos) {
-    submittedCalls.recordLatency(nowNanos - call.lastSendNanos);
+    submittedCalls.recordLatency(nowNanos - call.sendNanos);
     TransactionError earlierError = call.getLastError();
     if (call.recordReply(reply) && options.resend()) {
-      sendLater(call, requireNonNull(reply.error()));
-    } else {
-      if (earlierError != null) {
-        refusedCalls.onResendSucceeded(earlierError);
-      }
-      complete(call, call.toFinalReply(reply));
+      sendLater(call, requireNonNull(reply.error()), nowNanos);
+      return;
     }
+    if (earlierError != null) {
+      refusedCalls.onResendSucceeded(call, earlierError, nowNanos);
+    }
+    if (call.isStep) {
+      complete(call, call.toFinalReply(reply));
+    } else {
+      answeredCalls.add(call);
+      finalReplies.add(call.toFinalReply(reply));
+    }
+  }
+
+  @Override
+  public void onReplyBatchEnd() {
+    int permitCount = 0;
+    for (int i = 0; i < answeredCalls.size(); i++) {
+      permitCount += answeredCalls.get(i).permitCount;
+    }
+    inFlight.addPermits(-permitCount);
+    for (int i = 0; i < answeredCalls.size(); i++) {
+      answeredCalls.get(i).finish(finalReplies.get(i));
+    }
+    answeredCalls.clear();
+    finalReplies.clear();
   }
 
   @Override
@@ -171,14 +223,22 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     List<NodeStream> advertised =
         ready.stream().filter(stream -> addresses.contains(stream.getAddress())).toList();
     readyStreams = advertised.isEmpty() ? ready : advertised;
-    leadersByShard.clear();
+    Arrays.fill(leadersByShard, null);
     for (NodeStream stream : readyStreams) {
-      // A deposed leader keeps its claim until it learns of its successor.
-      for (int shardIndex : stream.getLedShards()) {
-        leadersByShard.merge(shardIndex, stream, (a, b) -> a.hasNewerClaim(shardIndex, b) ? a : b);
-      }
+      stream.getLedShards().forEach(shardIndex -> addClaim(shardIndex, stream));
     }
     resubmitUnroutedCalls();
+  }
+
+  /** A deposed leader keeps its claim until it learns of its successor, so the newest counts. */
+  private void addClaim(int shardIndex, NodeStream stream) {
+    if (shardIndex >= leadersByShard.length) {
+      leadersByShard = Arrays.copyOf(leadersByShard, shardIndex + 1);
+    }
+    NodeStream rival = leadersByShard[shardIndex];
+    if (rival == null || !rival.hasNewerClaim(shardIndex, stream)) {
+      leadersByShard[shardIndex] = stream;
+    }
   }
 
   @Override
@@ -192,27 +252,29 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     for (Call call : unansweredCalls) {
       call.recordLostReply(cause.getError());
       if (options.resend() && !isClosed) {
-        submittedCalls.add(call);
+        enqueue(call);
       } else {
         complete(call, call.toFailureReply());
       }
     }
+    stream.removeUnsentCalls(call -> true).forEach(this::enqueue);
   }
 
   private @Nullable NodeStream chooseStream(Call call) {
-    NodeStream leader = leadersByShard.get(call.shardIndex);
+    NodeStream leader =
+        call.shardIndex < leadersByShard.length ? leadersByShard[call.shardIndex] : null;
     if (leader != null || readyStreams.isEmpty()) {
       return leader;
     }
     return readyStreams.get(ThreadLocalRandom.current().nextInt(readyStreams.size()));
   }
 
-  private void sendLater(Call call, TransactionError refusal) {
-    long backoffNanos = call.computeBackoffNanos();
-    if (isClosed || !call.canSendAt(System.nanoTime() + backoffNanos)) {
+  private void sendLater(Call call, TransactionError refusal, long nowNanos) {
+    call.sendNanos = nowNanos + call.computeBackoffNanos();
+    if (isClosed || !call.canSendAt(call.sendNanos)) {
       complete(call, call.toFailureReply());
     } else {
-      refusedCalls.add(call, refusal, backoffNanos);
+      refusedCalls.add(call, refusal, nowNanos);
     }
   }
 
@@ -225,10 +287,13 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
     long nowNanos = System.nanoTime();
     inFlight.tick(nowNanos);
-    List<Call> expiredCalls = refusedCalls.tick(nowNanos);
+    List<Call> expiredCalls = new ArrayList<>(refusedCalls.tick(nowNanos));
     unroutedCalls.removeIf(call -> !call.canSendAt(nowNanos) && expiredCalls.add(call));
     expiredCalls.forEach(call -> failUnsent(call, lastFailure.getError()));
     for (NodeStream stream : List.copyOf(streams.values())) {
+      stream
+          .removeUnsentCalls(call -> !call.canSendAt(nowNanos))
+          .forEach(call -> failUnsent(call, TIMED_OUT_UNSENT));
       for (Call call : stream.removeExpiredCalls(nowNanos)) {
         call.recordLostReply(
             new TransactionError(
@@ -263,7 +328,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void resubmitUnroutedCalls() {
-    unroutedCalls.forEach(submittedCalls::add);
+    unroutedCalls.forEach(this::enqueue);
     unroutedCalls.clear();
   }
 
@@ -277,7 +342,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void complete(Call call, Reply reply) {
-    inFlight.addPermits(-call.countPermits());
-    call.future.complete(reply);
+    inFlight.addPermits(-call.permitCount);
+    call.finish(reply);
   }
 }

@@ -63,8 +63,8 @@ final class DispatcherPool {
     } catch (TwofoldException e) {
       return refuse(request, e.getStatus(), e.getError());
     }
-    chooseDispatcher(call, inFlight.addPermits(call.countPermits())).submit(call);
-    return call.future;
+    chooseDispatcher(call, inFlight.addPermits(call.permitCount)).submit(call);
+    return call;
   }
 
   ClientStatistics getStatistics() {
@@ -115,9 +115,15 @@ final class DispatcherPool {
 
   private Dispatcher chooseDispatcher(Call call, int permitCount) {
     int count = dispatchers.size();
-    if (call.countPermits() > 1 && count > 1) {
+    if (call.permitCount > 1 && count > 1) {
       // A large request would delay the small ones behind it on the first dispatcher's connections.
       return dispatchers.get(ThreadLocalRandom.current().nextInt(1, count));
+    }
+    for (int i = 0; call.isStep && i < count; i++) {
+      // A step that follows from a reply leaves in the same pass of that thread.
+      if (dispatchers.get(i).isCurrentThread()) {
+        return dispatchers.get(i);
+      }
     }
     int activeCount = Math.min(1 + permitCount / PERMITS_PER_DISPATCHER, count);
     return dispatchers.get(ThreadLocalRandom.current().nextInt(activeCount));

@@ -7,8 +7,10 @@ import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.stub.CallStreamObserver;
+import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientCalls;
-import io.grpc.stub.StreamObserver;
+import io.grpc.stub.ClientResponseObserver;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.Proto;
@@ -17,16 +19,23 @@ import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import java.io.InputStream;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, from its first ping until it fails. Confined to its dispatcher's
  * thread.
+ *
+ * <p>gRPC would buffer any backlog in order. New transactions therefore wait here while the
+ * connection is congested, where steps pass them and their timeout can end them unsent.
  *
  * <p>A paused node causes no TCP error, so silence while requests are in flight counts as failure.
  * Silence is counted in ticks, not in time, so that a pause of this process is not taken for one of
@@ -40,8 +49,16 @@ final class NodeStream {
   /** A ping queues behind earlier requests. This allows for their upload at 5 MiB/s. */
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
 
+  /** The connection counts as congested while gRPC holds this many unwritten bytes. */
+  private static final int MAX_BUFFERED_BYTES = 2 * Batcher.TARGET_MESSAGE_BYTES;
+
   interface Listener {
+    /** Returns whether to send the call. If not, the listener has ended it. */
+    boolean beginSend(Call call, long nowNanos);
+
     void onReply(Call call, Reply reply, long nowNanos);
+
+    void onReplyBatchEnd();
 
     /** The stream became ready, or its node's leadership changed. */
     void onRoutingChange();
@@ -53,7 +70,8 @@ final class NodeStream {
   private final EventLoop loop;
   private final Listener listener;
   private final ManagedChannel channel;
-  private final StreamObserver<InputStream> sender;
+  private final CallStreamObserver<InputStream> sender;
+  private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final CallTable calls = new CallTable();
   private final WireWriter batch = new WireWriter(1024);
   private long earliestDeadlineNanos = System.nanoTime();
@@ -68,10 +86,14 @@ final class NodeStream {
     this.loop = loop;
     this.listener = listener;
     channel = Channels.open(address, loop, clientOptions);
-    CallOptions options = CallOptions.DEFAULT.withStreamTracerFactory(new ProgressTracerFactory());
+    CallOptions options =
+        CallOptions.DEFAULT
+            .withStreamTracerFactory(new ProgressTracerFactory())
+            .withOnReadyThreshold(MAX_BUFFERED_BYTES);
     sender =
-        ClientCalls.asyncBidiStreamingCall(
-            channel.newCall(StreamWire.CLIENT_METHOD, options), new Receiver());
+        (CallStreamObserver<InputStream>)
+            ClientCalls.asyncBidiStreamingCall(
+                channel.newCall(StreamWire.CLIENT_METHOD, options), new Receiver());
     sendPing();
   }
 
@@ -85,7 +107,7 @@ final class NodeStream {
   }
 
   boolean isIdle() {
-    return calls.isEmpty();
+    return calls.isEmpty() && unsentCalls.isEmpty();
   }
 
   Set<Integer> getLedShards() {
@@ -99,21 +121,38 @@ final class NodeStream {
         > 0;
   }
 
-  void add(Call call, long nowNanos) {
-    recordInFlight(call);
-    StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
-    if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
-      flush();
+  /** Takes a call for the next {@link #flush}. */
+  void add(Call call) {
+    if (call.isStep) {
+      write(call, System.nanoTime());
+    } else {
+      unsentCalls.add(call);
     }
   }
 
-  /** Sends the batch, and returns whether there was one. */
+  /** Sends the steps, and other calls until the connection is congested. Returns whether any. */
   boolean flush() {
-    if (batch.size() == 0 || isClosed) {
-      return false;
+    boolean hasSent = false;
+    while (!isClosed) {
+      if (!unsentCalls.isEmpty() && sender.isReady()) {
+        long nowNanos = System.nanoTime();
+        while (batch.size() < Batcher.TARGET_MESSAGE_BYTES && !unsentCalls.isEmpty()) {
+          write(unsentCalls.remove(), nowNanos);
+        }
+      }
+      if (batch.size() == 0) {
+        break;
+      }
+      batch.sendTo(sender);
+      hasSent = true;
     }
-    batch.sendTo(sender);
-    return true;
+    return hasSent;
+  }
+
+  List<Call> removeUnsentCalls(Predicate<Call> filter) {
+    List<Call> removedCalls = new ArrayList<>();
+    unsentCalls.removeIf(call -> filter.test(call) && removedCalls.add(call));
+    return removedCalls;
   }
 
   /** Removes and returns the calls whose deadline has passed. */
@@ -125,7 +164,7 @@ final class NodeStream {
     largestInFlightBytes = 0;
     return calls.removeIf(
         call -> {
-          boolean isExpired = nowNanos - call.deadlineNanos >= 0;
+          boolean isExpired = nowNanos - call.getDeadlineNanos() >= 0;
           if (!isExpired) {
             recordInFlight(call);
           }
@@ -135,7 +174,7 @@ final class NodeStream {
 
   /** Runs every tick. Fails the stream if it is ready and silent for over {@code silenceTicks}. */
   void checkLiveness(int silenceTicks) {
-    if (isReady && calls.isEmpty() && silentTicks < PING_TICKS) {
+    if (isReady && isIdle() && silentTicks < PING_TICKS) {
       silentTicks = 0;
       return;
     }
@@ -159,11 +198,28 @@ final class NodeStream {
     }
   }
 
+  private void write(Call call, long nowNanos) {
+    if (listener.beginSend(call, nowNanos)) {
+      // Many large steps in one pass must not exceed the size limit of a message.
+      if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
+        batch.sendTo(sender);
+      }
+      recordInFlight(call);
+      StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
+    }
+  }
+
   /** Widens the bounds that let most ticks skip the scan of the calls in flight. */
   private void recordInFlight(Call call) {
-    largestInFlightBytes = Math.max(largestInFlightBytes, call.encodedRequest.length);
-    if (call.deadlineNanos - earliestDeadlineNanos < 0) {
-      earliestDeadlineNanos = call.deadlineNanos;
+    largestInFlightBytes = Math.max(largestInFlightBytes, call.getRequestSize());
+    if (call.getDeadlineNanos() - earliestDeadlineNanos < 0) {
+      earliestDeadlineNanos = call.getDeadlineNanos();
+    }
+  }
+
+  private void executeUnlessStopping(Runnable task) {
+    if (!loop.isShuttingDown()) {
+      loop.execute(task);
     }
   }
 
@@ -171,10 +227,14 @@ final class NodeStream {
     new WireWriter(0).sendTo(sender);
   }
 
-  private final class Receiver implements StreamObserver<byte[]>, StreamWire.ReplyVisitor {
-    private final List<Call> answeredCalls = new ArrayList<>();
-    private final List<Reply> answers = new ArrayList<>();
+  private final class Receiver
+      implements ClientResponseObserver<InputStream, byte[]>, StreamWire.ReplyVisitor {
     private long batchArrivalNanos;
+
+    @Override
+    public void beforeStart(ClientCallStreamObserver<InputStream> requests) {
+      requests.setOnReadyHandler(() -> executeUnlessStopping(NodeStream.this::flush));
+    }
 
     @Override
     public void onNext(byte[] replies) {
@@ -185,7 +245,7 @@ final class NodeStream {
         try {
           StreamWire.visitReplies(replies, this);
         } finally {
-          deliverAnswers();
+          listener.onReplyBatchEnd();
         }
       } else {
         loop.execute(() -> onNext(replies));
@@ -193,21 +253,17 @@ final class NodeStream {
     }
 
     @Override
+    public @Nullable String findRequestId(long tag) {
+      Call call = calls.get(Math.toIntExact(tag));
+      return call == null ? null : call.id;
+    }
+
+    @Override
     public void onReply(long tag, Reply reply) {
       Call call = calls.takeAnswered(Math.toIntExact(tag));
       if (call != null) {
-        answeredCalls.add(call);
-        answers.add(reply);
+        listener.onReply(call, reply, batchArrivalNanos);
       }
-    }
-
-    private void deliverAnswers() {
-      Call.preload(answeredCalls);
-      for (int i = 0; i < answers.size(); i++) {
-        listener.onReply(answeredCalls.get(i), answers.get(i), batchArrivalNanos);
-      }
-      answeredCalls.clear();
-      answers.clear();
     }
 
     @Override
@@ -221,9 +277,7 @@ final class NodeStream {
 
     @Override
     public void onError(Throwable failure) {
-      if (!loop.isShuttingDown()) {
-        loop.execute(() -> fail(GrpcErrors.fromGrpc(failure, address)));
-      }
+      executeUnlessStopping(() -> fail(GrpcErrors.fromGrpc(failure, address)));
     }
 
     @Override

@@ -1,63 +1,96 @@
 package io.twofold.client;
 
+import static io.twofold.api.RetryBudget.MAX_TOKENS;
+
+import io.twofold.api.RetryBudget;
 import io.twofold.model.TransactionError;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds refused calls until they are resent. Confined to its dispatcher's thread.
  *
- * <p>Backoff limits the resends of one call, but not those of thousands. So calls that were refused
- * with the same error share a token bucket: while the cause lasts a few of them probe it, and each
- * that gets past it releases two more. Calls with another error do not wait for them.
+ * <p>Calls that were refused with the same error share a token bucket that works like a {@link
+ * RetryBudget}. Calls with another error do not wait for them, and steps wait only for steps. The
+ * errors of an overload divide one allowance, since each hot key has its own.
  */
 final class ResendScheduler {
-  private static final int MAX_TOKENS = 1024;
-  private static final int TOKENS_PER_TICK = 32;
+  private static final int TOKENS_PER_TICK =
+      RetryBudget.TOKENS_PER_SECOND * NodeStream.TICK_MS / 1000;
+
+  /** A search for expired calls reads them all. This still ends each before its deadline. */
+  private static final int EXPIRY_TICKS = 4;
 
   private final ScheduledExecutorService loop;
   private final Consumer<Call> sender;
-  private final Map<TransactionError, Bucket> buckets = new HashMap<>();
+  private final Map<Cause, Bucket> buckets = new HashMap<>();
   private @Nullable Bucket largestBucket;
+  private int overloadBucketCount;
+  private long tickCount;
   private volatile int permitCount;
 
+  private record Cause(TransactionError error, boolean isStep) {}
+
   private final class Bucket {
-    /** Oldest refusal first. */
-    final Set<Call> calls = new LinkedHashSet<>();
+    final Queue<Call> calls = new PriorityQueue<>((a, b) -> Long.signum(a.sendNanos - b.sendNanos));
+    final boolean isOverload;
+    int tokenCount;
+    boolean hasTimer;
+    long timerNanos;
 
-    /** The calls whose backoff has passed. One that has left {@code calls} is skipped. */
-    final Queue<Call> dueCalls = new ArrayDeque<>();
+    Bucket(Cause cause) {
+      isOverload = RetryBudget.isOverload(cause.error);
+      overloadBucketCount += isOverload ? 1 : 0;
+      tokenCount = computeShare(MAX_TOKENS);
+    }
 
-    int tokenCount = MAX_TOKENS;
+    int computeShare(int count) {
+      return isOverload ? Math.max(1, count / overloadBucketCount) : count;
+    }
 
-    void resendDueCalls() {
-      for (Call call; tokenCount > 0 && (call = dueCalls.poll()) != null; ) {
-        if (remove(call)) {
-          tokenCount--;
-          sender.accept(call);
+    /** Resends the due calls that have a token, and sets the timer for the next. */
+    void addTokens(int count, long nowNanos) {
+      tokenCount = Math.min(tokenCount + count, MAX_TOKENS);
+      for (Call call; tokenCount > 0 && (call = calls.peek()) != null; ) {
+        if (call.sendNanos - nowNanos > 0) {
+          setTimer(call.sendNanos, nowNanos);
+          return;
         }
+        // The dispatcher ends a late or cancelled call without sending it.
+        tokenCount -= call.canSendAt(nowNanos) && !call.isDone() ? 1 : 0;
+        sender.accept(removeFirst());
       }
     }
 
-    void addTokens(int count) {
-      tokenCount = Math.min(tokenCount + count, MAX_TOKENS);
-      resendDueCalls();
+    Call removeFirst() {
+      Call call = calls.remove();
+      addPermits(call, -1);
+      return call;
     }
 
-    boolean remove(Call call) {
-      boolean wasPresent = calls.remove(call);
-      addPermits(wasPresent ? -call.countPermits() : 0);
-      return wasPresent;
+    private void setTimer(long timeNanos, long nowNanos) {
+      if (!hasTimer || timeNanos - timerNanos < 0) {
+        hasTimer = true;
+        timerNanos = timeNanos;
+        loop.schedule(() -> onTimer(timeNanos), timeNanos - nowNanos, TimeUnit.NANOSECONDS);
+      }
+    }
+
+    private void onTimer(long timeNanos) {
+      if (hasTimer && timeNanos == timerNanos) {
+        hasTimer = false;
+        addTokens(0, System.nanoTime());
+      }
     }
   }
 
@@ -66,70 +99,73 @@ final class ResendScheduler {
     this.sender = sender;
   }
 
-  /** Returns the permits of the calls that wait here. Thread-safe. */
+  /** Returns the permits that {@link #evict} can free. Thread-safe. */
   int getPermitCount() {
     return permitCount;
   }
 
-  void add(Call call, TransactionError refusal, long backoffNanos) {
-    Bucket bucket = buckets.computeIfAbsent(refusal, unused -> new Bucket());
+  /** Holds a call until its {@link Call#sendNanos} at least. */
+  void add(Call call, TransactionError refusal, long nowNanos) {
+    Bucket bucket = buckets.computeIfAbsent(new Cause(refusal, call.isStep), Bucket::new);
     bucket.calls.add(call);
-    addPermits(call.countPermits());
+    addPermits(call, 1);
     updateLargestBucket(bucket);
-    loop.schedule(
-        () -> {
-          bucket.dueCalls.add(call);
-          bucket.resendDueCalls();
-        },
-        backoffNanos,
-        TimeUnit.NANOSECONDS);
+    bucket.addTokens(0, nowNanos);
   }
 
   /** Records that a call got a final reply after it had met {@code refusal}. */
-  void onResendSucceeded(TransactionError refusal) {
-    Bucket bucket = buckets.get(refusal);
+  void onResendSucceeded(Call call, TransactionError refusal, long nowNanos) {
+    Bucket bucket = buckets.get(new Cause(refusal, call.isStep));
     if (bucket != null) {
-      bucket.addTokens(2);
+      bucket.addTokens(RetryBudget.TOKENS_PER_SUCCESS, nowNanos);
     }
   }
 
-  /** Removes the call least likely to succeed: the oldest with the most frequent error. */
+  /** Removes the call least likely to succeed: the first with the most frequent error. No step. */
   @Nullable Call evict() {
-    if (largestBucket == null || largestBucket.calls.isEmpty()) {
+    if (permitCount > 0 && (largestBucket == null || largestBucket.calls.isEmpty())) {
       buckets.values().forEach(this::updateLargestBucket);
     }
-    if (largestBucket == null || largestBucket.calls.isEmpty()) {
-      return null;
-    }
-    Call call = largestBucket.calls.iterator().next();
-    largestBucket.remove(call);
-    return call;
+    return largestBucket == null || largestBucket.calls.isEmpty()
+        ? null
+        : largestBucket.removeFirst();
   }
 
-  /** Refills the buckets. Removes and returns the calls whose timeout has passed. */
-  List<Call> tick(long nowNanos) {
-    List<Call> expiredCalls = new ArrayList<>();
+  List<Call> removeIf(Predicate<Call> filter) {
+    List<Call> removedCalls = new ArrayList<>();
     for (Bucket bucket : buckets.values()) {
-      for (Call call : bucket.dueCalls) {
-        if (!call.canSendAt(nowNanos) && bucket.remove(call)) {
-          expiredCalls.add(call);
-        }
-      }
-      bucket.dueCalls.retainAll(bucket.calls);
-      bucket.addTokens(TOKENS_PER_TICK);
+      bucket.calls.removeIf(call -> filter.test(call) && removedCalls.add(call));
     }
-    buckets.values().removeIf(bucket -> bucket.calls.isEmpty() && bucket.tokenCount == MAX_TOKENS);
-    return expiredCalls;
+    removedCalls.forEach(call -> addPermits(call, -1));
+    return removedCalls;
+  }
+
+  /** Refills the buckets. Removes and returns calls whose timeout has passed. */
+  List<Call> tick(long nowNanos) {
+    for (Iterator<Bucket> iterator = buckets.values().iterator(); iterator.hasNext(); ) {
+      Bucket bucket = iterator.next();
+      bucket.addTokens(bucket.computeShare(TOKENS_PER_TICK), nowNanos);
+      if (bucket.calls.isEmpty() && bucket.tokenCount >= bucket.computeShare(MAX_TOKENS)) {
+        overloadBucketCount -= bucket.isOverload ? 1 : 0;
+        iterator.remove();
+      }
+    }
+    return ++tickCount % EXPIRY_TICKS == 0
+        ? removeIf(call -> !call.canSendAt(nowNanos))
+        : List.of();
   }
 
   private void updateLargestBucket(Bucket bucket) {
-    if (largestBucket == null || bucket.calls.size() > largestBucket.calls.size()) {
+    Call first = bucket.calls.peek();
+    if (first != null
+        && !first.isStep
+        && (largestBucket == null || bucket.calls.size() > largestBucket.calls.size())) {
       largestBucket = bucket;
     }
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
-  private void addPermits(int count) {
-    permitCount += count;
+  private void addPermits(Call call, int sign) {
+    permitCount += call.isStep ? 0 : sign * call.permitCount;
   }
 }

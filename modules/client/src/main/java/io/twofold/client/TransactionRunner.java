@@ -2,6 +2,7 @@ package io.twofold.client;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.api.RetryBudget;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
@@ -16,9 +17,12 @@ final class TransactionRunner {
   private final TwofoldClient client;
   private final Request.Begin begin;
   private final Consumer<Transaction> body;
+  private final RetryBudget budget;
   private @Nullable Reply unknownReply;
 
-  TransactionRunner(TwofoldClient client, Request.Begin begin, Consumer<Transaction> body) {
+  TransactionRunner(
+      TwofoldClient client, RetryBudget budget, Request.Begin begin, Consumer<Transaction> body) {
+    this.budget = budget;
     this.client = client;
     this.begin = begin;
     this.body = body;
@@ -26,8 +30,8 @@ final class TransactionRunner {
 
   Reply run(Duration timeout) {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    Reply reply = runAttempt();
     for (int retryCount = 0; ; retryCount++) {
-      Reply reply = runAttempt();
       if (reply.status() == Status.UNKNOWN) {
         unknownReply = reply;
       } else if (reply.status() != Status.RETRY) {
@@ -40,6 +44,11 @@ final class TransactionRunner {
         return unknownReply != null ? unknownReply : reply;
       }
       LockSupport.parkNanos(backoffNanos);
+      if (budget.tryRetry(reply, System.nanoTime())) {
+        Reply refusal = reply;
+        reply = runAttempt();
+        budget.recordRetry(refusal, reply);
+      }
     }
   }
 

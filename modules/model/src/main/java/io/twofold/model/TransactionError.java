@@ -16,7 +16,7 @@ public record TransactionError(ErrorCode code, String message, int operationInde
 
   public TransactionError {
     String prefix = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
-    message = new String(prefix.getBytes(UTF_8), UTF_8);
+    message = Limits.isWellFormed(prefix) ? prefix : new String(prefix.getBytes(UTF_8), UTF_8);
   }
 
   public TransactionError(ErrorCode code, String message) {

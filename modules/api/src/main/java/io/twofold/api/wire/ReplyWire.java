@@ -21,13 +21,19 @@ import io.twofold.model.Value;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The message {@code Reply}. A status's number is its ordinal plus one. */
 public final class ReplyWire {
   private static final Status[] STATUSES = Status.values();
+
+  /** The results of so many writes, at that index. */
+  private static final List<List<Result>> EMPTY_RESULTS =
+      IntStream.range(0, 17).mapToObj(count -> Collections.nCopies(count, Result.NONE)).toList();
 
   private ReplyWire() {}
 
@@ -38,7 +44,7 @@ public final class ReplyWire {
   }
 
   public static Reply decode(byte[] bytes) {
-    return WireReader.decode(bytes, ReplyWire::read);
+    return WireReader.decode(bytes, reader -> read(reader, null));
   }
 
   /** Returns the generated message, for a unary call. */
@@ -81,10 +87,11 @@ public final class ReplyWire {
     }
   }
 
-  static Reply read(WireReader reader) throws IOException {
+  /** Reads a reply. Its id, if it has one, is taken to be {@code requestId} unless that is null. */
+  static Reply read(WireReader reader, @Nullable String requestId) throws IOException {
     String id = null;
     Status status = Status.UNKNOWN;
-    List<Result> results = new ArrayList<>(4);
+    List<Result> results = List.of();
     TransactionError error = null;
     boolean duplicate = false;
     boolean resultsOmitted = false;
@@ -94,10 +101,10 @@ public final class ReplyWire {
     boolean running = false;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case ID_FIELD_NUMBER -> id = reader.readString();
+        case ID_FIELD_NUMBER -> id = readId(reader, requestId);
         case STATUS_FIELD_NUMBER -> status = STATUSES[reader.readInt() - 1];
-        case RESULTS_FIELD_NUMBER -> results.add(readResult(reader));
-        case ERROR_FIELD_NUMBER -> error = fromProto(Proto.Error.parseFrom(reader.readBytes()));
+        case RESULTS_FIELD_NUMBER -> results = addResult(results, readResult(reader));
+        case ERROR_FIELD_NUMBER -> error = readError(reader);
         case DUPLICATE_FIELD_NUMBER -> duplicate = reader.readBoolean();
         case RESULTS_OMITTED_FIELD_NUMBER -> resultsOmitted = reader.readBoolean();
         case HANDLE_FIELD_NUMBER -> handle = reader.readString();
@@ -118,6 +125,26 @@ public final class ReplyWire {
         outcome,
         commitTime,
         running);
+  }
+
+  private static String readId(WireReader reader, @Nullable String requestId) throws IOException {
+    if (requestId == null) {
+      return reader.readString();
+    }
+    reader.skipMessage();
+    return requestId;
+  }
+
+  /** Returns {@code results} with one more, in a shared list while they are few and all empty. */
+  private static List<Result> addResult(List<Result> results, Result result) {
+    if (!(results instanceof ArrayList)) {
+      if (Result.NONE.equals(result) && results.size() + 1 < EMPTY_RESULTS.size()) {
+        return EMPTY_RESULTS.get(results.size() + 1);
+      }
+      results = new ArrayList<>(results);
+    }
+    results.add(result);
+    return results;
   }
 
   private static void writeResult(WireWriter writer, Result result) {
@@ -199,10 +226,20 @@ public final class ReplyWire {
     return proto.build();
   }
 
-  private static TransactionError fromProto(Proto.Error proto) {
-    return new TransactionError(
-        ErrorCode.valueOf(proto.getCode()),
-        proto.getMessage(),
-        proto.hasOperationIndex() ? proto.getOperationIndex() : TransactionError.NO_OPERATION);
+  private static TransactionError readError(WireReader reader) throws IOException {
+    String code = "";
+    String message = "";
+    int operationIndex = TransactionError.NO_OPERATION;
+    int limit = reader.beginMessage();
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case Proto.Error.CODE_FIELD_NUMBER -> code = reader.readName();
+        case Proto.Error.MESSAGE_FIELD_NUMBER -> message = reader.readString();
+        case Proto.Error.OPERATION_INDEX_FIELD_NUMBER -> operationIndex = reader.readInt();
+        default -> reader.skipField();
+      }
+    }
+    reader.endMessage(limit);
+    return new TransactionError(ErrorCode.valueOf(code), message, operationIndex);
   }
 }

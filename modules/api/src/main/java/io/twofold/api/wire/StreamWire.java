@@ -37,6 +37,9 @@ public final class StreamWire {
 
   /** Receives the contents of a batch of replies. */
   public interface ReplyVisitor {
+    /** Returns the id that the reply to {@code tag} will repeat, if known, to save decoding it. */
+    @Nullable String findRequestId(long tag);
+
     void onReply(long tag, Reply reply);
 
     void onLeadership(Proto.Leadership leadership);
@@ -134,14 +137,18 @@ public final class StreamWire {
 
   private static void visitReply(WireReader reader, ReplyVisitor visitor) throws IOException {
     long tag = 0;
+    String requestId = null;
     Reply reply = null;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case TAG -> tag = reader.readLong();
+        case TAG -> {
+          tag = reader.readLong();
+          requestId = visitor.findRequestId(tag);
+        }
         case PAYLOAD -> {
           int replyLimit = reader.beginMessage();
-          reply = ReplyWire.read(reader);
+          reply = ReplyWire.read(reader, requestId);
           reader.endMessage(replyLimit);
         }
         default -> reader.skipField();

@@ -56,7 +56,7 @@ public final class Audit {
     List<Trip> trips = new ArrayList<>();
     List<Operation> rowReads = new ArrayList<>();
     for (int vehicle = start; vehicle < end; vehicle++) {
-      int issuedCount = ledger.getVehicle(vehicle).getIssuedCount();
+      int issuedCount = ledger.getVehicles().getIssuedCount(vehicle);
       for (int trip = 0; trip * Fleet.READINGS_PER_TRIP < issuedCount; trip++) {
         trips.add(new Trip(vehicle, trip, totals.get(vehicle - start)));
       }
@@ -101,7 +101,7 @@ public final class Audit {
   }
 
   private void auditVehicle(int vehicle, Totals totals, Result billing, Result shift) {
-    BitSet differences = ledger.getVehicle(vehicle).getAppliedSequences();
+    BitSet differences = ledger.getVehicles().getAppliedSequences(vehicle);
     differences.xor(totals.sequences);
     for (int i = differences.nextSetBit(0); i >= 0; i = differences.nextSetBit(i + 1)) {
       String problem = totals.sequences.get(i) ? "stored but did not commit" : "committed but lost";

@@ -123,20 +123,25 @@ public final class Fleet {
 
   /** Returns a transaction id for an event, given a name that is unique in this fleet. */
   public String createTransactionId(String eventName) {
-    return appendTime(options.runName + "-" + options.firstId + "-" + eventName);
-  }
-
-  private String appendTime(String id) {
+    String id = options.runName + "-" + options.firstId + "-" + eventName;
     return options.hasTimedIds ? id + "@" + System.currentTimeMillis() : id;
   }
 
   /** Returns a vehicle's reading. Everything but the time in its id follows from the arguments. */
   public Reading createReading(int vehicle, int sequence) {
-    String id = appendTime(options.runName + "-" + getVehicleId(vehicle) + "/" + sequence);
+    long vehicleId = getVehicleId(vehicle);
+    String id =
+        options.hasTimedIds
+            ? options.runName + "-" + vehicleId + "/" + sequence + "@" + System.currentTimeMillis()
+            : options.runName + "-" + vehicleId + "/" + sequence;
     return new Reading(id, sequence, getReadingBits(vehicle, sequence));
   }
 
+  /** Returns 63 bits of the first output of SplitMix64, without allocating a generator. */
   long getReadingBits(int vehicle, int sequence) {
-    return new SplittableRandom(options.seed ^ ((long) vehicle << 32 | sequence)).nextLong() >>> 1;
+    long bits = (options.seed ^ ((long) vehicle << 32 | sequence)) + 0x9E3779B97F4A7C15L;
+    bits = (bits ^ (bits >>> 30)) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ (bits >>> 27)) * 0x94D049BB133111EBL;
+    return (bits ^ (bits >>> 31)) >>> 1;
   }
 }

@@ -5,8 +5,10 @@ import static io.twofold.bench.fleet.FleetSchema.DISTANCE;
 import static io.twofold.bench.fleet.FleetSchema.READING_COUNT;
 import static io.twofold.bench.fleet.FleetSchema.STOCK;
 
+import io.twofold.api.RetryBudget;
 import io.twofold.bench.load.Arrival;
 import io.twofold.bench.load.InteractiveCall;
+import io.twofold.bench.load.Measurement;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -18,18 +20,34 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Sends a fleet's transactions and records their replies in the ledger. */
 public final class FleetTransactions {
   private static final Value ONE = Value.of(1);
   private static final Map<String, Value> TAKE_ONE = Map.of(STOCK, Value.of(-1));
 
+  /** Every possible change of a billing row, by cents, and of a shift row, by meters. */
+  private static final List<Map<String, Value>> CHARGES =
+      IntStream.rangeClosed(0, Reading.MAX_CHARGE_CENTS)
+          .mapToObj(cents -> Map.of(AMOUNT, Value.of(cents), READING_COUNT, ONE))
+          .toList();
+
+  private static final List<Map<String, Value>> DISTANCES =
+      IntStream.rangeClosed(0, Reading.MAX_METERS)
+          .mapToObj(meters -> Map.of(DISTANCE, Value.of(meters)))
+          .toList();
+
   private final Fleet fleet;
   private final FleetSchema schema;
   private final Ledger ledger;
+  private final VehicleRecords vehicles;
+  private final List<Operation> stockTakes;
   private final TransactionService service;
+  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final ThreadLocal<VehicleChooser> choosers;
   private final AtomicLong eventCount = new AtomicLong();
 
@@ -38,6 +56,12 @@ public final class FleetTransactions {
     this.schema = fleet.getSchema();
     this.ledger = ledger;
     this.service = service;
+    vehicles = ledger.getVehicles();
+    stockTakes =
+        IntStream.range(0, fleet.getDepotCount())
+            .<Operation>mapToObj(
+                depot -> new Operation.RowAdd(schema.depots(), fleet.getDepotKey(depot), TAKE_ONE))
+            .toList();
     choosers = ThreadLocal.withInitial(() -> new VehicleChooser(fleet, ledger));
   }
 
@@ -47,7 +71,7 @@ public final class FleetTransactions {
     Reading reading = issueReading(vehicle);
     service
         .submit(createCheckIn(vehicle, reading, arrival.getRemainingMs()))
-        .thenAccept(reply -> completeCheckIn(arrival, vehicle, reading, reply));
+        .thenAccept(new TimedCheckIn(arrival, vehicle, reading));
   }
 
   /** Runs a check-in of a random vehicle through a blocking function. */
@@ -75,7 +99,7 @@ public final class FleetTransactions {
     service
         .submit(request)
         .thenCombine(service.submit(request), this::mergeDuplicateReplies)
-        .thenAccept(reply -> completeCheckIn(arrival, vehicle, reading, reply));
+        .thenAccept(new TimedCheckIn(arrival, vehicle, reading));
   }
 
   /** Sends a check-in of the first vehicle, all of which conflict on its trip document. */
@@ -104,15 +128,15 @@ public final class FleetTransactions {
               new Operation.RowUpdate(schema.depots(), depotKey, Map.of(STOCK, stock)));
         };
     List<Operation> reads = List.of(new Operation.RowGet(schema.depots(), depotKey, true));
-    new InteractiveCall(service, arrival, reading.id(), reads, computeWrites)
+    new InteractiveCall(service, retryBudget, arrival, reading.id(), reads, computeWrites)
         .run()
-        .thenAccept(reply -> completeCheckIn(arrival, vehicle, reading, reply));
+        .thenAccept(new TimedCheckIn(arrival, vehicle, reading));
   }
 
   /** Reads a billing row and the current trip for update, then annotates the trip. */
   public void sendCorrection(Arrival arrival, RandomGenerator random) {
     int vehicle = fleet.chooseVehicle(random);
-    VehicleRecord.EarlierTrips earlier = ledger.getVehicle(vehicle).getEarlierTrips();
+    VehicleRecords.EarlierTrips earlier = vehicles.getEarlierTrips(vehicle);
     Function<List<Result>, List<Operation>> computeWrites =
         results -> {
           compareBillingWithTrip(vehicle, earlier, results);
@@ -126,7 +150,7 @@ public final class FleetTransactions {
         };
     String id = fleet.createTransactionId("correction-" + eventCount.incrementAndGet());
     List<Operation> reads = listComparedReads(vehicle, earlier, true);
-    new InteractiveCall(service, arrival, id, reads, computeWrites)
+    new InteractiveCall(service, retryBudget, arrival, id, reads, computeWrites)
         .run()
         .thenAccept(
             reply -> {
@@ -138,7 +162,7 @@ public final class FleetTransactions {
   /** Reads a vehicle's billing row and current trip together, and compares them. */
   public void sendComparingRead(Arrival arrival, RandomGenerator random) {
     int vehicle = fleet.chooseVehicle(random);
-    VehicleRecord.EarlierTrips earlier = ledger.getVehicle(vehicle).getEarlierTrips();
+    VehicleRecords.EarlierTrips earlier = vehicles.getEarlierTrips(vehicle);
     List<Operation> reads = listComparedReads(vehicle, earlier, false);
     service
         .submit(new Request.OneShot(null, reads, arrival.getRemainingMs()))
@@ -182,25 +206,20 @@ public final class FleetTransactions {
   }
 
   private Reading issueReading(int vehicle) {
-    return fleet.createReading(vehicle, ledger.getVehicle(vehicle).issue());
+    return fleet.createReading(vehicle, vehicles.issue(vehicle));
   }
 
   private Request createCheckIn(int vehicle, Reading reading, int timeoutMs) {
-    Operation take =
-        new Operation.RowAdd(schema.depots(), fleet.getDepotKey(fleet.getDepot(vehicle)), TAKE_ONE);
+    Operation take = stockTakes.get(fleet.getDepot(vehicle));
     return new Request.OneShot(reading.id(), listCheckInWrites(vehicle, reading, take), timeoutMs);
   }
 
   private List<Operation> listCheckInWrites(int vehicle, Reading reading, Operation depotWrite) {
     return List.of(
         new Operation.RowAdd(
-            schema.billing(),
-            fleet.getBillingKey(vehicle),
-            Map.of(AMOUNT, Value.of(reading.getChargeCents()), READING_COUNT, ONE)),
+            schema.billing(), fleet.getBillingKey(vehicle), CHARGES.get(reading.getChargeCents())),
         new Operation.RowAdd(
-            schema.shifts(),
-            fleet.getShiftKey(vehicle),
-            Map.of(DISTANCE, Value.of(reading.getMeters()))),
+            schema.shifts(), fleet.getShiftKey(vehicle), DISTANCES.get(reading.getMeters())),
         depotWrite,
         new Operation.DocumentAppend(
             schema.trips(),
@@ -210,14 +229,44 @@ public final class FleetTransactions {
             true));
   }
 
-  private void completeCheckIn(Arrival arrival, int vehicle, Reading reading, Reply reply) {
-    recordCheckIn(vehicle, reading, reply);
-    arrival.completeCheckIn(fleet.getDepot(vehicle), reply);
-  }
-
   private void recordCheckIn(int vehicle, Reading reading, Reply reply) {
     ledger.recordReply(
-        reading.id(), reply, isApplied -> ledger.getVehicle(vehicle).settle(reading, isApplied));
+        reading.id(),
+        reply,
+        isApplied ->
+            vehicles.settle(vehicle, reading.sequence(), reading.getChargeCents(), isApplied));
+  }
+
+  /**
+   * Awaits a check-in's reply. It copies what it needs, which saves a cache miss for each object.
+   */
+  private final class TimedCheckIn implements Consumer<Reply>, Ledger.Settlement {
+    private final Measurement measurement;
+    private final long scheduledNanos;
+    private final int vehicle;
+    private final String id;
+    private final int sequence;
+    private final int chargeCents;
+
+    TimedCheckIn(Arrival arrival, int vehicle, Reading reading) {
+      measurement = arrival.measurement();
+      scheduledNanos = arrival.scheduledNanos();
+      this.vehicle = vehicle;
+      id = reading.id();
+      sequence = reading.sequence();
+      chargeCents = reading.getChargeCents();
+    }
+
+    @Override
+    public void accept(Reply reply) {
+      ledger.recordReply(id, reply, this);
+      measurement.recordCheckIn(scheduledNanos, fleet.getDepot(vehicle), reply);
+    }
+
+    @Override
+    public void settle(boolean isApplied) {
+      vehicles.settle(vehicle, sequence, chargeCents, isApplied);
+    }
   }
 
   /** Returns the reply that says more about the outcome of a transaction that was sent twice. */
@@ -233,7 +282,7 @@ public final class FleetTransactions {
   }
 
   private List<Operation> listComparedReads(
-      int vehicle, VehicleRecord.EarlierTrips earlier, boolean forUpdate) {
+      int vehicle, VehicleRecords.EarlierTrips earlier, boolean forUpdate) {
     String tripKey = fleet.getTripKey(vehicle, earlier.currentTrip());
     return List.of(
         new Operation.RowGet(schema.billing(), fleet.getBillingKey(vehicle), forUpdate),
@@ -245,7 +294,7 @@ public final class FleetTransactions {
    * trip overlapped the read, billing may include it, so that sum is only a lower bound.
    */
   private void compareBillingWithTrip(
-      int vehicle, VehicleRecord.EarlierTrips earlier, List<Result> results) {
+      int vehicle, VehicleRecords.EarlierTrips earlier, List<Result> results) {
     List<StoredReading> readings = StoredReading.parseAll(results.get(1));
     long expectedCents = earlier.cents();
     for (StoredReading reading : readings) {
@@ -254,7 +303,7 @@ public final class FleetTransactions {
     long cents = FleetSchema.getCounter(results.getFirst(), AMOUNT);
     long count = FleetSchema.getCounter(results.getFirst(), READING_COUNT);
     boolean isExact =
-        earlier.isSettled() && ledger.getVehicle(vehicle).getCurrentTrip() == earlier.currentTrip();
+        earlier.isSettled() && vehicles.getCurrentTrip(vehicle) == earlier.currentTrip();
     boolean isConsistent =
         isExact
             ? cents == expectedCents && count == earlier.readingCount() + readings.size()

@@ -6,7 +6,6 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -19,7 +18,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 public final class Ledger {
   private static final int MAX_REPORTED_VIOLATIONS = 20;
 
-  private final VehicleRecord[] vehicles;
+  private final VehicleRecords vehicles;
   private final AtomicLongArray suppliedStock;
   private final Queue<Unresolved> unresolved = new ConcurrentLinkedQueue<>();
   private final List<String> violations = new CopyOnWriteArrayList<>();
@@ -33,13 +32,12 @@ public final class Ledger {
   private record Unresolved(String id, Settlement settlement) {}
 
   public Ledger(Fleet fleet) {
-    vehicles = new VehicleRecord[fleet.getVehicleCount()];
-    Arrays.setAll(vehicles, _ -> new VehicleRecord());
+    vehicles = new VehicleRecords(fleet.getVehicleCount());
     suppliedStock = new AtomicLongArray(fleet.getDepotCount());
   }
 
-  VehicleRecord getVehicle(int vehicle) {
-    return vehicles[vehicle];
+  VehicleRecords getVehicles() {
+    return vehicles;
   }
 
   void addSuppliedStock(int depot, long quantity) {

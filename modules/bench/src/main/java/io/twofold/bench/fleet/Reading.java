@@ -8,6 +8,9 @@ package io.twofold.bench.fleet;
  * @param bits non-negative pseudo-random bits, from which its values are taken
  */
 public record Reading(String id, int sequence, long bits) {
+  static final int MAX_CHARGE_CENTS = 99;
+  static final int MAX_METERS = 999;
+
   int getTrip() {
     return sequence / Fleet.READINGS_PER_TRIP;
   }
@@ -17,11 +20,11 @@ public record Reading(String id, int sequence, long bits) {
   }
 
   static int getChargeCents(long bits) {
-    return 1 + (int) (bits % 99);
+    return 1 + (int) (bits % MAX_CHARGE_CENTS);
   }
 
   int getMeters() {
-    return 1 + (int) ((bits >> 8) % 999);
+    return 1 + (int) ((bits >> 8) % MAX_METERS);
   }
 
   /** Returns about 100 bytes of JSON. */

@@ -44,13 +44,13 @@ public record TripAger(Fleet fleet, Ledger ledger, TransactionService service) {
   }
 
   private List<Operation> createTrip(int vehicle, int readingCount) {
-    VehicleRecord record = ledger.getVehicle(vehicle);
+    VehicleRecords records = ledger.getVehicles();
     List<String> readings = new ArrayList<>();
     long cents = 0;
     long meters = 0;
     for (int i = 0; i < readingCount; i++) {
-      Reading reading = fleet.createReading(vehicle, record.issue());
-      record.settle(reading, true);
+      Reading reading = fleet.createReading(vehicle, records.issue(vehicle));
+      records.settle(vehicle, reading.sequence(), reading.getChargeCents(), true);
       readings.add(reading.toJson());
       cents += reading.getChargeCents();
       meters += reading.getMeters();

@@ -23,7 +23,7 @@ final class VehicleChooser {
     if (remainingCount == 0) {
       Arrays.setAll(vehicles, _ -> fleet.chooseVehicle(random));
       for (int vehicle : vehicles) {
-        preloadedSum += ledger.getVehicle(vehicle).preload();
+        preloadedSum += ledger.getVehicles().getIssuedCount(vehicle);
       }
       remainingCount = vehicles.length;
     }

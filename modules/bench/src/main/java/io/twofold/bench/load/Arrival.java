@@ -12,12 +12,7 @@ public record Arrival(Measurement measurement, long scheduledNanos) {
     return (int) Math.max(1, TIMEOUT_MS - (System.nanoTime() - scheduledNanos) / 1_000_000);
   }
 
-  /** Records the final reply of one of the workload's main transactions. */
-  public void completeCheckIn(int depot, Reply reply) {
-    measurement.recordCheckIn(scheduledNanos, depot, reply);
-  }
-
-  /** Records the final reply of any other transaction, under the name of its kind. */
+  /** Records the final reply of a transaction other than a check-in, under the name of its kind. */
   public void complete(String kind, Reply reply) {
     measurement.recordOther(scheduledNanos, kind, reply);
   }

@@ -2,49 +2,52 @@ package io.twofold.bench.load;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.LongAdder;
-import org.HdrHistogram.AtomicHistogram;
 import org.HdrHistogram.Histogram;
 
 /** The outcomes of one kind of transaction and the latencies of its commits. Thread-safe. */
 public final class LatencyStatistics {
   static final long MAX_MICROS = 120_000_000;
 
-  private final AtomicHistogram micros = new AtomicHistogram(8, MAX_MICROS, 2);
-  private final LongAdder rejectedCount = new LongAdder();
-  private final LongAdder failedCount = new LongAdder();
+  private final Histogram micros = new Histogram(8, MAX_MICROS, 2);
+  private long rejectedCount;
+  private long failedCount;
 
   /** Returns a percentile of a histogram of microseconds, in milliseconds. */
   public static double getPercentileMs(Histogram micros, double percentile) {
     return micros.getValueAtPercentile(percentile) / 1000.0;
   }
 
-  public void record(Outcome outcome, long latencyNanos) {
+  public synchronized void record(Outcome outcome, long latencyNanos) {
+    recordWithoutLock(outcome, latencyNanos);
+  }
+
+  /** For an owner that excludes other threads itself. */
+  void recordWithoutLock(Outcome outcome, long latencyNanos) {
     switch (outcome) {
       case COMMITTED -> micros.recordValue(Math.clamp(latencyNanos / 1000, 0, MAX_MICROS));
-      case REJECTED -> rejectedCount.increment();
-      case FAILED -> failedCount.increment();
+      case REJECTED -> rejectedCount++;
+      case FAILED -> failedCount++;
     }
   }
 
-  public Histogram getHistogram() {
-    return micros;
+  public synchronized Histogram getHistogram() {
+    return micros.copy();
   }
 
-  public double getPercentileMs(double percentile) {
+  public synchronized double getPercentileMs(double percentile) {
     return getPercentileMs(micros, percentile);
   }
 
-  public long getCommittedCount() {
+  public synchronized long getCommittedCount() {
     return micros.getTotalCount();
   }
 
-  public long getRejectedCount() {
-    return rejectedCount.sum();
+  public synchronized long getRejectedCount() {
+    return rejectedCount;
   }
 
-  public long getFailedCount() {
-    return failedCount.sum();
+  public synchronized long getFailedCount() {
+    return failedCount;
   }
 
   public long getTotalCount() {
@@ -56,7 +59,7 @@ public final class LatencyStatistics {
   }
 
   /** Returns the counts and the usual percentiles, by their names in a report. */
-  public Map<String, Object> summarize() {
+  public synchronized Map<String, Object> summarize() {
     Map<String, Object> summary = new LinkedHashMap<>();
     summary.put("committed", getCommittedCount());
     summary.put("rejected", getRejectedCount());

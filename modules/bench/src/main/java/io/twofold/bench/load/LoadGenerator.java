@@ -112,7 +112,8 @@ public final class LoadGenerator {
 
   static Traffic chooseTraffic(List<Traffic> traffic, double position) {
     double upperBound = 0;
-    for (Traffic candidate : traffic) {
+    for (int i = 0; i < traffic.size(); i++) {
+      Traffic candidate = traffic.get(i);
       upperBound += candidate.relativeRate();
       if (position < upperBound) {
         return candidate;

@@ -2,6 +2,7 @@ package io.twofold.bench.load;
 
 import io.twofold.model.Reply;
 import io.twofold.model.TransactionError;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +14,8 @@ import java.util.stream.Stream;
 /**
  * The results of one {@link Phase}. A transaction belongs to the measured window, and to a second
  * of it, by its scheduled time. Only the commit rate goes by the time of the reply, so that a
- * backlog which drains after the window does not count as throughput. Thread-safe.
+ * backlog which drains after the window does not count as throughput. Any thread may record; the
+ * statistics are for reading once the phase has ended.
  */
 public final class Measurement {
   private static final long NANOS_PER_SECOND = 1_000_000_000;
@@ -22,10 +24,9 @@ public final class Measurement {
   private final long windowNanos;
   private final LatencyStatistics checkIns = new LatencyStatistics();
   private final List<LatencyStatistics> checkInsByDepot;
-  private final Map<Integer, LatencyStatistics> checkInsBySecond = new ConcurrentHashMap<>();
+  private final List<LatencyStatistics> checkInsBySecond = new ArrayList<>();
   private final Map<String, LatencyStatistics> othersByKind = new ConcurrentHashMap<>();
   private final Map<String, LongAdder> failuresByCause = new ConcurrentHashMap<>();
-  private final LongAdder commitsInWindow = new LongAdder();
   private final LongAdder inFlightCount = new LongAdder();
   private final List<SampleBuffer> buffers = new CopyOnWriteArrayList<>();
 
@@ -34,7 +35,8 @@ public final class Measurement {
       ThreadLocal.withInitial(this::createBuffer);
 
   private final CheckInListener listener;
-  private volatile LatencyStatistics progress = new LatencyStatistics();
+  private LatencyStatistics progress = new LatencyStatistics();
+  private long commitsInWindow;
 
   /** Observes every check-in of the window, on any thread and up to a second late. */
   public interface CheckInListener {
@@ -55,7 +57,8 @@ public final class Measurement {
     return new Arrival(this, scheduledNanos);
   }
 
-  void recordCheckIn(long scheduledNanos, int depot, Reply reply) {
+  /** Records the final reply of one of the workload's main transactions. */
+  public void recordCheckIn(long scheduledNanos, int depot, Reply reply) {
     long latencyNanos = System.nanoTime() - scheduledNanos;
     threadBuffer
         .get()
@@ -69,21 +72,22 @@ public final class Measurement {
   }
 
   private SampleBuffer createBuffer() {
-    SampleBuffer buffer = new SampleBuffer(this::recordSample);
+    SampleBuffer buffer = new SampleBuffer(this, this::recordSample);
     buffers.add(buffer);
     return buffer;
   }
 
+  /** Runs under the lock of {@code this}, which a buffer takes once for all its samples. */
   private void recordSample(int depot, long scheduledNanos, long latencyNanos, Outcome outcome) {
-    progress.record(outcome, latencyNanos);
+    progress.recordWithoutLock(outcome, latencyNanos);
     if (outcome == Outcome.COMMITTED && isInWindow(scheduledNanos + latencyNanos)) {
-      commitsInWindow.increment();
+      commitsInWindow++;
     }
     if (isInWindow(scheduledNanos)) {
-      checkIns.record(outcome, latencyNanos);
-      checkInsByDepot.get(depot).record(outcome, latencyNanos);
+      checkIns.recordWithoutLock(outcome, latencyNanos);
+      checkInsByDepot.get(depot).recordWithoutLock(outcome, latencyNanos);
       int second = (int) ((scheduledNanos - windowStartNanos) / NANOS_PER_SECOND);
-      getCheckInsOfSecond(second).record(outcome, latencyNanos);
+      getCheckInsOfSecond(second).recordWithoutLock(outcome, latencyNanos);
       listener.onCheckIn(depot, scheduledNanos, latencyNanos, outcome);
     }
   }
@@ -99,10 +103,10 @@ public final class Measurement {
   }
 
   /** Counts an arrival that was not sent as a failed check-in. */
-  void recordDropped(long scheduledNanos) {
-    progress.record(Outcome.FAILED, 0);
+  synchronized void recordDropped(long scheduledNanos) {
+    progress.recordWithoutLock(Outcome.FAILED, 0);
     if (isInWindow(scheduledNanos)) {
-      checkIns.record(Outcome.FAILED, 0);
+      checkIns.recordWithoutLock(Outcome.FAILED, 0);
       countFailure("GENERATOR_BACKLOG");
     }
   }
@@ -128,9 +132,11 @@ public final class Measurement {
   /** Returns the check-ins that completed since the previous call. */
   LatencyStatistics takeProgress() {
     flush();
-    LatencyStatistics previous = progress;
-    progress = new LatencyStatistics();
-    return previous;
+    synchronized (this) {
+      LatencyStatistics previous = progress;
+      progress = new LatencyStatistics();
+      return previous;
+    }
   }
 
   long getInFlightCount() {
@@ -138,7 +144,7 @@ public final class Measurement {
   }
 
   public double getCommittedPerSecond() {
-    return commitsInWindow.doubleValue() * NANOS_PER_SECOND / windowNanos;
+    return (double) commitsInWindow * NANOS_PER_SECOND / windowNanos;
   }
 
   public LatencyStatistics getCheckIns() {
@@ -146,10 +152,10 @@ public final class Measurement {
   }
 
   public LatencyStatistics getCheckInsOfSecond(int second) {
-    LatencyStatistics existing = checkInsBySecond.get(second);
-    return existing != null
-        ? existing
-        : checkInsBySecond.computeIfAbsent(second, _ -> new LatencyStatistics());
+    while (checkInsBySecond.size() <= second) {
+      checkInsBySecond.add(new LatencyStatistics());
+    }
+    return checkInsBySecond.get(second);
   }
 
   public double getWorstDepotP99Ms() {

@@ -7,6 +7,7 @@ package io.twofold.bench.load;
 final class SampleBuffer {
   private static final int CAPACITY = 1024;
 
+  private final Object sinkLock;
   private final Measurement.CheckInListener sink;
   private final int[] depots = new int[CAPACITY];
   private final long[] scheduledNanos = new long[CAPACITY];
@@ -14,7 +15,8 @@ final class SampleBuffer {
   private final Outcome[] outcomes = new Outcome[CAPACITY];
   private int size;
 
-  SampleBuffer(Measurement.CheckInListener sink) {
+  SampleBuffer(Object sinkLock, Measurement.CheckInListener sink) {
+    this.sinkLock = sinkLock;
     this.sink = sink;
   }
 
@@ -29,8 +31,10 @@ final class SampleBuffer {
   }
 
   synchronized void flush() {
-    for (int i = 0; i < size; i++) {
-      sink.onCheckIn(depots[i], scheduledNanos[i], latencyNanos[i], outcomes[i]);
+    synchronized (sinkLock) {
+      for (int i = 0; i < size; i++) {
+        sink.onCheckIn(depots[i], scheduledNanos[i], latencyNanos[i], outcomes[i]);
+      }
     }
     size = 0;
   }

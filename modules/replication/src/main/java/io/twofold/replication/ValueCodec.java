@@ -59,4 +59,46 @@ public final class ValueCodec {
       default -> throw new DecodingException("unknown value tag " + tag);
     };
   }
+
+  public static boolean isInt64(byte[] array, int offset) {
+    return array[offset] == INT64;
+  }
+
+  /** Decodes the int64 that starts at {@code offset}. */
+  public static long decodeInt64(byte[] array, int offset) {
+    long zigzag = decodeVarint(array, offset + 1);
+    return (zigzag >>> 1) ^ -(zigzag & 1);
+  }
+
+  /** Returns the end of the value that starts at {@code offset}. */
+  public static int findEnd(byte[] array, int offset) {
+    int start = offset + 1;
+    return switch (array[offset]) {
+      case INT64 -> skipVarint(array, start);
+      case NULL -> start;
+      case FLOAT64 -> start + Long.BYTES;
+      case BOOL -> start + 1;
+      case TEXT, BYTES -> skipVarint(array, start) + (int) decodeVarint(array, start);
+      case TIMESTAMP -> skipVarint(array, skipVarint(array, start));
+      default -> throw new DecodingException("unknown value tag " + array[offset]);
+    };
+  }
+
+  private static long decodeVarint(byte[] array, int offset) {
+    long value = 0;
+    for (int index = offset, shift = 0; ; index++, shift += 7) {
+      value |= (array[index] & 0x7FL) << shift;
+      if (array[index] >= 0) {
+        return value;
+      }
+    }
+  }
+
+  private static int skipVarint(byte[] array, int offset) {
+    int index = offset;
+    while (array[index] < 0) {
+      index++;
+    }
+    return index + 1;
+  }
 }

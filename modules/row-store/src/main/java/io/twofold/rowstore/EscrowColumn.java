@@ -61,16 +61,17 @@ final class EscrowColumn {
     return isSafe ? BoundCheck.GRANT : BoundCheck.WAIT;
   }
 
-  /** Moves a running sum that {@link #evaluate} granted, or that a prepare record holds. */
+  /** Moves a running sum that {@link #evaluate} granted. */
   void reserve(Reservation own, long newSum) {
-    own.sum = newSum;
-    if (newSum < own.lowestSum) {
-      lowestValue += newSum - own.lowestSum;
-      own.lowestSum = newSum;
-    } else if (newSum > own.highestSum) {
-      highestValue += newSum - own.highestSum;
-      own.highestSum = newSum;
-    }
+    lowestValue += Math.min(own.lowestSum, newSum) - own.lowestSum;
+    highestValue += Math.max(own.highestSum, newSum) - own.highestSum;
+    own.setSum(newSum);
+  }
+
+  /** Counts a reservation that is older than this object. */
+  void include(Reservation own) {
+    lowestValue += own.lowestSum;
+    highestValue += own.highestSum;
   }
 
   /** Returns whether no value overflows if {@code added} is reserved too. */
@@ -90,21 +91,13 @@ final class EscrowColumn {
     countRejection(rejection, 1);
   }
 
-  /** Applies a reservation's sum and releases it. */
-  void commit(Reservation own) {
-    Invariants.check(
-        own.rejection == null && own.lowestSum <= own.sum && own.sum <= own.highestSum,
-        "a committed sum was reserved");
-    release(own);
-    lowestValue += own.sum;
-    highestValue += own.sum;
-  }
-
-  void release(Reservation own) {
-    lowestValue -= own.lowestSum;
-    highestValue -= own.highestSum;
+  void release(Reservation own, boolean isCommitted) {
+    long committedSum = isCommitted ? own.sum : 0;
+    lowestValue += committedSum - own.lowestSum;
+    highestValue += committedSum - own.highestSum;
     Invariants.check(lowestValue <= highestValue, "a reservation is released once");
     if (own.rejection != null) {
+      Invariants.check(!isCommitted, "a rejected add is not committed");
       countRejection(own.rejection, -1);
     }
   }

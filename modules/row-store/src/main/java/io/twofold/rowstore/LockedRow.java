@@ -2,39 +2,36 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.model.Value;
-import io.twofold.rowstore.format.RowCodec;
-import io.twofold.rowstore.format.TableLayout;
+import io.twofold.rowstore.format.EncodedValues;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
-import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The committed state of a row while it is locked: the store state of its {@link Lock}. It keeps
- * the row in memory, so that a commit never waits for a read.
+ * A locked key with its committed row and pending adds. It keeps the row in memory, so that a
+ * commit never waits for a read.
  *
- * <p>The row stays encoded, because a commit arrives after its objects have left the CPU cache, and
- * decoding one array then costs less than visiting an object for each column.
+ * <p>While one attempt alone adds to the row, its reservations say all there is to know. {@link
+ * EscrowColumn}s are made once a second attempt adds, or an add is rejected.
  */
-final class LockedRow {
-
+final class LockedRow extends Lock {
   private boolean isLoaded;
-  private byte @Nullable [] encodedRow;
+  private byte @Nullable [] value;
 
-  /** The head of the list of columns that have been added to. */
+  /** The only hold with reservations, while there is no escrow column. */
+  private @Nullable RowHold soleAdder;
+
+  /** If there is an escrow column, there is one for each reservation. */
   private @Nullable EscrowColumn firstEscrowColumn;
-
-  static LockedRow getOrCreate(Hold hold) {
-    if (hold.getLock().getStoreState() instanceof LockedRow row) {
-      return row;
-    }
-    LockedRow row = new LockedRow();
-    hold.getLock().setStoreState(row);
-    return row;
-  }
 
   boolean isLoaded() {
     return isLoaded;
+  }
+
+  /** Returns the committed row, or null if it is absent. */
+  byte @Nullable [] getValue() {
+    return value;
   }
 
   /** Accepts the result of a read, unless an earlier read or a commit has supplied the row. */
@@ -46,72 +43,84 @@ final class LockedRow {
 
   /** Drops a row above {@code maxBytes} that no add depends on, and returns the bytes freed. */
   int unloadIfLarger(int maxBytes) {
-    if (encodedRow == null || encodedRow.length <= maxBytes || firstEscrowColumn != null) {
+    if (value == null
+        || value.length <= maxBytes
+        || soleAdder != null
+        || firstEscrowColumn != null) {
       return 0;
     }
-    int byteCount = encodedRow.length;
+    int byteCount = value.length;
     isLoaded = false;
-    encodedRow = null;
+    value = null;
     return byteCount;
   }
 
   /** Replaces the committed row, or deletes it. No add may be pending. */
   void replace(byte @Nullable [] newRow) {
+    Invariants.check(soleAdder == null, "a replaced row has no pending add");
     for (EscrowColumn column = firstEscrowColumn; column != null; column = column.next) {
       Invariants.check(!column.hasPendingAdd(), "a replaced row has no pending add");
     }
     isLoaded = true;
-    encodedRow = newRow;
+    value = newRow;
     firstEscrowColumn = null;
   }
 
-  /** Returns the committed row, or null if it is absent. */
-  byte @Nullable [] getEncodedRow() {
-    return encodedRow;
+  /** Replaces the committed row with one that also stores the defaults of newer columns. */
+  void extend(byte[] extendedRow) {
+    value = extendedRow;
   }
 
-  /** Gives a present row the defaults of the columns added since it was written, and returns it. */
-  byte[] addMissingColumns(TableLayout layout) {
-    encodedRow = RowCodec.encode(layout.decodeValues(requireNonNull(encodedRow)));
-    return encodedRow;
+  /** Returns whether the reservations of {@code hold} are all that an add must respect. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isUncontendedFor(RowHold hold) {
+    return firstEscrowColumn == null && (soleAdder == null || soleAdder == hold);
   }
 
-  /** Returns the escrow state of an int64 column, or null if the row stores no number for it. */
-  @Nullable EscrowColumn findEscrowColumn(int index) {
-    for (EscrowColumn column = firstEscrowColumn; column != null; column = column.next) {
-      if (column.index == index) {
-        return column;
+  void setSoleAdder(RowHold hold) {
+    soleAdder = hold;
+  }
+
+  /** Returns the escrow state of an int64 column. {@code columns} views the committed row. */
+  EscrowColumn getOrAddEscrowColumn(int index, EncodedValues columns) {
+    Reservation soleReservations = soleAdder == null ? null : soleAdder.firstReservation;
+    soleAdder = null;
+    for (Reservation own = soleReservations; own != null; own = own.next) {
+      addEscrowColumn(own.columnIndex, columns).include(own);
+    }
+    EscrowColumn column = findEscrowColumn(index);
+    return column != null ? column : addEscrowColumn(index, columns);
+  }
+
+  /** Commits the adds of {@code hold}, which is about to be released. They give {@code newRow}. */
+  void commitAdds(RowHold hold, ByteWriter newRow) {
+    releaseAdds(hold, true);
+    isLoaded = isShared();
+    value = isLoaded ? newRow.toByteArray() : null;
+  }
+
+  void releaseAdds(RowHold hold, boolean isCommitted) {
+    if (firstEscrowColumn == null) {
+      Invariants.check(hold.equals(soleAdder), "a reservation is released once");
+      soleAdder = null;
+    } else {
+      for (Reservation own = hold.firstReservation; own != null; own = own.next) {
+        requireNonNull(findEscrowColumn(own.columnIndex)).release(own, isCommitted);
       }
     }
-    if (encodedRow != null
-        && RowCodec.decodeColumn(encodedRow, index) instanceof Value.Int64(long value)) {
-      firstEscrowColumn = new EscrowColumn(index, value, firstEscrowColumn);
-      return firstEscrowColumn;
+    hold.firstReservation = null;
+  }
+
+  private @Nullable EscrowColumn findEscrowColumn(int index) {
+    EscrowColumn column = firstEscrowColumn;
+    while (column != null && column.index != index) {
+      column = column.next;
     }
-    return null;
+    return column;
   }
 
-  EscrowColumn getEscrowColumn(int index) {
-    return requireNonNull(findEscrowColumn(index));
-  }
-
-  /** Returns the row as it would be after an attempt's adds. */
-  byte[] previewAdds(PendingWrite.Adds adds) {
-    return adds.applyTo(requireNonNull(encodedRow));
-  }
-
-  /** Commits an attempt's adds and returns the new row. */
-  byte[] commitAdds(PendingWrite.Adds adds) {
-    for (Reservation own = adds.getFirst(); own != null; own = own.next) {
-      getEscrowColumn(own.columnIndex).commit(own);
-    }
-    encodedRow = previewAdds(adds);
-    return encodedRow;
-  }
-
-  void releaseAdds(PendingWrite.Adds adds) {
-    for (Reservation own = adds.getFirst(); own != null; own = own.next) {
-      getEscrowColumn(own.columnIndex).release(own);
-    }
+  private EscrowColumn addEscrowColumn(int index, EncodedValues columns) {
+    firstEscrowColumn = new EscrowColumn(index, columns.getInteger(index), firstEscrowColumn);
+    return firstEscrowColumn;
   }
 }

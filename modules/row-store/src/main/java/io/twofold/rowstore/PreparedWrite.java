@@ -1,36 +1,34 @@
 package io.twofold.rowstore;
 
-import io.twofold.rowstore.format.RowCodec;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.rowstore.PrepareRecord.StoredHold;
+import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.AttemptId;
-import java.util.ArrayList;
+import io.twofold.transaction.LockToken;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One row change of a stored prepare record, for a snapshot that settles it. */
 public final class PreparedWrite {
-  private final PrepareRecord.Stored prepare;
-  private final ByteKey rowKey;
-  private final PendingWrite write;
+  private final PrepareRecord prepare;
+  private final StoredHold hold;
 
-  private PreparedWrite(PrepareRecord.Stored prepare, ByteKey rowKey, PendingWrite write) {
+  private PreparedWrite(PrepareRecord prepare, StoredHold hold) {
     this.prepare = prepare;
-    this.rowKey = rowKey;
-    this.write = write;
+    this.hold = hold;
   }
 
   /** Decodes a record of {@link RowKeys#PREPARE_KEYSPACE}. */
   public static List<PreparedWrite> decodeAll(byte[] key, byte[] value) {
-    PrepareRecord.Stored prepare = PrepareRecord.decode(key, value);
-    List<PreparedWrite> writes = new ArrayList<>();
-    for (PrepareRecord.StoredHold hold : prepare.holds()) {
-      if (hold.write() != null) {
-        writes.add(new PreparedWrite(prepare, hold.key(), hold.write()));
-      }
-    }
-    return writes;
+    PrepareRecord prepare = PrepareRecord.decode(key, value);
+    return prepare.holds().stream()
+        .filter(hold -> hold.afterImage() != null || hold.firstReservation() != null)
+        .map(hold -> new PreparedWrite(prepare, hold))
+        .toList();
   }
 
   public AttemptId getAttempt() {
@@ -38,19 +36,22 @@ public final class PreparedWrite {
   }
 
   public byte[] getVoteToken() {
-    return prepare.token();
+    return LockToken.toBytes(prepare.voteToken());
   }
 
   public ByteKey getRowKey() {
-    return rowKey;
+    return new ByteKey(hold.key());
   }
 
   /** Returns the stored row after this change. Null is an absent row. */
   public byte @Nullable [] applyTo(byte @Nullable [] row, TableLayout layout) {
-    return switch (write) {
-      case PendingWrite.AfterImage image -> image.row();
-      case PendingWrite.Adds adds ->
-          row == null ? null : adds.applyTo(RowCodec.encode(layout.decodeValues(row)));
-    };
+    if (hold.afterImage() != null) {
+      return hold.afterImage().length == 0 ? null : hold.afterImage();
+    }
+    return row == null
+        ? null
+        : requireNonNull(hold.firstReservation())
+            .applyAll(layout.addMissingColumns(row), new RowEditor())
+            .toByteArray();
   }
 }

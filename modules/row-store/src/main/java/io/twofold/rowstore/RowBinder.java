@@ -24,7 +24,6 @@ import io.twofold.transaction.OperationBinder;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.StaleCatalogException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -80,14 +79,17 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     boolean fitsRow = false;
     switch (operation.kind()) {
       case GET ->
-          command.writeByte(RowCommand.GET).writeBytes(key).writeBoolean(operation.forUpdate());
+          command
+              .writeEnum(RowCommand.Type.GET)
+              .writeBytes(key)
+              .writeBoolean(operation.forUpdate());
       case INSERT ->
           fitsRow = bindWrite(operation, RowCommand.WriteKind.INSERT, layout, key, bound);
       case PUT -> fitsRow = bindWrite(operation, RowCommand.WriteKind.PUT, layout, key, bound);
       case UPDATE ->
           fitsRow = bindWrite(operation, RowCommand.WriteKind.UPDATE, layout, key, bound);
       case ADD -> bindAdd(operation.values(), layout, key, bound);
-      case DELETE -> command.writeByte(RowCommand.DELETE).writeBytes(key);
+      case DELETE -> command.writeEnum(RowCommand.Type.DELETE).writeBytes(key);
       case CHECK -> bindCheck(operation, layout, key, bound);
       case SCAN -> throw new IllegalArgumentException("a scan has no row key");
     }
@@ -141,7 +143,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       // Only key columns are compared, and those are equal exactly if the row exists.
       exists = true;
     }
-    ByteWriter command = bound.commandWriter().writeByte(RowCommand.CHECK).writeBytes(key);
+    ByteWriter command = bound.commandWriter().writeEnum(RowCommand.Type.CHECK).writeBytes(key);
     command.writeOptional(exists, (flag, output) -> output.writeBoolean(flag));
     ColumnBinder.encodeValues(layout, check.values(), entries, command);
     entries = ColumnBinder.bindValues(layout, "min", check.lowerBound(), null, bound);
@@ -171,20 +173,10 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       }
     }
     ByteWriter command = bound.commandWriter();
-    command.writeByte(RowCommand.WRITE).writeBytes(key).writeEnum(kind);
+    command.writeEnum(RowCommand.Type.WRITE).writeBytes(key).writeEnum(kind);
     ColumnBinder.encodeValues(layout, values, entries, command);
-    return command.size() <= Limits.MAX_ROW_BYTES || fitsRow(layout, values, entries);
-  }
-
-  private static boolean fitsRow(TableLayout layout, ColumnsView values, LongArrayList entries) {
-    List<ColumnValue> stored = new ArrayList<>();
-    for (long entry : entries) {
-      Value value =
-          ColumnBinder.getStoredValue(
-              ColumnBinder.getColumn(layout, entry), ColumnBinder.getField(values, entry));
-      stored.add(new ColumnValue(ColumnBinder.getValueIndex(entry), value));
-    }
-    return RowEvaluator.fitsRow(layout, stored);
+    return command.size() <= Limits.MAX_ROW_BYTES
+        || RowEvaluator.fitsRow(layout, command.toByteArray());
   }
 
   private static void bindAdd(
@@ -199,7 +191,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
             "cannot add to column " + column.name() + " of type " + column.type().getLabel());
       }
     }
-    ByteWriter command = bound.commandWriter().writeByte(RowCommand.ADD).writeBytes(key);
+    ByteWriter command = bound.commandWriter().writeEnum(RowCommand.Type.ADD).writeBytes(key);
     ColumnBinder.encodeValues(layout, deltas, entries, command);
   }
 }

@@ -1,12 +1,20 @@
 package io.twofold.rowstore;
 
 import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.lock.Hold;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** An attempt on a row shard. Its writes are the {@link PendingWrite}s of its holds. */
-final class RowBranch extends Branch {
+/**
+ * An attempt on a row shard. Its writes are in its {@link RowHold}s. As a {@link Runnable} it
+ * continues its execution after a wait.
+ */
+final class RowBranch extends Branch implements Runnable {
+  private final CommandExecutor executor;
+
   /** The handle of its prepare record. */
   long prepareHandle = TransientLog.NO_RECORD;
 
@@ -14,13 +22,36 @@ final class RowBranch extends Branch {
   long voteToken = LockToken.NONE;
 
   /** The bytes of its after-images, which bound its prepare record. */
-  long writtenBytes;
+  int writtenBytes;
 
-  /** An estimate of the memory that its locks and locked rows use. */
-  long lockedBytes;
+  /** The bytes of the rows that it has loaded. */
+  int loadedBytes;
+
+  /** Whether it waits for a read of a row. */
+  boolean isWaitingForRow;
+
+  /** The keys that the running request uses in more than one mode, or null if there is none. */
+  @Nullable Set<ByteKey> upgradedKeys;
+
+  @Nullable ScanExecution runningScan;
+
+  RowBranch(CommandExecutor executor) {
+    this.executor = executor;
+  }
+
+  @Nullable RowHold getFirstRowHold() {
+    return (RowHold) getFirstHold();
+  }
+
+  @Override
+  public void run() {
+    if (isActive()) {
+      executor.runCommands(this);
+    }
+  }
 
   @Override
   protected boolean isWriting(Hold hold) {
-    return hold.getStoreState() != null;
+    return ((RowHold) hold).isWriting();
   }
 }

@@ -1,126 +1,46 @@
 package io.twofold.rowstore;
 
-import io.twofold.model.Value;
+import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
+import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.lock.LockMode;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A validated row operation, as a coordinator sends it to a shard. Column lists are in index order,
- * so equal operations have equal encodings. Those are fingerprinted (R15) and must not change.
+ * A reusable view of a validated row operation, as a coordinator sends it to a shard: its {@link
+ * Type}, its key, and what the type names. Lists of columns are in index order, so equal operations
+ * have equal encodings. Those are fingerprinted (R15) and must not change.
  */
-sealed interface RowCommand extends Message {
-  int GET = 0;
-  int WRITE = 1;
-  int ADD = 2;
-  int DELETE = 3;
-  int CHECK = 4;
-
-  /** Returns the key that the command locks: a row key, or the prefix that a scan covers. */
-  byte[] key();
-
-  LockMode getLockMode();
-
-  default boolean isWrite() {
-    return this instanceof Write || this instanceof Add || this instanceof Delete;
+final class RowCommand {
+  /** Ordinals are encoded. */
+  enum Type {
+    /** Whether it is for update, and the column count of its {@link RowResult}. */
+    GET,
+    /** A {@link WriteKind} and a list of values. */
+    WRITE,
+    /** A list of deltas. */
+    ADD,
+    DELETE,
+    /** Whether the row must exist (optional), and lists of values, minimums and maximums. */
+    CHECK,
+    /** The fields of {@link Scan}. */
+    SCAN,
+    REVERSE_SCAN
   }
 
+  /** Ordinals are encoded. */
   enum WriteKind {
     INSERT,
     PUT,
-    UPDATE;
-
-    private static final WriteKind[] VALUES = values();
-  }
-
-  /** Reads a row. The result repeats {@code columnCount}, see {@link RowResult}. */
-  record Get(byte[] key, boolean forUpdate, int columnCount) implements RowCommand {
-    @Override
-    public LockMode getLockMode() {
-      return forUpdate ? LockMode.EXCLUSIVE : LockMode.SHARED;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(0).writeBytes(key).writeBoolean(forUpdate).writeVarint(columnCount);
-    }
-  }
-
-  record Write(byte[] key, WriteKind kind, List<ColumnValue> values) implements RowCommand {
-    @Override
-    public LockMode getLockMode() {
-      return LockMode.EXCLUSIVE;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(1).writeBytes(key).writeEnum(kind).writeList(values, ColumnValue::encode);
-    }
-  }
-
-  record Add(byte[] key, ColumnValue[] deltas) implements RowCommand {
-    /** Returns escrow unless a delta is floating-point, because those do not commute (R10). */
-    @Override
-    public LockMode getLockMode() {
-      for (ColumnValue delta : deltas) {
-        if (!(delta.value() instanceof Value.Int64)) {
-          return LockMode.EXCLUSIVE;
-        }
-      }
-      return LockMode.ESCROW;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(2).writeBytes(key).writeVarint(deltas.length);
-      for (ColumnValue delta : deltas) {
-        delta.encode(writer);
-      }
-    }
-  }
-
-  record Delete(byte[] key) implements RowCommand {
-    @Override
-    public LockMode getLockMode() {
-      return LockMode.EXCLUSIVE;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer.writeByte(3).writeBytes(key);
-    }
-  }
-
-  record Check(
-      byte[] key,
-      @Nullable Boolean exists,
-      List<ColumnValue> values,
-      List<ColumnValue> min,
-      List<ColumnValue> max)
-      implements RowCommand {
-    @Override
-    public LockMode getLockMode() {
-      return LockMode.SHARED;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer
-          .writeByte(4)
-          .writeBytes(key)
-          .writeOptional(exists, (flag, output) -> output.writeBoolean(flag))
-          .writeList(values, ColumnValue::encode)
-          .writeList(min, ColumnValue::encode)
-          .writeList(max, ColumnValue::encode);
-    }
+    UPDATE
   }
 
   /**
    * Reads one shard's first or last rows from {@code fromKey} up to but excluding {@code toKey}.
+   *
+   * @param key the prefix that the scan covers
    */
   record Scan(
       byte[] key,
@@ -129,21 +49,14 @@ sealed interface RowCommand extends Message {
       int maxRowCount,
       int maxBytes,
       int columnCount,
-      boolean reverse)
-      implements RowCommand {
+      boolean reverse) {
     Scan withToKey(byte[] newToKey) {
       return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse);
     }
 
-    @Override
-    public LockMode getLockMode() {
-      return LockMode.SHARED;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
+    void encode(ByteWriter writer) {
       writer
-          .writeByte(reverse ? 6 : 5)
+          .writeEnum(reverse ? Type.REVERSE_SCAN : Type.SCAN)
           .writeBytes(key)
           .writeBytes(fromKey)
           .writeBytes(toKey)
@@ -153,36 +66,114 @@ sealed interface RowCommand extends Message {
     }
   }
 
-  static byte[] decodeKey(byte[] command) {
-    return new ByteReader(command, 1, command.length - 1).readBytes();
+  private static final Type[] TYPES = Type.values();
+  private static final WriteKind[] WRITE_KINDS = WriteKind.values();
+
+  private final ByteReader reader = new ByteReader(new byte[0]);
+  private final ByteSlice key = new ByteSlice();
+  private final EncodedValues values = new EncodedValues();
+  private int startOffset;
+  private int argumentOffset;
+  private int endOffset;
+
+  RowCommand wrap(byte[] command) {
+    return wrap(new ByteSlice().wrap(command));
   }
 
-  static RowCommand decode(ByteReader reader) {
-    int type = reader.readByte();
-    byte[] key = reader.readBytes();
-    return switch (type) {
-      case 0 -> new Get(key, reader.readBoolean(), reader.readVarintAsInt());
-      case 1 ->
-          new Write(key, reader.readEnum(WriteKind.VALUES), reader.readList(ColumnValue::decode));
-      case 2 -> new Add(key, ColumnValue.decodeArray(reader));
-      case 3 -> new Delete(key);
-      case 4 ->
-          new Check(
-              key,
-              reader.readOptional(ByteReader::readBoolean),
-              reader.readList(ColumnValue::decode),
-              reader.readList(ColumnValue::decode),
-              reader.readList(ColumnValue::decode));
-      case 5, 6 ->
-          new Scan(
-              key,
-              reader.readBytes(),
-              reader.readBytes(),
-              reader.readVarintAsInt(),
-              reader.readVarintAsInt(),
-              reader.readVarintAsInt(),
-              type == 6);
-      default -> throw new DecodingException("unknown row command type " + type);
+  RowCommand wrap(ByteSlice command) {
+    startOffset = command.offset();
+    endOffset = startOffset + command.length();
+    Type type = reader.wrap(command.array(), startOffset, command.length()).readEnum(TYPES);
+    reader.readBytes(key);
+    argumentOffset = reader.position();
+    if (type == Type.WRITE) {
+      reader.readEnum(WRITE_KINDS);
+      values.readList(reader);
+    } else if (type == Type.ADD) {
+      values.readList(reader);
+    }
+    return this;
+  }
+
+  /** Returns a view of a copy, for a command that must wait. */
+  RowCommand copy() {
+    return new RowCommand()
+        .wrap(
+            new ByteSlice().wrap(key.array(), startOffset, endOffset - startOffset).toByteArray());
+  }
+
+  Type getType() {
+    return TYPES[key.array()[startOffset]];
+  }
+
+  /** Returns the key that the command locks: a row key, or the prefix that a scan covers. */
+  ByteSlice getKey() {
+    return key;
+  }
+
+  boolean isWrite() {
+    Type type = getType();
+    return type == Type.ADD || type == Type.WRITE || type == Type.DELETE;
+  }
+
+  boolean isScan() {
+    return getType() == Type.SCAN || getType() == Type.REVERSE_SCAN;
+  }
+
+  /** Returns whether the command's effect depends on the stored row. */
+  boolean needsRow() {
+    return getType() == Type.WRITE ? getWriteKind() != WriteKind.PUT : getType() != Type.DELETE;
+  }
+
+  LockMode getLockMode() {
+    return switch (getType()) {
+      case ADD -> hasOnlyIntegers() ? LockMode.ESCROW : LockMode.EXCLUSIVE;
+      case GET -> openArguments().readBoolean() ? LockMode.EXCLUSIVE : LockMode.SHARED;
+      case WRITE, DELETE -> LockMode.EXCLUSIVE;
+      case CHECK, SCAN, REVERSE_SCAN -> LockMode.SHARED;
     };
+  }
+
+  WriteKind getWriteKind() {
+    return openArguments().readEnum(WRITE_KINDS);
+  }
+
+  /** Returns the values of a write, or the deltas of an add. */
+  EncodedValues getValues() {
+    return values;
+  }
+
+  /** Returns the result of a get that finds {@code row}. */
+  byte[] encodeResult(byte @Nullable [] row) {
+    openArguments().readBoolean();
+    return row == null
+        ? CommandResults.EMPTY
+        : new RowResult(reader.readVarintAsInt(), row).toBytes();
+  }
+
+  Scan decodeScan() {
+    return new Scan(
+        key.toByteArray(),
+        openArguments().readBytes(),
+        reader.readBytes(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        reader.readVarintAsInt(),
+        getType() == Type.REVERSE_SCAN);
+  }
+
+  /** Returns a reader of what follows the key, which is valid until the next call of this view. */
+  ByteReader openArguments() {
+    return reader.wrap(key.array(), argumentOffset, endOffset - argumentOffset);
+  }
+
+  /** Floating-point adds do not commute, so they cannot use escrow (R10). */
+  private boolean hasOnlyIntegers() {
+    for (int position = 0; position < values.count(); position++) {
+      if (!values.isInteger(position)) {
+        return false;
+      }
+    }
+    return true;
   }
 }

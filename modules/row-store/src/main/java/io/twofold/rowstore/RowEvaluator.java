@@ -6,150 +6,167 @@ import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Value;
+import io.twofold.replication.ValueCodec;
+import io.twofold.rowstore.RowCommand.WriteKind;
+import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.KeyCodec;
-import io.twofold.rowstore.format.RowCodec;
+import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteReader;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The effect of commands on one row, as pure functions of that row. Null is an absent row. */
+/**
+ * The effect of commands on one row, as pure functions of that row. Null is an absent row. An
+ * instance only holds buffers.
+ */
 final class RowEvaluator {
-  private RowEvaluator() {}
+  private final RowEditor editor = new RowEditor();
+  private final EncodedValues conditions = new EncodedValues();
 
   /** Returns the row after an insert, put or update. */
-  static byte[] applyWrite(TableLayout layout, RowCommand.Write write, byte @Nullable [] row)
-      throws Rejection {
-    if (write.kind() == RowCommand.WriteKind.INSERT && row != null) {
-      throw new Rejection(
-          ErrorCode.ALREADY_EXISTS, layout.describeKey(write.key()) + " already exists");
+  byte[] applyWrite(TableLayout layout, RowCommand write, byte @Nullable [] row) throws Rejection {
+    WriteKind kind = write.getWriteKind();
+    if (kind == WriteKind.INSERT && row != null) {
+      throw new Rejection(ErrorCode.ALREADY_EXISTS, describeRow(layout, write) + " already exists");
     }
-    Value[] values;
-    if (write.kind() == RowCommand.WriteKind.UPDATE) {
-      values = layout.decodeValues(requirePresent(layout, write.key(), row));
-      for (int index = 0; index < values.length; index++) {
-        if (layout.isDropped(index)) {
-          values[index] = Value.NULL;
-        }
-      }
+    if (kind == WriteKind.UPDATE) {
+      openRow(layout, layout.eraseDroppedColumns(requirePresent(layout, write, row)));
     } else {
-      values = layout.createDefaultValues();
-      List<Value> keyValues = layout.decodeKey(write.key());
-      for (int index = 0; index < keyValues.size(); index++) {
-        requireWithinBounds(
-            layout, write.key(), layout.getKeyColumns().get(index), keyValues.get(index));
+      requireKeyWithinBounds(layout, write);
+      editor.open(layout.getDefaultRow());
+    }
+    EncodedValues values = write.getValues();
+    for (int position = 0; position < values.count(); position++) {
+      int index = values.getColumnIndex(position);
+      Column column = layout.getValueColumns().get(index);
+      if (values.isInteger(position)
+          ? !layout.allowsInteger(index, values.getInteger(position))
+          : hasBounds(column)) {
+        requireWithinBounds(layout, write, column, values.decodeValue(position));
       }
+      values.copyValue(position, editor.replaceColumn(index));
     }
-    for (ColumnValue assignment : write.values()) {
-      Column column = layout.getValueColumns().get(assignment.index());
-      requireWithinBounds(layout, write.key(), column, assignment.value());
-      values[assignment.index()] = assignment.value();
-    }
-    byte[] newRow = RowCodec.encode(values);
+    byte[] newRow = editor.finish().toByteArray();
     if (newRow.length > Limits.MAX_ROW_BYTES
-        && !fitsRow(
-            layout,
-            IntStream.range(0, values.length)
-                .mapToObj(index -> new ColumnValue(index, values[index]))
-                .toList())) {
+        && !fitsRow(layout, new EncodedValues().wrapRow(newRow))) {
       throw new Rejection(
           ErrorCode.TOO_LARGE,
-          layout.describeKey(write.key()) + " would exceed " + Limits.MAX_ROW_BYTES + " bytes");
+          describeRow(layout, write) + " would exceed " + Limits.MAX_ROW_BYTES + " bytes");
     }
     return newRow;
   }
 
+  /** Returns whether the values of an insert, put or update are within the limit of a row. */
+  static boolean fitsRow(TableLayout layout, byte[] writeCommand) {
+    return fitsRow(layout, new RowCommand().wrap(writeCommand).getValues());
+  }
+
   /**
-   * Returns whether values are within the limit of a row. Only strings and bytes that differ from
-   * their default count, so neither an add nor a new column can make a row impossible to write
-   * again.
+   * Only strings and bytes that differ from their default count, so neither an add nor a new column
+   * can make a row impossible to write again.
    */
-  static boolean fitsRow(TableLayout layout, List<ColumnValue> values) {
+  private static boolean fitsRow(TableLayout layout, EncodedValues values) {
     Value[] defaults = layout.createDefaultValues();
-    Value[] counted =
-        values.stream()
-            .filter(
-                column ->
-                    column.index() >= defaults.length
-                        || !column.value().equals(defaults[column.index()]))
-            .map(ColumnValue::value)
-            .filter(value -> value instanceof Value.Text || value instanceof Value.Bytes)
-            .toArray(Value[]::new);
-    return RowCodec.encode(counted).length <= Limits.MAX_ROW_BYTES;
+    long rowBytes = 1;
+    for (int position = 0; position < values.count(); position++) {
+      int index = values.getColumnIndex(position);
+      Value value = values.decodeValue(position);
+      if ((value instanceof Value.Text || value instanceof Value.Bytes)
+          && (index >= defaults.length || !value.equals(defaults[index]))) {
+        rowBytes += values.getLength(position);
+      }
+    }
+    return rowBytes <= Limits.MAX_ROW_BYTES;
   }
 
   /** Returns the row after an add under an exclusive lock. */
-  static byte[] applyAdd(TableLayout layout, RowCommand.Add add, byte @Nullable [] row)
-      throws Rejection {
-    Value[] values = layout.decodeValues(requirePresent(layout, add.key(), row));
-    requireNoNullOperand(layout, add, values);
-    for (ColumnValue delta : add.deltas()) {
-      Column column = layout.getValueColumns().get(delta.index());
-      Value sum = addValues(values[delta.index()], delta.value());
+  byte[] applyAdd(TableLayout layout, RowCommand add, byte @Nullable [] row) throws Rejection {
+    EncodedValues columns = openOperands(layout, add, row);
+    EncodedValues deltas = add.getValues();
+    for (int position = 0; position < deltas.count(); position++) {
+      int index = deltas.getColumnIndex(position);
+      Column column = layout.getValueColumns().get(index);
+      Value sum = addValues(columns.decodeValue(index), deltas.decodeValue(position));
       if (sum != null) {
-        requireWithinBounds(layout, add.key(), column, sum);
+        requireWithinBounds(layout, add, column, sum);
       }
       if (sum == null
-          || (sum instanceof Value.Int64(long number)
-              && (number < layout.getMinInteger(delta.index())
-                  || number > layout.getMaxInteger(delta.index())))) {
-        throw rejectAdd(layout, add, delta, "would overflow " + column.describeType());
+          || (sum instanceof Value.Int64(long number) && !layout.allowsInteger(index, number))) {
+        throw rejectAdd(layout, add, position, "would overflow " + column.describeType());
       }
-      values[delta.index()] = sum;
+      ValueCodec.encode(sum, editor.replaceColumn(index));
     }
-    return RowCodec.encode(values);
+    return editor.finish().toByteArray();
   }
 
-  static void evaluateCheck(TableLayout layout, RowCommand.Check check, byte @Nullable [] row)
-      throws Rejection {
-    boolean needsRow =
-        Boolean.TRUE.equals(check.exists())
-            || !check.values().isEmpty()
-            || !check.min().isEmpty()
-            || !check.max().isEmpty();
-    if (row == null ? needsRow : Boolean.FALSE.equals(check.exists())) {
-      throw new Rejection(
-          ErrorCode.CHECK_FAILED,
-          layout.describeKey(check.key()) + (row == null ? " does not exist" : " exists"));
-    }
-    if (row != null) {
-      Value[] values = layout.decodeValues(row);
-      checkColumns(layout, check.key(), values, check.values(), "", order -> order == 0);
-      checkColumns(layout, check.key(), values, check.min(), "at least ", order -> order >= 0);
-      checkColumns(layout, check.key(), values, check.max(), "at most ", order -> order <= 0);
-    }
+  /** Returns {@code row} with the defaults of newer columns, if it has all operands of an add. */
+  byte[] extendForAdd(TableLayout layout, RowCommand add, byte @Nullable [] row) throws Rejection {
+    openOperands(layout, add, row);
+    return editor.finish().toByteArray();
   }
 
-  static byte[] requirePresent(TableLayout layout, byte[] key, byte @Nullable [] row)
-      throws Rejection {
+  void evaluateCheck(TableLayout layout, RowCommand check, byte @Nullable [] row) throws Rejection {
+    ByteReader arguments = check.openArguments();
+    Boolean exists = arguments.readOptional(ByteReader::readBoolean);
     if (row == null) {
-      throw new Rejection(ErrorCode.NOT_FOUND, layout.describeKey(key) + " does not exist");
-    }
-    return row;
-  }
-
-  static void requireNoNullOperand(TableLayout layout, RowCommand.Add add, Value[] values)
-      throws Rejection {
-    for (ColumnValue delta : add.deltas()) {
-      if (values[delta.index()] instanceof Value.Null) {
-        throw new Rejection(
-            ErrorCode.TYPE_MISMATCH,
-            "cannot add to " + describeColumn(layout, add.key(), delta) + " because it is null");
+      if (Boolean.TRUE.equals(exists)
+          || conditions.readList(arguments).count() > 0
+          || conditions.readList(arguments).count() > 0
+          || conditions.readList(arguments).count() > 0) {
+        throw new Rejection(ErrorCode.CHECK_FAILED, describeRow(layout, check) + " does not exist");
       }
+    } else if (Boolean.FALSE.equals(exists)) {
+      throw new Rejection(ErrorCode.CHECK_FAILED, describeRow(layout, check) + " exists");
+    } else {
+      EncodedValues columns = openRow(layout, row);
+      checkColumns(layout, check, columns, arguments, "", order -> order == 0);
+      checkColumns(layout, check, columns, arguments, "at least ", order -> order >= 0);
+      checkColumns(layout, check, columns, arguments, "at most ", order -> order <= 0);
     }
   }
 
-  static Rejection rejectAdd(
-      TableLayout layout, RowCommand.Add add, ColumnValue delta, String consequence) {
+  /** Returns the rejection of an add because of its delta at {@code position}. */
+  static Rejection rejectAdd(TableLayout layout, RowCommand add, int position, String consequence) {
+    int index = add.getValues().getColumnIndex(position);
     return new Rejection(
         ErrorCode.BOUND_VIOLATED,
-        "adding "
-            + describeValue(layout, delta.index(), delta.value())
-            + " to "
-            + describeColumn(layout, add.key(), delta)
-            + " "
-            + consequence);
+        "adding %s to %s %s"
+            .formatted(
+                describeValue(layout, index, add.getValues().decodeValue(position)),
+                describeColumn(layout, add, index),
+                consequence));
+  }
+
+  /** Opens a row in the editor, with the defaults of the columns that are newer than it. */
+  private EncodedValues openRow(TableLayout layout, byte[] row) {
+    EncodedValues columns = editor.open(row);
+    return columns.count() >= layout.getValueColumns().size()
+        ? columns
+        : editor.open(layout.addMissingColumns(row));
+  }
+
+  private EncodedValues openOperands(TableLayout layout, RowCommand add, byte @Nullable [] row)
+      throws Rejection {
+    EncodedValues columns = openRow(layout, requirePresent(layout, add, row));
+    for (int position = 0; position < add.getValues().count(); position++) {
+      int index = add.getValues().getColumnIndex(position);
+      if (columns.decodeValue(index) instanceof Value.Null) {
+        throw new Rejection(
+            ErrorCode.TYPE_MISMATCH,
+            "cannot add to " + describeColumn(layout, add, index) + " because it is null");
+      }
+    }
+    return columns;
+  }
+
+  private static byte[] requirePresent(
+      TableLayout layout, RowCommand command, byte @Nullable [] row) throws Rejection {
+    if (row == null) {
+      throw new Rejection(ErrorCode.NOT_FOUND, describeRow(layout, command) + " does not exist");
+    }
+    return row;
   }
 
   /** Returns the sum of two numbers of one type, or null if it overflows. */
@@ -163,17 +180,20 @@ final class RowEvaluator {
         : Value.of(left.asLong() + right.asLong());
   }
 
-  private static void checkColumns(
+  /** Checks the next list of {@code arguments}. */
+  private void checkColumns(
       TableLayout layout,
-      byte[] key,
-      Value[] values,
-      List<ColumnValue> conditions,
+      RowCommand check,
+      EncodedValues columns,
+      ByteReader arguments,
       String relation,
       IntPredicate acceptsOrder)
       throws Rejection {
-    for (ColumnValue condition : conditions) {
-      Value actual = values[condition.index()];
-      Value expected = condition.value();
+    conditions.readList(arguments);
+    for (int position = 0; position < conditions.count(); position++) {
+      int index = conditions.getColumnIndex(position);
+      Value actual = columns.decodeValue(index);
+      Value expected = conditions.decodeValue(position);
       boolean isSatisfied =
           (actual instanceof Value.Null || expected instanceof Value.Null)
               ? actual.equals(expected)
@@ -183,16 +203,31 @@ final class RowEvaluator {
             ErrorCode.CHECK_FAILED,
             "%s is %s, expected %s%s"
                 .formatted(
-                    describeColumn(layout, key, condition),
-                    describeValue(layout, condition.index(), actual),
+                    describeColumn(layout, check, index),
+                    describeValue(layout, index, actual),
                     relation,
-                    describeValue(layout, condition.index(), expected)));
+                    describeValue(layout, index, expected)));
       }
     }
   }
 
+  private static void requireKeyWithinBounds(TableLayout layout, RowCommand write)
+      throws Rejection {
+    List<Column> columns = layout.getKeyColumns();
+    for (int index = 0; index < columns.size(); index++) {
+      if (hasBounds(columns.get(index))) {
+        Value value = layout.decodeKey(write.getKey().toByteArray()).get(index);
+        requireWithinBounds(layout, write, columns.get(index), value);
+      }
+    }
+  }
+
+  private static boolean hasBounds(Column column) {
+    return column.min() != null || column.max() != null;
+  }
+
   private static void requireWithinBounds(
-      TableLayout layout, byte[] key, Column column, Value stored) throws Rejection {
+      TableLayout layout, RowCommand command, Column column, Value stored) throws Rejection {
     Value value = column.fromStored(stored);
     if (!column.isWithinBounds(value)) {
       boolean isBelowMin =
@@ -202,19 +237,23 @@ final class RowEvaluator {
           "column %s of %s would be %s, %s %s"
               .formatted(
                   column.name(),
-                  layout.describeKey(key),
+                  describeRow(layout, command),
                   value.describe(),
                   isBelowMin ? "below its min" : "above its max",
                   requireNonNull(isBelowMin ? column.min() : column.max()).describe()));
     }
   }
 
-  private static String describeColumn(TableLayout layout, byte[] key, ColumnValue column) {
-    String name = layout.getValueColumns().get(column.index()).name();
-    return "column " + name + " of " + layout.describeKey(key);
+  private static String describeRow(TableLayout layout, RowCommand command) {
+    return layout.describeKey(command.getKey().toByteArray());
   }
 
-  private static String describeValue(TableLayout layout, int valueIndex, Value stored) {
-    return TableLayout.describeValue(layout.getValueColumns().get(valueIndex), stored);
+  private static String describeColumn(TableLayout layout, RowCommand command, int index) {
+    String name = layout.getValueColumns().get(index).name();
+    return "column " + name + " of " + describeRow(layout, command);
+  }
+
+  private static String describeValue(TableLayout layout, int index, Value stored) {
+    return TableLayout.describeValue(layout.getValueColumns().get(index), stored);
   }
 }

@@ -1,11 +1,14 @@
 package io.twofold.rowstore;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
@@ -19,6 +22,7 @@ import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
+import io.twofold.transaction.lock.Lock;
 import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.List;
@@ -35,21 +39,20 @@ import org.jspecify.annotations.Nullable;
  * and is sent the same decision. Whoever writes next is prepared after them in the log.
  */
 final class RowParticipant implements Participant<RowBranch> {
-
   private final ReplicatedStore store;
   private final StoreRestrictions restrictions;
   private final Supplier<Catalog> catalog;
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
-
+  private final CommandExecutor executor;
   private final TransientLog prepareLog;
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
+  private final RowEditor editor = new RowEditor();
+  private final ByteSlice keyView = new ByteSlice();
+  private final ByteSlice rowView = new ByteSlice();
   private long commitCount;
-
-  /** The reads that recovery waits for. */
-  private int pendingRecoveryReadCount;
 
   RowParticipant(ReplicatedStore store, StoreRestrictions restrictions, ClusterContext context) {
     this.store = store;
@@ -66,10 +69,11 @@ final class RowParticipant implements Participant<RowBranch> {
             this);
     this.scannedRanges =
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
-
+    this.executor = new CommandExecutor(this, restrictions);
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
-        new DurabilityQueue<>(store, branches -> branches.forEach(RowParticipant::castVote));
+        new DurabilityQueue<>(
+            store, branches -> branches.forEach(branch -> branch.completePrepare(false)));
   }
 
   void start() {
@@ -81,27 +85,12 @@ final class RowParticipant implements Participant<RowBranch> {
     return store;
   }
 
-  StoreRestrictions getRestrictions() {
-    return restrictions;
-  }
-
   LockTable getLockTable() {
     return server.getLockTable();
   }
 
   WrittenCatalogVersion getWrittenCatalogVersion() {
     return writtenCatalogVersion;
-  }
-
-  /** Returns the ids of the tables in which any attempt holds a lock. */
-  private Set<Integer> listTableIdsInUse() {
-    Set<Integer> tableIds = new TreeSet<>();
-    for (RowBranch branch : server.getBranches()) {
-      for (Hold hold : branch.getHolds()) {
-        tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey()));
-      }
-    }
-    return tableIds;
   }
 
   ScannedRanges getScannedRanges() {
@@ -113,66 +102,55 @@ final class RowParticipant implements Participant<RowBranch> {
     return commitCount;
   }
 
-  @Nullable TableLayout findLayout(byte[] key) {
-    return layouts.findLayout(catalog.get(), key);
+  @Nullable TableLayout findLayout(int tableId) {
+    return layouts.findLayout(catalog.get(), tableId);
+  }
+
+  /** Returns the ids of the tables in which any attempt holds a lock. */
+  Set<Integer> listTableIdsInUse() {
+    Set<Integer> tableIds = new TreeSet<>();
+    for (RowBranch branch : server.getBranches()) {
+      for (Hold hold = branch.getFirstHold(); hold != null; hold = hold.getNext()) {
+        tableIds.add(RowKeys.decodeTableId(hold.getLock().getKey()));
+      }
+    }
+    return tableIds;
   }
 
   @Override
   public void recover(Runnable onRecovered) {
-    Runnable onReadDone =
+    Runnable onRestored =
         () -> {
-          if (--pendingRecoveryReadCount == 0) {
-            new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
-            restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
-            onRecovered.run();
-          }
+          new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
+          restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
+          onRecovered.run();
         };
-    pendingRecoveryReadCount = 2;
-    writtenCatalogVersion.recover(onReadDone);
-    prepareLog.recover(
-        (entry, handle) -> {
-          RowBranch branch = PrepareRecord.restoreBranch(entry, server);
-          branch.prepareHandle = handle;
-          restoreScannedRanges(branch);
-          loadEscrowRows(branch, onReadDone);
-        },
-        () -> {
-          listTableIdsInUse().stream()
-              .map(ScanExecution::getTableRange)
-              .filter(range -> getLockTable().isLocked(range.lockKey()))
-              .forEach(scannedRanges::addCoarse);
-          onReadDone.run();
-        });
-  }
-
-  private void loadEscrowRows(RowBranch branch, Runnable onReadDone) {
-    for (Hold hold : branch.getHolds()) {
-      if (hold.getStoreState() instanceof PendingWrite.Adds adds) {
-        pendingRecoveryReadCount++;
-        store.get(
-            hold.getLock().getKey(),
-            storedRow -> {
-              LockedRow.getOrCreate(hold).load(storedRow);
-              PrepareRecord.restoreReservations(hold, adds);
-              onReadDone.run();
-            });
-      }
-    }
+    new RowRecovery(this, server, onRestored).start(prepareLog);
   }
 
   @Override
   public RowBranch createBranch() {
-    return new RowBranch();
+    return new RowBranch(executor);
+  }
+
+  @Override
+  public Lock createLock() {
+    return new LockedRow();
+  }
+
+  @Override
+  public Hold createHold() {
+    return new RowHold();
   }
 
   @Override
   public void execute(RowBranch branch) {
     TransactionError outage = restrictions.findOutage();
-    if (outage != null) {
+    if (outage == null) {
+      executor.start(branch);
+    } else {
       branch.refuse(outage);
-      return;
     }
-    new RequestExecution(this, branch, branch.listCommands(), branch::complete).run();
   }
 
   private void refuseUnpreparedBranches(TransactionError error) {
@@ -192,24 +170,13 @@ final class RowParticipant implements Participant<RowBranch> {
   public void prepare(RowBranch branch) {
     branch.voteToken = branch.getLockToken();
     branch.prepareHandle =
-        prepareLog.add(
-            branch.getId(),
-            writer -> PrepareRecord.encodeValue(branch, branch.getResults(), writer));
+        prepareLog.add(branch::encodeAttempt, writer -> PrepareRecord.encodeValue(branch, writer));
     preparing.add(branch);
-  }
-
-  private static void castVote(RowBranch branch) {
-    branch.completePrepare(false);
   }
 
   @Override
   public void encodeVoteToken(RowBranch branch, ByteWriter writer) {
     LockToken.encode(branch.voteToken, writer);
-  }
-
-  @Override
-  public void awaitDurability(Runnable onDurable) {
-    store.whenDurable(onDurable);
   }
 
   @Override
@@ -222,9 +189,11 @@ final class RowParticipant implements Participant<RowBranch> {
       return;
     }
     commitCount++;
-    for (Hold hold : branch.getHolds()) {
-      if (hold.getStoreState() instanceof PendingWrite write) {
-        applyWrite(hold, write);
+    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+      if (hold.firstReservation != null) {
+        applyAdds(hold, hold.firstReservation);
+      } else if (hold.afterImage != null) {
+        applyAfterImage(hold, hold.afterImage);
       }
     }
     prepareLog.remove(branch.prepareHandle);
@@ -232,29 +201,36 @@ final class RowParticipant implements Participant<RowBranch> {
     branch.acknowledgeCommit();
   }
 
-  private void applyWrite(Hold hold, PendingWrite write) {
-    Invariants.check(
-        hold.getMode()
-            .covers(write instanceof PendingWrite.Adds ? LockMode.ESCROW : LockMode.EXCLUSIVE),
-        "a write is applied under its lock");
-    byte[] key = hold.getLock().getKey();
-    LockedRow row = LockedRow.getOrCreate(hold);
-    switch (write) {
-      case PendingWrite.Adds adds -> store.put(key, row.commitAdds(adds));
-      case PendingWrite.AfterImage image -> {
-        row.replace(image.row());
-        if (image.row() == null) {
-          store.delete(key);
-        } else {
-          store.put(key, image.row());
-        }
-      }
+  private void applyAdds(RowHold hold, Reservation first) {
+    Invariants.check(hold.getMode().covers(LockMode.ESCROW), "an add is applied under its lock");
+    LockedRow row = hold.getRow();
+    ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor);
+    row.commitAdds(hold, newRow);
+    store.put(keyView.wrap(row.getKey()), rowView.wrap(newRow));
+  }
+
+  private void applyAfterImage(RowHold hold, byte[] afterImage) {
+    Invariants.check(hold.getMode() == LockMode.EXCLUSIVE, "a write is applied under its lock");
+    LockedRow row = hold.getRow();
+    if (afterImage.length == 0) {
+      row.replace(null);
+      store.delete(row.getKey());
+    } else {
+      row.replace(afterImage);
+      store.put(row.getKey(), afterImage);
     }
   }
 
   @Override
+  public void awaitDurability(Runnable onDurable) {
+    store.whenDurable(onDurable);
+  }
+
+  @Override
   public void abort(RowBranch branch) {
-    branch.getHolds().forEach(PendingWrite::discardWrite);
+    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+      hold.discardWrite();
+    }
     if (branch.isPrepared()) {
       prepareLog.remove(branch.prepareHandle);
     }
@@ -263,8 +239,8 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public boolean addsData(ByteSlice command) {
-    RowCommand decoded = RowCommand.decode(new ByteReader(command.toByteArray()));
-    return decoded.isWrite() && !(decoded instanceof RowCommand.Delete);
+    RowCommand.Type type = new RowCommand().wrap(command).getType();
+    return type == RowCommand.Type.WRITE || type == RowCommand.Type.ADD;
   }
 
   @Override
@@ -274,7 +250,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public boolean isLeafKey(byte[] key) {
-    TableLayout layout = findLayout(key);
+    TableLayout layout = findLayout(RowKeys.decodeTableId(key));
     return layout != null
         && !RowKeys.isRangeLockKey(key)
         && layout.decodeKey(key).size() == layout.getKeyColumns().size();
@@ -282,21 +258,12 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public String describeKey(byte[] key) {
-    TableLayout layout = findLayout(key);
+    TableLayout layout = findLayout(RowKeys.decodeTableId(key));
     if (layout == null) {
       return "a key of a dropped table";
     }
     return RowKeys.isRangeLockKey(key)
         ? "a scanned range of table " + layout.getName()
         : layout.describeKey(key);
-  }
-
-  private void restoreScannedRanges(RowBranch branch) {
-    for (Hold hold : branch.getHolds()) {
-      byte[] lockKey = hold.getLock().getKey();
-      if (RowKeys.isRangeLockKey(lockKey) && hold.getMode() == LockMode.SHARED) {
-        scannedRanges.restore(branch, lockKey, RowKeys.openRangeLockKey(lockKey));
-      }
-    }
   }
 }

@@ -2,8 +2,8 @@ package io.twofold.rowstore;
 
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.format.RowEditor;
 import io.twofold.transaction.ScanPage;
-import io.twofold.transaction.lock.Hold;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
@@ -18,10 +18,10 @@ final class RowScanner {
   /** Reads the first rows of a range. {@code onRead} is always asynchronous. */
   static void readPage(
       ReplicatedStore store, RowBranch branch, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
-    NavigableMap<byte[], Hold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
-    for (Hold hold : branch.getHolds()) {
+    NavigableMap<byte[], RowHold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
+    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       byte[] key = hold.getLock().getKey();
-      if (hold.getStoreState() != null
+      if (hold.isWriting()
           && Arrays.compareUnsigned(key, scan.fromKey()) >= 0
           && Arrays.compareUnsigned(key, scan.toKey()) < 0) {
         ownWrites.put(key, hold);
@@ -66,15 +66,16 @@ final class RowScanner {
   }
 
   private static List<Entry> applyOwnWrites(
-      List<Entry> entries, NavigableMap<byte[], Hold> ownWrites, boolean reverse) {
+      List<Entry> entries, NavigableMap<byte[], RowHold> ownWrites, boolean reverse) {
     if (ownWrites.isEmpty()) {
       return entries;
     }
     NavigableMap<byte[], Entry> rows = new TreeMap<>(ScanPage.getOrder(reverse));
     entries.forEach(entry -> rows.put(entry.key(), entry));
+    RowEditor editor = new RowEditor();
     ownWrites.forEach(
         (key, hold) -> {
-          byte[] row = PendingWrite.readOwnRow(hold);
+          byte[] row = hold.readOwnRow(editor);
           if (row == null) {
             rows.remove(key);
           } else {

@@ -61,7 +61,7 @@ final class ScanBinder {
         layout.isClustered()
             ? estimateClusteredShardRowCount(pageRowCount, shards.size())
             : ScanPage.estimateShardEntryCount(pageRowCount, shards.size());
-    RowCommand command =
+    RowCommand.Scan command =
         new RowCommand.Scan(
             prefix,
             fromKey,
@@ -70,7 +70,8 @@ final class ScanBinder {
             maxPageBytes / shards.size(),
             layout.getColumnCount(),
             scan.reverse());
-    RowCommand meaning = new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
+    RowCommand.Scan meaning =
+        new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
     bound.shards().addAll(shards);
     command.encode(bound.commandWriter());
     meaning.encode(bound.meaningWriter());

@@ -22,7 +22,6 @@ final class ScanExecution {
   private final RowParticipant participant;
   private final RowBranch branch;
   private final RowCommand.Scan scan;
-  private final Runnable continuation;
 
   /** Null until a table scan has found the end of its page. */
   private byte @Nullable [] lockKey;
@@ -32,17 +31,12 @@ final class ScanExecution {
   private long commitCountAtRead;
   private boolean isLocked;
 
-  /** {@code continuation} runs when a call of {@link #advance} can get further than the last. */
+  /** {@code branch} runs when a call of {@link #advance} can get further than the last. */
   ScanExecution(
-      RowParticipant participant,
-      RowBranch branch,
-      TableLayout layout,
-      RowCommand.Scan scan,
-      Runnable continuation) {
+      RowParticipant participant, RowBranch branch, TableLayout layout, RowCommand.Scan scan) {
     this.participant = participant;
     this.branch = branch;
     this.scan = scan;
-    this.continuation = continuation;
     this.endKey = scan.toKey();
     ByteKey prefix = new ByteKey(scan.key());
 
@@ -53,6 +47,10 @@ final class ScanExecution {
   static ScannedRanges.Range getTableRange(int tableId) {
     byte[] prefix = RowKeys.encodeTablePrefix(tableId);
     return new ScannedRanges.Range(prefix, KeyCodec.getPrefixEnd(prefix), prefix);
+  }
+
+  int getColumnCount() {
+    return scan.columnCount();
   }
 
   /** Returns the page, or null if the scan must wait for a lock or a read. */
@@ -75,8 +73,7 @@ final class ScanExecution {
     }
     if (!isLocked) {
 
-      if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, continuation)
-          == null) {
+      if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, branch) == null) {
         return null;
       }
       isLocked = true;
@@ -97,7 +94,7 @@ final class ScanExecution {
         read -> {
           boolean endsEarly = read.resumeKey() == null && !Arrays.equals(endKey, scan.toKey());
           page = endsEarly ? new ScanPage(read.entries(), endKey) : read;
-          continuation.run();
+          branch.run();
         });
   }
 }

@@ -14,10 +14,8 @@ public interface StoreRestrictions {
     return null;
   }
 
-  /**
-   * Returns the error for a read or a write of {@code key} that its table cannot serve, or null.
-   */
-  default @Nullable TransactionError findTableOutage(byte[] key, boolean isWrite) {
+  /** Returns the error for a read or a write that a table cannot serve, or null. */
+  default @Nullable TransactionError findTableOutage(int tableId, boolean isWrite) {
     return null;
   }
 

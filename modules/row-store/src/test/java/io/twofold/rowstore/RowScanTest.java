@@ -22,7 +22,6 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.BoundOperation;
 import io.twofold.transaction.ScanPage;
@@ -289,14 +288,14 @@ class RowScanTest {
       BoundOperation get = binder.bind(getDepot(id), shard.catalog);
       shards
           .computeIfAbsent(get.shards().getFirst(), _ -> new TreeMap<>(Arrays::compareUnsigned))
-          .put(decodeCommand(get).key(), RowCodec.encode(new Value[0]));
+          .put(decodeCommand(get).getKey().toByteArray(), RowCodec.encode(new Value[0]));
     }
 
     List<Long> ids = new ArrayList<>();
     String cursor = null;
     do {
       Operation.RowScan operation = scanTable("depots", 1 + random.nextInt(60), cursor);
-      RowCommand.Scan scan = (RowCommand.Scan) decodeCommand(binder.bind(operation, shard.catalog));
+      RowCommand.Scan scan = decodeCommand(binder.bind(operation, shard.catalog)).decodeScan();
       List<byte[]> pages =
           shards.values().stream()
               .map(rows -> readPage(rows.tailMap(scan.fromKey(), true), 1 + random.nextInt(20)))
@@ -324,7 +323,7 @@ class RowScanTest {
   }
 
   private static RowCommand decodeCommand(BoundOperation operation) {
-    return RowCommand.decode(new ByteReader(operation.command()));
+    return new RowCommand().wrap(operation.command());
   }
 
   private static Operation.RowScan scanRange(long from, long to) {

@@ -13,6 +13,10 @@ public final class ExecutionBudget {
 
   private long examinedBytes;
 
+  public void reset() {
+    examinedBytes = 0;
+  }
+
   public void addExaminedBytes(long byteCount) {
     examinedBytes += byteCount;
   }

@@ -154,10 +154,9 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
-  public @Nullable TransactionError findTableOutage(byte[] key, boolean isWrite) {
+  public @Nullable TransactionError findTableOutage(int tableId, boolean isWrite) {
     Map<Integer, RowDatabase.TableProblem> problems = reads.getTableProblems();
-    RowDatabase.TableProblem problem =
-        problems.isEmpty() ? null : problems.get(RowKeys.decodeTableId(key));
+    RowDatabase.TableProblem problem = problems.isEmpty() ? null : problems.get(tableId);
     if (problem != null && (isWrite || !problem.isReadable())) {
       return link.createError(problem.message());
     }

@@ -96,14 +96,23 @@ public final class KeyCodec {
   }
 
   static long decodeInteger(ByteReader reader) {
-    int marker = reader.readByte();
-    boolean isNegative = marker < ZERO_MARKER;
-    int byteCount = isNegative ? ZERO_MARKER - 1 - marker : marker - ZERO_MARKER;
-    long number = isNegative ? -1 : 0;
-    for (int index = 0; index < byteCount; index++) {
-      number = (number << Byte.SIZE) | reader.readByte();
+    int offset = reader.skip(1);
+    reader.skip(countIntegerBytes(reader.array()[offset]));
+    return decodeInteger(reader.array(), offset);
+  }
+
+  static long decodeInteger(byte[] array, int offset) {
+    long number = Byte.toUnsignedInt(array[offset]) < ZERO_MARKER ? -1 : 0;
+    int byteCount = countIntegerBytes(array[offset]);
+    for (int index = 1; index <= byteCount; index++) {
+      number = (number << Byte.SIZE) | Byte.toUnsignedInt(array[offset + index]);
     }
     return number;
+  }
+
+  private static int countIntegerBytes(byte firstByte) {
+    int marker = Byte.toUnsignedInt(firstByte);
+    return marker < ZERO_MARKER ? ZERO_MARKER - 1 - marker : marker - ZERO_MARKER;
   }
 
   private static void encodeBytes(byte[] bytes, ByteWriter writer) {

@@ -1,6 +1,7 @@
 package io.twofold.rowstore.format;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 
 /**
@@ -62,6 +63,10 @@ public final class RowKeys {
 
   /** Returns the table id of a row key, a partition or table prefix, or a range lock. */
   public static int decodeTableId(byte[] key) {
-    return (int) KeyCodec.decodeInteger(new ByteReader(key, 1, key.length - 1));
+    return decodeTableId(new ByteSlice().wrap(key));
+  }
+
+  public static int decodeTableId(ByteSlice key) {
+    return (int) KeyCodec.decodeInteger(key.array(), key.offset() + 1);
   }
 }

@@ -12,6 +12,7 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -43,6 +44,7 @@ public final class TableLayout {
   private final long[] minIntegers;
   private final long[] maxIntegers;
   private final Value[] defaults;
+  private final byte[] defaultRow;
   private final int rowOverheadBytes;
 
   public TableLayout(Catalog.Table table) {
@@ -77,6 +79,7 @@ public final class TableLayout {
                 column ->
                     column.toStored(Objects.requireNonNullElse(column.defaultValue(), Value.NULL)))
             .toArray(Value[]::new);
+    this.defaultRow = RowCodec.encode(defaults);
     this.rowOverheadBytes =
         schema.columns().stream()
             .mapToInt(
@@ -156,6 +159,10 @@ public final class TableLayout {
     return maxIntegers[valueIndex];
   }
 
+  public boolean allowsInteger(int valueIndex, long number) {
+    return number >= minIntegers[valueIndex] && number <= maxIntegers[valueIndex];
+  }
+
   /**
    * Returns the columns outside the key by value index, with a placeholder for each dropped one.
    */
@@ -181,6 +188,26 @@ public final class TableLayout {
   /** Decodes a stored row by value index. Columns added since it was written take their default. */
   public Value[] decodeValues(byte[] row) {
     return RowCodec.decode(row, defaults);
+  }
+
+  /** Returns {@link #createDefaultValues} as a stored row, which must not be modified. */
+  public byte[] getDefaultRow() {
+    return defaultRow;
+  }
+
+  /** Returns a stored row with the defaults of the columns added since it was written. */
+  public byte[] addMissingColumns(byte[] row) {
+    return RowCodec.encode(decodeValues(row));
+  }
+
+  /** Returns a stored row with null in each dropped column. */
+  public byte[] eraseDroppedColumns(byte[] row) {
+    if (droppedIndexes.isEmpty()) {
+      return row;
+    }
+    Value[] values = decodeValues(row);
+    droppedIndexes.stream().forEach(index -> values[index] = Value.NULL);
+    return RowCodec.encode(values);
   }
 
   /** Decodes the values of a row key, or of a prefix that ends at a column boundary. */
@@ -209,15 +236,20 @@ public final class TableLayout {
   }
 
   /** Returns the length of the prefix of a row key that ends with its partition key. */
-  public int getPartitionPrefixLength(byte[] key) {
+  public int getPartitionPrefixLength(ByteSlice key) {
     if (!isClustered()) {
-      return key.length;
+      return key.length();
     }
-    ByteReader reader = openKey(key);
+    ByteReader reader = new ByteReader(key.array(), key.offset(), key.length());
+    reader.skip(prefix.bytes().length);
     for (int index = 0; index < getPartitionColumnCount(); index++) {
       KeyCodec.decode(keyColumns.get(index).type(), reader);
     }
-    return reader.position();
+    return reader.position() - key.offset();
+  }
+
+  public int getPartitionPrefixLength(byte[] key) {
+    return getPartitionPrefixLength(new ByteSlice().wrap(key));
   }
 
   /**

@@ -1,0 +1,307 @@
+package io.twofold.rowstore;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.CommandCursor;
+import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.ExecutionBudget;
+import io.twofold.transaction.ScanPage;
+import io.twofold.transaction.lock.LockMode;
+import io.twofold.transaction.lock.LockTable;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the commands of a shard's requests in order, in place over their bytes.
+ *
+ * <p>A command changes nothing until it has its locks and its row. If it must wait for either, it
+ * returns null, and {@link #runCommands} later starts it again from the top. So nothing in this
+ * class outlasts a call; what does is in the {@link RowBranch}.
+ */
+final class CommandExecutor {
+  private static final byte[] NO_RESULT = CommandResults.EMPTY;
+  private static final long MAX_LOCKED_BYTES = 256 << 20;
+  private static final InternalLimit MAX_RETAINED_ROW_BYTES =
+      new InternalLimit("retained_row_bytes", 2 << 10, 1);
+  private static final int BYTES_PER_LOCK = 256;
+
+  private final RowParticipant participant;
+  private final ReplicatedStore store;
+  private final StoreRestrictions restrictions;
+  private final LockTable lockTable;
+  private final RowCommand command = new RowCommand();
+  private final EscrowAdd escrowAdd = new EscrowAdd(command);
+  private final RowEvaluator evaluator = new RowEvaluator();
+  private final RowEditor editor = new RowEditor();
+  private final ExecutionBudget budget = new ExecutionBudget();
+  private final CommandCursor lookahead = new CommandCursor();
+  private final ByteSlice partitionKey = new ByteSlice();
+
+  CommandExecutor(RowParticipant participant, StoreRestrictions restrictions) {
+    this.participant = participant;
+    this.store = participant.getStore();
+    this.restrictions = restrictions;
+    this.lockTable = participant.getLockTable();
+  }
+
+  void start(RowBranch branch) {
+    CommandCursor commands = branch.getCommands();
+    branch.upgradedKeys = usesSeveralModes(commands) ? findUpgradedKeys(commands) : null;
+    runCommands(branch);
+  }
+
+  /** Continues with the first command that is not completed. */
+  void runCommands(RowBranch branch) {
+    CommandCursor commands = branch.getCommands();
+    budget.reset();
+    try {
+      while (commands.hasCommand()) {
+        if (budget.deferIfExhausted(store.loop(), branch)) {
+          return;
+        }
+        command.wrap(commands.bytes());
+        byte[] result = executeCommand(branch);
+        if (result == null || !completeCommand(branch, result)) {
+          return;
+        }
+      }
+    } catch (Rejection rejection) {
+      branch.reject(rejection.toError(commands.operationIndex()));
+      return;
+    }
+    branch.completeExecution();
+  }
+
+  /** Returns false if the request was refused for lack of memory. */
+  private boolean completeCommand(RowBranch branch, byte[] result) throws Rejection {
+    boolean isKept = branch.reserveResult(result.length);
+    requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
+    requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
+    long lockedBytes = branch.loadedBytes + (long) BYTES_PER_LOCK * branch.getHoldCount();
+    requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
+    if (lockedBytes > branch.getDataBytes()
+        && !branch.reserveData(lockedBytes - branch.getDataBytes())) {
+      return false;
+    }
+    branch.completeCommand(isKept ? result : NO_RESULT);
+    return true;
+  }
+
+  private boolean usesSeveralModes(CommandCursor commands) {
+    if (commands.count() < 2) {
+      return false;
+    }
+    LockMode firstMode = command.wrap(commands.bytes()).getLockMode();
+    for (lookahead.moveTo(commands).advance(); lookahead.hasCommand(); lookahead.advance()) {
+      if (command.wrap(lookahead.bytes()).getLockMode() != firstMode) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the keys that the commands use in more than one mode. They are locked exclusively at
+   * once, because two requests that both check and then write a row would otherwise deadlock.
+   */
+  private @Nullable Set<ByteKey> findUpgradedKeys(CommandCursor commands) {
+    Map<ByteKey, LockMode> modes = new HashMap<>();
+    Set<ByteKey> upgradedKeys = new HashSet<>();
+    for (lookahead.moveTo(commands); lookahead.hasCommand(); lookahead.advance()) {
+      LockMode mode = command.wrap(lookahead.bytes()).getLockMode();
+      ByteKey key = new ByteKey(command.getKey().toByteArray());
+      LockMode earlierMode = modes.put(key, mode);
+      if (earlierMode != null && earlierMode != mode) {
+        upgradedKeys.add(key);
+      }
+    }
+    return upgradedKeys.isEmpty() ? null : upgradedKeys;
+  }
+
+  private byte @Nullable [] executeCommand(RowBranch branch) throws Rejection {
+    int tableId = RowKeys.decodeTableId(command.getKey());
+    TableLayout layout = participant.findLayout(tableId);
+    // Rows may have lost the values of a column that an old binding would show.
+    if (layout == null || branch.getCatalogVersion() < layout.getAlteredVersion()) {
+      branch.refuse(
+          new TransactionError(
+              ErrorCode.LOCK_LOST, "a table of the transaction was dropped or altered"));
+      return null;
+    }
+    TransactionError outage = restrictions.findTableOutage(tableId, command.isWrite());
+    if (outage != null) {
+      branch.refuse(outage);
+      return null;
+    }
+    if (command.isScan()) {
+      return scanRows(branch, layout);
+    }
+    RowHold hold = acquireLocks(branch, layout);
+    if (hold == null || (command.needsRow() && !loadRow(branch, hold.getRow()))) {
+      return null;
+    }
+    budget.addExaminedBytes(hold.measureOwnRow());
+    return hold.getMode() == LockMode.ESCROW
+        ? addUnderEscrow(branch, layout, hold)
+        : applyCommand(branch, layout, hold);
+  }
+
+  /** Locks the command's key. A write first takes the intention locks that scans conflict with. */
+  private @Nullable RowHold acquireLocks(RowBranch branch, TableLayout layout) {
+    ByteSlice key = command.getKey();
+    if (command.isWrite()) {
+      if (!participant.getScannedRanges().lockForWrite(branch, key, branch)) {
+        return null;
+      }
+      if (layout.isClustered()) {
+        partitionKey.wrap(key.array(), key.offset(), layout.getPartitionPrefixLength(key));
+        if (lockTable.acquire(branch, partitionKey, LockMode.INTENTION, branch) == null) {
+          return null;
+        }
+      }
+    }
+    boolean isUpgraded =
+        branch.upgradedKeys != null && branch.upgradedKeys.contains(new ByteKey(key.toByteArray()));
+    LockMode mode = isUpgraded ? LockMode.EXCLUSIVE : command.getLockMode();
+    return (RowHold) lockTable.acquire(branch, key, mode, branch);
+  }
+
+  /** Returns whether the row is in memory. If not, the branch continues once it is. */
+  private boolean loadRow(RowBranch branch, LockedRow row) {
+    if (row.isLoaded()) {
+      return true;
+    }
+    ByteWriter buffer = editor.clearOutput();
+    switch (store.readFromMemory(command.getKey(), buffer)) {
+      case PRESENT -> acceptRow(branch, row, buffer.toByteArray());
+      case ABSENT -> acceptRow(branch, row, null);
+      case UNKNOWN -> readRow(branch, row);
+    }
+    return row.isLoaded();
+  }
+
+  private void readRow(RowBranch branch, LockedRow row) {
+    store.get(
+        row.getKey(),
+        storedRow -> {
+          acceptRow(branch, row, storedRow);
+          if (branch.isWaitingForRow) {
+            branch.isWaitingForRow = false;
+            branch.run();
+          }
+        });
+    branch.isWaitingForRow = !row.isLoaded();
+  }
+
+  private static void acceptRow(RowBranch branch, LockedRow row, byte @Nullable [] storedRow) {
+    row.load(storedRow);
+    branch.loadedBytes += storedRow == null ? 0 : storedRow.length;
+  }
+
+  /** Runs a command under a shared or exclusive lock. */
+  private byte[] applyCommand(RowBranch branch, TableLayout layout, RowHold hold) throws Rejection {
+    byte[] row = hold.readOwnRow(editor);
+    return switch (command.getType()) {
+      case GET -> finishRead(branch, hold, command.encodeResult(row));
+      case CHECK -> {
+        evaluator.evaluateCheck(layout, command, row);
+        yield finishRead(branch, hold, NO_RESULT);
+      }
+      case WRITE -> writeRow(branch, layout, hold, evaluator.applyWrite(layout, command, row));
+      case ADD -> writeRow(branch, layout, hold, evaluator.applyAdd(layout, command, row));
+      case DELETE -> writeRow(branch, layout, hold, RowHold.DELETION);
+      case SCAN, REVERSE_SCAN -> throw new IllegalArgumentException("a scan has no row");
+    };
+  }
+
+  /** Unloads a large row, unless the attempt writes it or the next command uses it. */
+  private byte[] finishRead(RowBranch branch, RowHold hold, byte[] result) {
+    int maxBytes = store.loop().getLimit(MAX_RETAINED_ROW_BYTES);
+    if (!hold.isWriting() && hold.measureOwnRow() > maxBytes) {
+      boolean isUsedNext =
+          lookahead.moveTo(branch.getCommands()).advance().hasCommand()
+              && command.wrap(lookahead.bytes()).getKey().contentEquals(hold.getRow().getKey());
+      branch.loadedBytes -= isUsedNext ? 0 : hold.getRow().unloadIfLarger(maxBytes);
+    }
+    return result;
+  }
+
+  private byte[] writeRow(RowBranch branch, TableLayout layout, RowHold hold, byte[] afterImage)
+      throws Rejection {
+    byte[] key = hold.getRow().getKey();
+    String defect =
+        afterImage.length == 0 ? null : restrictions.findDefect(layout, key, afterImage);
+    if (defect != null) {
+      throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
+    }
+    branch.writtenBytes +=
+        afterImage.length + (hold.afterImage == null ? key.length : -hold.afterImage.length);
+    hold.discardWrite();
+    hold.afterImage = afterImage;
+    participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
+    return NO_RESULT;
+  }
+
+  private byte @Nullable [] addUnderEscrow(RowBranch branch, TableLayout layout, RowHold hold)
+      throws Rejection {
+    LockedRow row = hold.getRow();
+    if (!escrowAdd.openOperands(row)) {
+      // Unless this rejects the add, a column is newer than the row. No reader can tell that its
+      // default is now stored, and a commit then needs no schema to apply its adds.
+      byte[] extendedRow = evaluator.extendForAdd(layout, command, row.getValue());
+      branch.loadedBytes += extendedRow.length - hold.measureOwnRow();
+      row.extend(extendedRow);
+      store.put(row.getKey(), extendedRow);
+      escrowAdd.openOperands(row);
+    }
+    boolean isFirstAdd = hold.firstReservation == null;
+    if (!isFirstAdd && escrowAdd.isRunningSumOverflowing(hold)) {
+      boolean isUpgraded =
+          lockTable.acquire(branch, row.getKey(), LockMode.EXCLUSIVE, branch) != null;
+      return isUpgraded ? applyCommand(branch, layout, hold) : null;
+    }
+    if (escrowAdd.reserve(layout, hold)) {
+      return NO_RESULT;
+    }
+    // A first add waits without the lock, so that such waiters do not wait for each other.
+    if (lockTable.awaitCondition(hold, escrowAdd.createResumeCondition(layout, hold), branch)
+        && isFirstAdd) {
+      lockTable.release(hold);
+    }
+    return null;
+  }
+
+  private byte @Nullable [] scanRows(RowBranch branch, TableLayout layout) {
+    if (branch.runningScan == null) {
+      branch.runningScan = new ScanExecution(participant, branch, layout, command.decodeScan());
+    }
+    ScanPage page = branch.runningScan.advance();
+    if (page == null) {
+      return null;
+    }
+    int columnCount = branch.runningScan.getColumnCount();
+    branch.runningScan = null;
+    return new RowResult(columnCount, page.toBytes()).toBytes();
+  }
+
+  private void requireWithinLimit(long byteCount, long limit, String subject) throws Rejection {
+    if (byteCount > limit) {
+      throw new Rejection(
+          ErrorCode.TOO_LARGE,
+          "the transaction's %s on shard %s exceed %d bytes"
+              .formatted(subject, store.shard(), limit));
+    }
+  }
+}

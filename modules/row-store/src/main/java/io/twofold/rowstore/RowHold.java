@@ -1,0 +1,73 @@
+package io.twofold.rowstore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.rowstore.format.RowEditor;
+import io.twofold.transaction.lock.Hold;
+import org.jspecify.annotations.Nullable;
+
+/** An attempt's lock on a key, with its uncommitted change: an after-image, adds, or neither. */
+final class RowHold extends Hold {
+  /** The after-image of a deletion. A stored row is never empty. */
+  static final byte[] DELETION = {};
+
+  /** The whole new row, under an exclusive lock. */
+  byte @Nullable [] afterImage;
+
+  /** The adds that were made under an escrow lock, in the order of their columns. */
+  @Nullable Reservation firstReservation;
+
+  LockedRow getRow() {
+    return (LockedRow) getLock();
+  }
+
+  @Nullable RowHold getNextHold() {
+    return (RowHold) getNext();
+  }
+
+  boolean isWriting() {
+    return afterImage != null || firstReservation != null;
+  }
+
+  @Nullable Reservation findReservation(int columnIndex) {
+    Reservation own = firstReservation;
+    while (own != null && own.columnIndex != columnIndex) {
+      own = own.next;
+    }
+    return own;
+  }
+
+  /** Returns the reservation for a column, which is empty if it is new. */
+  Reservation getOrAddReservation(int columnIndex) {
+    Reservation own = findReservation(columnIndex);
+    if (own == null) {
+      own = new Reservation(columnIndex);
+      firstReservation = own.insertInto(firstReservation);
+    }
+    return own;
+  }
+
+  /** Returns a loaded row as the holder sees it, with its own writes, or null if it is absent. */
+  byte @Nullable [] readOwnRow(RowEditor editor) {
+    if (afterImage != null) {
+      return afterImage.length == 0 ? null : afterImage;
+    }
+    byte[] row = getRow().getValue();
+    return firstReservation == null
+        ? row
+        : firstReservation.applyAll(requireNonNull(row), editor).toByteArray();
+  }
+
+  /** Returns about the length of {@link #readOwnRow} without building it, or 0 if unloaded. */
+  int measureOwnRow() {
+    byte[] row = afterImage != null ? afterImage : getRow().getValue();
+    return row == null ? 0 : row.length;
+  }
+
+  void discardWrite() {
+    if (firstReservation != null) {
+      getRow().releaseAdds(this, false);
+    }
+    afterImage = null;
+  }
+}

@@ -1,0 +1,103 @@
+package io.twofold.rowstore;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.EncodedValues;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.transaction.ParticipantServer;
+import io.twofold.transaction.lock.LockMode;
+import org.jspecify.annotations.Nullable;
+
+/** Restores the prepared attempts of earlier leaders, with their locks and reservations (R11). */
+final class RowRecovery {
+  private final RowParticipant participant;
+  private final ParticipantServer<RowBranch> server;
+  private final Runnable onRecovered;
+  private int pendingReadCount;
+
+  RowRecovery(
+      RowParticipant participant, ParticipantServer<RowBranch> server, Runnable onRecovered) {
+    this.participant = participant;
+    this.server = server;
+    this.onRecovered = onRecovered;
+  }
+
+  void start(TransientLog prepareLog) {
+    pendingReadCount = 2;
+    participant.getWrittenCatalogVersion().recover(this::onReadDone);
+    prepareLog.recover(
+        this::restoreBranch,
+        () -> {
+          participant.listTableIdsInUse().stream()
+              .map(ScanExecution::getTableRange)
+              .filter(range -> server.getLockTable().isLocked(range.lockKey()))
+              .forEach(participant.getScannedRanges()::addCoarse);
+          onReadDone();
+        });
+  }
+
+  private void restoreBranch(ReplicatedStore.Entry entry, long handle) {
+    PrepareRecord record = PrepareRecord.decode(entry.key(), entry.value());
+    RowBranch branch =
+        record.results() == null
+            ? server.adoptPrepared(record.id())
+            : server.adoptVote(
+                record.id(), record.requestNumber(), record.voteToken(), record.results());
+    branch.voteToken = record.voteToken();
+    branch.prepareHandle = handle;
+    record.holds().forEach(stored -> restoreHold(branch, stored));
+  }
+
+  private void restoreHold(RowBranch branch, PrepareRecord.StoredHold stored) {
+    byte[] key = stored.key();
+    RowHold hold =
+        (RowHold)
+            requireNonNull(
+                server.getLockTable().acquire(branch, key, stored.mode(), () -> {}),
+                "the locks of prepared attempts conflict");
+    hold.afterImage = stored.afterImage();
+    hold.firstReservation = stored.firstReservation();
+    if (RowKeys.isRangeLockKey(key) && stored.mode() == LockMode.SHARED) {
+      participant.getScannedRanges().restore(branch, key, RowKeys.openRangeLockKey(key));
+    }
+    if (hold.firstReservation != null) {
+      pendingReadCount++;
+      participant.getStore().get(key, storedRow -> restoreReservations(hold, storedRow));
+    }
+  }
+
+  /**
+   * Makes the reservations of a restored hold count. An external database may meanwhile have lost
+   * the row or a column, or hold a value that cannot take the add. The add is then ordered before
+   * that change, which overwrote it (R27).
+   */
+  private void restoreReservations(RowHold hold, byte @Nullable [] storedRow) {
+    LockedRow row = hold.getRow();
+    row.load(storedRow);
+    byte[] value = row.getValue();
+    EncodedValues columns =
+        value == null ? new EncodedValues() : new EncodedValues().wrapRow(value);
+    Reservation next = hold.firstReservation;
+    hold.firstReservation = null;
+    for (Reservation own = next; own != null; own = next) {
+      next = own.next;
+      EscrowColumn column =
+          columns.isInteger(own.columnIndex)
+              ? row.getOrAddEscrowColumn(own.columnIndex, columns)
+              : null;
+      if (column != null && column.fitsLong(own)) {
+        column.include(own);
+        hold.firstReservation = own.insertInto(hold.firstReservation);
+      }
+    }
+    onReadDone();
+  }
+
+  private void onReadDone() {
+    if (--pendingReadCount == 0) {
+      onRecovered.run();
+    }
+  }
+}

@@ -1,6 +1,6 @@
 package io.twofold.experiments;
 
-import io.twofold.runtime.ByteSlice;
+import io.twofold.experiments.CheckinRecords.Workload;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Checkpoint;
@@ -33,21 +33,13 @@ import java.util.SplittableRandom;
  */
 public final class CheckpointBenchmark {
   private static final int LIVE_TRANSIENT_COUNT = 100;
-  private static final int READINGS_PER_TRIP = 100;
   private static final int READS_PER_CHECKPOINT = 1000;
   private static final int REPORT_COUNT = 4;
-
-  private enum Workload {
-    ROWS,
-    TIMED_OUTCOMES,
-    UNTIMED_OUTCOMES,
-    DOCUMENTS
-  }
 
   private final Workload workload;
   private final SplittableRandom random;
   private final Database database;
-  private final int[] sequences;
+  private final CheckinRecords records;
   private final SlabPool pool = new SlabPool(Runnable::run);
 
   /** Evicts the CPU's caches between reads, as a node's other work does. */
@@ -65,7 +57,7 @@ public final class CheckpointBenchmark {
     this.workload = workload;
     this.random = new SplittableRandom(seed);
     this.database = database;
-    this.sequences = new int[vehicleCount];
+    this.records = new CheckinRecords(workload, vehicleCount, 20, random);
     this.checkpoint = database.openCheckpoint();
   }
 
@@ -93,7 +85,11 @@ public final class CheckpointBenchmark {
     Arrays.fill(readNanos, 0);
     for (int i = 0; i < checkpointCount; i++) {
       for (int j = 0; j < operationsPerCheckpoint; j++) {
-        runOperation();
+        operationCount++;
+        records.write(
+            records.chooseVehicle(),
+            (key, value) -> memtable.put(Key.of(key), value),
+            (key, suffix) -> memtable.append(Key.of(key), suffix));
       }
       writeCheckpoint();
       awaitCompaction();
@@ -112,29 +108,9 @@ public final class CheckpointBenchmark {
         readNanos[1] / 1e3 / readCount);
   }
 
-  private void runOperation() {
-    operationCount++;
-    int vehicle = chooseVehicle();
-    Key key = Key.of(createKey(1, vehicle));
-    switch (workload) {
-      case ROWS -> memtable.put(key, createValue(6, 20));
-      case TIMED_OUTCOMES, UNTIMED_OUTCOMES -> memtable.put(key, createValue(20, 28));
-      case DOCUMENTS -> {
-        memtable.put(key, createValue(2, 30));
-        Key bodyKey = Key.of(createKey(2, vehicle));
-        if (sequences[vehicle] % READINGS_PER_TRIP == 0) {
-          memtable.put(bodyKey, createReading(vehicle));
-        } else {
-          memtable.append(bodyKey, createReading(vehicle));
-        }
-      }
-    }
-    sequences[vehicle]++;
-  }
-
   private void writeCheckpoint() throws IOException {
     for (int i = 0; i < LIVE_TRANSIENT_COUNT; i++) {
-      memtable.put(createTransientKey(operationCount, i), createValue(40, 80));
+      memtable.put(createTransientKey(operationCount, i), records.createValue(40, 80));
     }
     checkpointNanos -= ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
@@ -162,9 +138,9 @@ public final class CheckpointBenchmark {
   /** Reads what the next check-in of a vehicle would. Busy vehicles' small records are cached. */
   private void measureReads() throws IOException {
     for (int i = 0; i < READS_PER_CHECKPOINT; i++) {
-      readNanos[0] += measureRead(createKey(1, random.nextInt(sequences.length)));
+      readNanos[0] += measureRead(records.createKey(1, random.nextInt(records.getVehicleCount())));
       if (workload == Workload.DOCUMENTS) {
-        readNanos[1] += measureRead(createKey(2, chooseVehicle()));
+        readNanos[1] += measureRead(records.createKey(2, records.chooseVehicle()));
       }
       if (i % 2 == 0) {
         Arrays.fill(evictionBuffer, i);
@@ -178,64 +154,9 @@ public final class CheckpointBenchmark {
     return System.nanoTime() - startNanos;
   }
 
-  /** Gives half of the operations to 3% of the vehicles. */
-  private int chooseVehicle() {
-    return random.nextBoolean()
-        ? 33 * random.nextInt(sequences.length / 33)
-        : random.nextInt(sequences.length);
-  }
-
-  private byte[] createKey(int keyspace, int vehicle) {
-    ByteWriter key = new ByteWriter().writeByte(keyspace);
-    switch (workload) {
-      case ROWS -> key.writeByte(7).writeLong(vehicle);
-      case TIMED_OUTCOMES ->
-          key.writeLong(operationCount / 20 + random.nextInt(30)).writeRaw(createId(vehicle));
-      case UNTIMED_OUTCOMES -> key.writeRaw(createId(vehicle));
-      case DOCUMENTS ->
-          key.writeByte(7)
-              .writeRaw(toBytes(vehicle + "/" + sequences[vehicle] / READINGS_PER_TRIP));
-    }
-    return key.toByteArray();
-  }
-
-  private byte[] createId(int vehicle) {
-    return toBytes("89kse1d-" + vehicle + "-" + sequences[vehicle]);
-  }
-
   private static Key createTransientKey(long checkpointNumber, int index) {
     return Key.of(
         new ByteWriter().writeByte(3).writeLong(checkpointNumber).writeInt(index).toByteArray());
-  }
-
-  private ByteSlice createReading(int vehicle) {
-    return ByteSlice.of(
-        toBytes(
-            "{\"id\":\"89kse1d-"
-                + vehicle
-                + "-"
-                + sequences[vehicle]
-                + "@"
-                + (1_799_337_129_193L + operationCount / 6)
-                + "\",\"charge\":"
-                + random.nextInt(100)
-                + ",\"meters\":"
-                + random.nextInt(1000)
-                + ",\"lat\":52."
-                + random.nextInt(10_000, 100_000)
-                + ",\"lon\":13."
-                + random.nextInt(10_000, 100_000)
-                + "}"));
-  }
-
-  private ByteSlice createValue(int randomLength, int length) {
-    byte[] randomPart = new byte[randomLength];
-    random.nextBytes(randomPart);
-    return ByteSlice.of(Arrays.copyOf(randomPart, length));
-  }
-
-  private static byte[] toBytes(String text) {
-    return text.getBytes(StandardCharsets.UTF_8);
   }
 
   /** Lets compaction keep up, as it does when a shard receives only its part of the load. */
@@ -261,7 +182,7 @@ public final class CheckpointBenchmark {
     return nanos;
   }
 
-  private static long readWrittenBytes() throws IOException {
+  static long readWrittenBytes() throws IOException {
     return Long.parseLong(Files.readAllLines(Path.of("/proc/self/io")).get(1).substring(7));
   }
 }

@@ -130,8 +130,13 @@ final class LeaderStore implements ReplicatedStore {
 
   @Override
   public void putTransient(byte[] key, byte[] value) {
+    putTransient(ByteSlice.of(key), ByteSlice.of(value));
+  }
+
+  @Override
+  public void putTransient(ByteSlice key, ByteSlice value) {
     if (openBatch()) {
-      state.putTransient(ByteSlice.of(key), ByteSlice.of(value));
+      state.putTransient(key, value);
     }
   }
 

@@ -54,6 +54,10 @@ public interface ReplicatedStore {
    */
   void putTransient(byte[] key, byte[] value);
 
+  default void putTransient(ByteSlice key, ByteSlice value) {
+    putTransient(key.toByteArray(), value.toByteArray());
+  }
+
   /** Deletes a record written by {@link #putTransient}. */
   void deleteTransient(byte[] key);
 

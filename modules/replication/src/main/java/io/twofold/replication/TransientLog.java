@@ -3,12 +3,14 @@ package io.twofold.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.SequenceRing;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -33,6 +35,7 @@ public final class TransientLog {
   private static final InternalLimit MAX_SHARED_RECORD_BYTES =
       new InternalLimit("shared_record_bytes", 1 << 10, 32);
   private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
+  private static final int MAX_FREE_SEGMENT_COUNT = 8;
 
   /** A handle is a segment's number followed by this many bits of index, or else negative. */
   private static final int INDEX_BITS = 20;
@@ -41,7 +44,7 @@ public final class TransientLog {
   private final byte keyspace;
   private final Runnable segmentWriter = this::writeSegment;
   private final Long2ObjectOpenHashMap<byte[]> keysOfSingleRecords = new Long2ObjectOpenHashMap<>();
-  private final ByteWriter openRecords = new ByteWriter();
+  private final ArrayDeque<TransientSegment> freeSegments = new ArrayDeque<>();
   private final ByteWriter openRemovals = new ByteWriter();
   private ByteWriter buffer = new ByteWriter();
   private SequenceRing<TransientSegment> segments = new SequenceRing<>(1);
@@ -105,11 +108,9 @@ public final class TransientLog {
       return lastSingleHandle;
     }
     boolean wasOpen = openSegment != null;
-    int index = getOrOpenSegment().addRecord();
+    int index = getOrOpenSegment().addRecord(buffer, keyEnd);
     Invariants.check(index >>> INDEX_BITS == 0, "admission bounds the records of one entry");
     long handle = toHandle(segments.getNextNumber() - 1, index);
-    openRecords.writeVarint(keyEnd - 1).writeRaw(bytes, 1, keyEnd - 1);
-    openRecords.writeVarint(valueEnd - keyEnd).writeRaw(bytes, keyEnd, valueEnd - keyEnd);
     if (!wasOpen) {
       store.writeAtBatchEnd(segmentWriter);
     }
@@ -152,7 +153,8 @@ public final class TransientLog {
 
   private TransientSegment getOrOpenSegment() {
     if (openSegment == null) {
-      openSegment = new TransientSegment();
+      openSegment = freeSegments.isEmpty() ? new TransientSegment() : freeSegments.removeLast();
+      openSegment.open();
       segments.add(openSegment);
     }
     return openSegment;
@@ -174,17 +176,20 @@ public final class TransientLog {
     }
     if (!segments.isEmpty()) {
       store.putTransient(
-          TransientSegment.encodeKey(keyspace, openNumber),
-          requireNonNull(openSegment).encodeValue(openRecords, openRemovals));
+          ByteSlice.of(TransientSegment.encodeKey(keyspace, openNumber)),
+          requireNonNull(openSegment).complete(openRemovals));
     }
     openSegment = null;
-    openRecords.truncate(0);
     openRemovals.truncate(0);
   }
 
   private void deleteFirstSegment() {
     long number = segments.getFirstNumber();
-    segments.remove(number);
+    TransientSegment segment = requireNonNull(segments.remove(number));
+    if (freeSegments.size() < MAX_FREE_SEGMENT_COUNT
+        && segment.getByteCount() <= MAX_RETAINED_BUFFER_BYTES) {
+      freeSegments.add(segment);
+    }
     store.deleteTransient(TransientSegment.encodeKey(keyspace, number));
   }
 

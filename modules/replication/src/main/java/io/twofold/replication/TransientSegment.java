@@ -1,9 +1,8 @@
 package io.twofold.replication;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Invariants;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records that one Raft entry adds to a {@link TransientLog}, and those that it removes.
@@ -25,12 +23,15 @@ final class TransientSegment {
   private static final int FORMAT_VERSION = 1;
   private static final int KEY_PREFIX_LENGTH = 3;
 
+  /** The record count is written last, as a varint that is padded to this length. */
+  private static final int COUNT_BYTES = 3;
+
   private final BitSet removedIndexes = new BitSet();
   private int recordCount;
   private int liveCount;
 
-  /** Null until the segment is written. */
-  private byte @Nullable [] value;
+  /** The stored value, which lacks its record count and its removals until {@link #complete}. */
+  private final ByteWriter value = new ByteWriter();
 
   static byte[] encodeKey(byte keyspace, long number) {
     return new ByteWriter(16)
@@ -54,13 +55,13 @@ final class TransientSegment {
         ByteReader key = new ByteReader(entry.key());
         key.skip(KEY_PREFIX_LENGTH);
         TransientSegment segment = new TransientSegment();
-        segment.value = entry.value();
+        segment.value.writeRaw(entry.value());
         segments.put(key.readVarint(), segment);
       }
     }
     segments.forEach(
         (number, segment) -> {
-          ByteReader removals = segment.readRecords((_, _) -> segment.addRecord());
+          ByteReader removals = segment.readRecords((_, _) -> segment.countRecord());
           while (removals.hasRemaining()) {
             TransientSegment target = segments.get(number - removals.readVarint());
             int index = removals.readVarintAsInt();
@@ -76,8 +77,31 @@ final class TransientSegment {
     return liveCount > 0;
   }
 
-  /** Counts a record and returns its index. */
-  int addRecord() {
+  /** Empties the segment, which then takes records until {@link #complete}. */
+  void open() {
+    removedIndexes.clear();
+    recordCount = 0;
+    liveCount = 0;
+    value.truncate(0);
+    value.writeByte(FORMAT_VERSION).extend(COUNT_BYTES);
+  }
+
+  int getByteCount() {
+    return value.size();
+  }
+
+  /**
+   * Adds the record whose keyspace and key end at {@code keyEnd} of {@code record}, followed by its
+   * value, and returns its index.
+   */
+  int addRecord(ByteWriter record, int keyEnd) {
+    int valueLength = record.size() - keyEnd;
+    value.writeVarint(keyEnd - 1).writeRaw(record.array(), 1, keyEnd - 1);
+    value.writeVarint(valueLength).writeRaw(record.array(), keyEnd, valueLength);
+    return countRecord();
+  }
+
+  private int countRecord() {
     liveCount++;
     return recordCount++;
   }
@@ -89,15 +113,12 @@ final class TransientSegment {
   }
 
   /** Completes the segment and returns its stored value. */
-  byte[] encodeValue(ByteWriter records, ByteWriter removals) {
-    ByteWriter header = new ByteWriter(16).writeByte(FORMAT_VERSION).writeVarint(recordCount);
-    value =
-        new ByteWriter(header.size() + records.size() + removals.size())
-            .writeRaw(header.array(), 0, header.size())
-            .writeRaw(records.array(), 0, records.size())
-            .writeRaw(removals.array(), 0, removals.size())
-            .array();
-    return value;
+  ByteSlice complete(ByteWriter removals) {
+    for (int i = 0; i < COUNT_BYTES; i++) {
+      int continuation = i < COUNT_BYTES - 1 ? 0x80 : 0;
+      value.array()[1 + i] = (byte) (((recordCount >>> (7 * i)) & 0x7F) | continuation);
+    }
+    return new ByteSlice().wrap(value.writeRaw(removals.array(), 0, removals.size()));
   }
 
   /** Visits the records that are not removed, each as it would be stored alone, with its index. */
@@ -113,7 +134,7 @@ final class TransientSegment {
 
   /** Visits all records, and returns a reader of the removals. */
   private ByteReader readRecords(ObjIntConsumer<Entry> visitor) {
-    ByteReader reader = new ByteReader(requireNonNull(value));
+    ByteReader reader = new ByteReader(value.array(), 0, value.size());
     int version = reader.readByte();
     if (version != FORMAT_VERSION) {
       throw new DecodingException("unknown transient segment format version " + version);

@@ -17,6 +17,8 @@ import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.MutationBatch;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -60,6 +62,7 @@ public final class ApplyBenchmark {
     DELETE_TRANSIENT
   }
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final Call[] CALLS = Call.values();
 
   private static final ByteSlice NO_VALUE = new ByteSlice();
@@ -118,7 +121,8 @@ public final class ApplyBenchmark {
       int segmentBytes = operationCount * (workload == Workload.DOCUMENTS ? 160 : 45);
       ByteSlice segment = records.createValue(segmentBytes / 3, segmentBytes);
       addCall(Call.PUT_TRANSIENT, createSegmentKey(++segmentNumber), segment);
-      addCall(Call.DELETE_TRANSIENT, createSegmentKey(segmentNumber - DELAY_ITERATION_COUNT), NO_VALUE);
+      addCall(
+          Call.DELETE_TRANSIENT, createSegmentKey(segmentNumber - DELAY_ITERATION_COUNT), NO_VALUE);
       return leader == null ? followerBatch.encode() : calls.toByteArray();
     }
 
@@ -210,7 +214,8 @@ public final class ApplyBenchmark {
     }
   }
 
-  private void openReplicas(SystemRuntime runtime, StorageEngine engine, int rate) throws IOException {
+  private void openReplicas(SystemRuntime runtime, StorageEngine engine, int rate)
+      throws IOException {
     StorageResources resources = new StorageResources(runtime, SETTINGS);
     int shardCount = workload == Workload.DOCUMENTS ? 32 : workload == Workload.ROWS ? 16 : 3;
     int keyCount = workload == Workload.ROWS ? 4_000_000 : 2_000_000;
@@ -219,7 +224,8 @@ public final class ApplyBenchmark {
       replicas.add(
           new Replica(
               new LocalStore(name, engine.openDatabase(name), loop, resources, runtime::halt),
-              new CheckinRecords(workload, keyCount / shardCount, rate / 1000 / shardCount, random)));
+              new CheckinRecords(
+                  workload, keyCount / shardCount, rate / 1000 / shardCount, random)));
       if (shard % 3 == 0) {
         LeaderState leader = replicas.getLast().store.beginLeadership();
         replicas.getLast().leader = leader;
@@ -238,7 +244,8 @@ public final class ApplyBenchmark {
     longestCallNanos = 0;
     wasCongested = false;
     for (int ms = 0; ms < REPORT_INTERVAL_MS; ms += ITERATION_MS) {
-      List<byte[]> inputs = replicas.stream().map(each -> each.createInput(countPerReplica)).toList();
+      List<byte[]> inputs =
+          replicas.stream().map(each -> each.createInput(countPerReplica)).toList();
       LockSupport.parkNanos(startNanos + ms * 1_000_000L - System.nanoTime());
       iterationPermits.acquireUninterruptibly();
       loop.execute(() -> runIteration(inputs));
@@ -255,7 +262,7 @@ public final class ApplyBenchmark {
               }
             });
     System.out.printf(
-        " %d bytes written, longest call %.1f ms,%s",
+        " %d bytes written, longest call %.1f ms of CPU,%s",
         (CheckpointBenchmark.readWrittenBytes() - startBytes) / count,
         longestCallNanos / 1e6,
         wasCongested ? " CONGESTED," : "");
@@ -263,10 +270,12 @@ public final class ApplyBenchmark {
 
   private void runIteration(List<byte[]> inputs) {
     long longestNanos = longestCallNanos;
+    long startNanos = THREADS.getCurrentThreadCpuTime();
     for (int i = 0; i < replicas.size(); i++) {
-      long startNanos = System.nanoTime();
       replicas.get(i).runIteration(inputs.get(i));
-      longestNanos = Math.max(longestNanos, System.nanoTime() - startNanos);
+      long endNanos = THREADS.getCurrentThreadCpuTime();
+      longestNanos = Math.max(longestNanos, endNanos - startNanos);
+      startNanos = endNanos;
     }
     longestCallNanos = longestNanos;
     iterationPermits.release();
@@ -290,7 +299,8 @@ public final class ApplyBenchmark {
   }
 
   private long drawCheckpointTimeMs() {
-    return loop.nowMs() + loop.random().nextInt(MIN_CHECKPOINT_INTERVAL_MS, 2 * MIN_CHECKPOINT_INTERVAL_MS);
+    return loop.nowMs()
+        + loop.random().nextInt(MIN_CHECKPOINT_INTERVAL_MS, 2 * MIN_CHECKPOINT_INTERVAL_MS);
   }
 
   private static byte[] createSegmentKey(long number) {

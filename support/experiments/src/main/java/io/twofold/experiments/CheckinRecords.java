@@ -24,7 +24,8 @@ final class CheckinRecords {
   private final int[] sequences;
   private long operationCount;
 
-  CheckinRecords(Workload workload, int vehicleCount, int operationsPerMs, SplittableRandom random) {
+  CheckinRecords(
+      Workload workload, int vehicleCount, int operationsPerMs, SplittableRandom random) {
     this.workload = workload;
     this.operationsPerMs = operationsPerMs;
     this.random = random;
@@ -63,7 +64,8 @@ final class CheckinRecords {
     switch (workload) {
       case ROWS -> key.writeByte(7).writeLong(vehicle);
       case TIMED_OUTCOMES ->
-          key.writeLong(operationCount / operationsPerMs + random.nextInt(30)).writeRaw(createId(vehicle));
+          key.writeLong(operationCount / operationsPerMs + random.nextInt(30))
+              .writeRaw(createId(vehicle));
       case UNTIMED_OUTCOMES -> key.writeRaw(createId(vehicle));
       case DOCUMENTS ->
           key.writeByte(7)

@@ -17,7 +17,6 @@ import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -17,6 +17,7 @@ final class MemtableWriter {
 
   private final RecordArena arena;
   private final CheckpointWriter writer;
+  private final int[] preloadedAddresses = new int[PRELOAD_COUNT];
 
   // RocksJava takes whole arrays, so there is one for each length.
   private final byte[][] keyArrays = new byte[MAX_REUSED_LENGTH + 1][];
@@ -57,7 +58,8 @@ final class MemtableWriter {
   private void writeChains(int[] addresses, int fromIndex, int toIndex) throws IOException {
     for (int start = fromIndex; start < toIndex; start += PRELOAD_COUNT) {
       int end = Math.min(toIndex, start + PRELOAD_COUNT);
-      preloadChecksum += arena.preload(addresses, start, end);
+      System.arraycopy(addresses, start, preloadedAddresses, 0, end - start);
+      preloadChecksum += arena.preloadChains(preloadedAddresses, end - start);
       for (int i = start; i < end; i++) {
         writeChain(addresses[i]);
       }

@@ -19,6 +19,19 @@ public final class Preloader {
     hashes[count++] = key.getHash();
   }
 
+  public int size() {
+    return count;
+  }
+
+  public boolean mayContain(Key key) {
+    for (int i = 0; i < count; i++) {
+      if (hashes[i] == key.getHash()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   public void clear() {
     count = 0;
   }

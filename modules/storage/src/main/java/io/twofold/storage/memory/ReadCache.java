@@ -75,6 +75,10 @@ public final class ReadCache {
     excludedKeyspaces.set(keyspace);
   }
 
+  public long preload(Preloader keys) {
+    return keys.preload(table);
+  }
+
   /** Loads the slots and records of {@code keys} into the CPU cache. */
   public void preload(List<byte[]> keys) {
     for (int start = 0; start < keys.size(); start += PRELOAD_COUNT) {
@@ -119,6 +123,12 @@ public final class ReadCache {
     } else {
       table.store(slot, key, referenced, value, removedRanges.size());
     }
+    if (table.getUsedBytes() != previousBytes) {
+      evictExcess(previousBytes);
+    }
+  }
+
+  private void evictExcess(long previousBytes) {
     long capacity = capacityBytes.getAsLong();
     long limit = Math.max(capacity, previousBytes - MAX_SHRINK_BYTES);
     while (table.getUsedBytes() > limit) {

@@ -29,6 +29,8 @@ final class RecordArena {
   private static final int VALUE_LENGTH = 12;
   private static final int HEADER_BYTES = 16;
   private static final int PRELOADED_BYTES = 48;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int PRELOADED_CHAIN_BYTES = 3 * CACHE_LINE_BYTES;
   private static final int FREED_TAG = 0xFF;
   private static final int ALIGNMENT_BITS = 3;
   private static final int OFFSET_BITS = SlabPool.SLAB_BITS - ALIGNMENT_BITS;
@@ -200,6 +202,31 @@ final class RecordArena {
     for (int i = fromIndex; i < toIndex; i++) {
       long record = locate(addresses[i]);
       checksum += NativeMemory.getByte(record) + NativeMemory.getByte(record + PRELOADED_BYTES - 1);
+    }
+    return checksum;
+  }
+
+  /**
+   * Reads the first {@link #PRELOADED_CHAIN_BYTES} of {@code count} records and of all that they
+   * link to, and overwrites {@code addresses}.
+   */
+  long preloadChains(int[] addresses, int count) {
+    long checksum = 0;
+    for (int remaining = count; remaining > 0; ) {
+      checksum += preload(addresses, 0, remaining);
+      int linkCount = 0;
+      for (int i = 0; i < remaining; i++) {
+        long record = locate(addresses[i]);
+        int lastOffset = NativeMemory.getInt(record) - 1;
+        for (int offset = CACHE_LINE_BYTES;
+            offset <= PRELOADED_CHAIN_BYTES;
+            offset += CACHE_LINE_BYTES) {
+          checksum += NativeMemory.getByte(record + Math.min(offset, lastOffset));
+        }
+        addresses[linkCount] = NativeMemory.getInt(record + LINK);
+        linkCount += addresses[linkCount] == NONE ? 0 : 1;
+      }
+      remaining = linkCount;
     }
     return checksum;
   }

@@ -21,6 +21,7 @@ final class DiskTasks {
   private final EventLoop loop;
   private final StorageResources resources;
   private final Consumer<DamagedDataException> onDamaged;
+  private final Executor writer;
   private final Counter diskFullCounter;
   private boolean diskFull;
   private volatile boolean closed;
@@ -39,6 +40,7 @@ final class DiskTasks {
     this.storeName = storeName;
     this.loop = loop;
     this.resources = resources;
+    this.writer = resources.assignWriter();
     this.diskFullCounter = resources.getMeters().counter("twofold.storage.disk.full");
   }
 
@@ -103,7 +105,7 @@ final class DiskTasks {
   }
 
   <T> void write(Task<T> task, Consumer<T> callback, Runnable onDiskFull) {
-    write(resources.getWriters(), task, callback, onDiskFull);
+    write(writer, task, callback, onDiskFull);
   }
 
   /** Runs a task that writes. A failure other than a full disk ends the store (R19). */
@@ -130,12 +132,12 @@ final class DiskTasks {
   }
 
   void release(SharedCheckpoint checkpoint) {
-    checkpoint.release(resources.getWriters());
+    checkpoint.release(writer);
   }
 
   /** Runs a clean-up on a worker. */
   void cleanUp(Runnable task) {
-    resources.getWriters().execute(task);
+    writer.execute(task);
   }
 
   boolean isClosed() {

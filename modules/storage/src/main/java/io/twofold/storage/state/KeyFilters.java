@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * answer for a transaction id without a time and for a new document.
  *
  * <p>A keyspace gets a filter once many disk reads find nothing there, and a larger one when that
- * happens again. The node's single writer thread fills it: with the keys of each checkpoint that it
- * writes from then on, and by a slow scan of the earlier ones. Filters are not stored.
+ * happens again. The store's single writer thread fills it: with the keys of each checkpoint that
+ * it writes from then on, and by a slow scan of the earlier ones. Filters are not stored.
  */
 final class KeyFilters {
   private static final int MIN_WORD_COUNT = 16;

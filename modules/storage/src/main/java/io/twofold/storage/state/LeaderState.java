@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A store as its leader sees it during one term, with the writes that are not yet committed.
  *
- * <p>A write goes to the open batch and through the cache, so a cached value is always the newest.
- * Any other read consults the unapplied writes, the memtables and last the disk, to which the
- * misses of one loop iteration go in batches.
+ * <p>A write goes to the open batch and from there to the cache, so a cache hit needs no other
+ * layer. Any other read consults the unapplied writes, the memtables and last the disk, to which
+ * the misses of one loop iteration go in batches.
  */
 public final class LeaderState {
   /** Larger batches would leave reader threads idle while one of them waits for the disk. */
@@ -29,6 +29,7 @@ public final class LeaderState {
   private final LocalStore store;
   private final EventLoop loop;
   private final ReadCache cache;
+  private final CacheUpdater cacheUpdater;
   private final CacheWarmer warmer;
   private final UnappliedWrites unappliedWrites = new UnappliedWrites();
   private final Key key = new Key();
@@ -43,22 +44,26 @@ public final class LeaderState {
     this.store = store;
     this.loop = loop;
     this.cache = cache;
+    this.cacheUpdater = new CacheUpdater(cache, unappliedWrites);
     this.warmer = new CacheWarmer(cache, loop, resources, store, this::completeRead);
   }
 
   public void put(ByteSlice keyBytes, ByteSlice value) {
+    int offset = getOpenBatchBytes();
     unappliedWrites.getOpenBatch().put(keyBytes, value);
-    cache.put(key.wrap(keyBytes), value);
+    cacheUpdater.addWrite(key.wrap(keyBytes), offset);
   }
 
   public void delete(ByteSlice keyBytes) {
+    int offset = getOpenBatchBytes();
     unappliedWrites.getOpenBatch().delete(keyBytes);
-    cache.put(key.wrap(keyBytes), null);
+    cacheUpdater.addWrite(key.wrap(keyBytes), offset);
   }
 
   public void append(ByteSlice keyBytes, ByteSlice suffix) {
+    int offset = getOpenBatchBytes();
     unappliedWrites.getOpenBatch().append(keyBytes, suffix);
-    cache.remove(key.wrap(keyBytes));
+    cacheUpdater.addWrite(key.wrap(keyBytes), offset);
   }
 
   public void putTransient(ByteSlice keyBytes, ByteSlice value) {
@@ -70,6 +75,7 @@ public final class LeaderState {
   }
 
   public void deleteRange(KeyRange range) {
+    cacheUpdater.flush();
     unappliedWrites.getOpenBatch().deleteRange(range);
     cache.removeRange(range);
   }
@@ -80,6 +86,7 @@ public final class LeaderState {
 
   /** Returns the log entry of the writes since the last call. */
   public byte[] closeBatch() {
+    cacheUpdater.flush();
     return unappliedWrites.closeBatch();
   }
 
@@ -99,7 +106,7 @@ public final class LeaderState {
 
   /** Appends a value to {@code output} if that needs no disk read. */
   public ReadResult readFromMemory(ByteSlice keyBytes, ByteWriter output) {
-    ReadResult cached = cache.read(key.wrap(keyBytes), output);
+    ReadResult cached = readCache(key.wrap(keyBytes), output);
     if (cached != ReadResult.UNKNOWN) {
       return cached;
     }
@@ -118,7 +125,7 @@ public final class LeaderState {
   /** Reads a value or null, at once if it is in memory. */
   public void get(byte[] keyBytes, Consumer<byte @Nullable []> callback) {
     valueBuffer.truncate(0);
-    ReadResult cached = cache.read(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
+    ReadResult cached = readCache(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
     if (cached != ReadResult.UNKNOWN) {
       callback.accept(cached == ReadResult.PRESENT ? valueBuffer.toByteArray() : null);
       return;
@@ -143,13 +150,14 @@ public final class LeaderState {
   /** Returns a value of {@link #putCached} that is not evicted yet, or null. */
   public byte @Nullable [] findCached(byte[] keyBytes) {
     valueBuffer.truncate(0);
-    ReadResult cached = cache.read(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
+    ReadResult cached = readCache(key.wrap(keyBytes, 0, keyBytes.length), valueBuffer);
     return cached == ReadResult.PRESENT ? valueBuffer.toByteArray() : null;
   }
 
   /** Caches a value of a keyspace that is never read from the store. */
   public void putCached(byte[] keyBytes, byte[] value) {
-    cache.put(key.wrap(keyBytes, 0, keyBytes.length), ByteSlice.of(value));
+    cacheUpdater.flushKey(key.wrap(keyBytes, 0, keyBytes.length));
+    cache.put(key, ByteSlice.of(value));
   }
 
   /** Drops all pending reads, and returns the cache, which nothing uses from now on. */
@@ -157,6 +165,11 @@ public final class LeaderState {
     closed = true;
     warmer.close();
     return cache;
+  }
+
+  private ReadResult readCache(Key readKey, ByteWriter output) {
+    cacheUpdater.flushKey(readKey);
+    return cache.read(readKey, output);
   }
 
   private Lookup lookUpUncached(Key uncachedKey) {

@@ -6,6 +6,8 @@ import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageSettings;
 import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.SlabPool;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -18,7 +20,9 @@ public final class StorageResources {
 
   private static final int APPLIER_THREAD_COUNT = 2;
   private static final int SCANNER_THREAD_COUNT = 4;
-  private static final int WRITER_THREAD_COUNT = 1;
+
+  /** A checkpoint also waits for syncs and for its quota, so one thread falls behind. */
+  private static final int WRITER_THREAD_COUNT = 3;
 
   /** Snapshot transfers have their own threads, so no scan or checkpoint delays them (R29). */
   private static final int TRANSFER_THREAD_COUNT = 4;
@@ -29,7 +33,8 @@ public final class StorageResources {
   private final Executor appliers;
   private final Executor readers;
   private final Executor scanners;
-  private final Executor writers;
+  private final List<Executor> writers = new ArrayList<>();
+  private final AtomicInteger nextWriterIndex = new AtomicInteger();
   private final Executor compactor;
   private final Executor transferWorkers;
   private final MeterRegistry meters;
@@ -45,7 +50,9 @@ public final class StorageResources {
     appliers = runtime.createWorker("storage-applier", APPLIER_THREAD_COUNT);
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
     scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
-    writers = runtime.createWorker("storage-writer", WRITER_THREAD_COUNT);
+    for (int i = 0; i < WRITER_THREAD_COUNT; i++) {
+      writers.add(runtime.createWorker("storage-writer-" + i, 1));
+    }
     transferWorkers = runtime.createWorker("storage-transfer", TRANSFER_THREAD_COUNT);
     // One thread, because the node reserves the workspace of one compaction.
     compactor = runtime.createWorker("storage-compactor", 1);
@@ -100,8 +107,9 @@ public final class StorageResources {
     return scanners;
   }
 
-  Executor getWriters() {
-    return writers;
+  /** Returns the one thread that runs a new store's writes in order. */
+  Executor assignWriter() {
+    return writers.get(Math.floorMod(nextWriterIndex.getAndIncrement(), writers.size()));
   }
 
   Executor getTransferWorkers() {

@@ -1,0 +1,74 @@
+package io.twofold.storage.state;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.storage.memory.Key;
+import io.twofold.storage.memory.Preloader;
+import io.twofold.storage.memory.ReadCache;
+
+/**
+ * Applies the open batch's writes to the leader's cache, in groups whose CPU cache misses overlap.
+ * A group ends when it is full, when one of its keys is read, or with the batch.
+ */
+final class CacheUpdater {
+  private static final int GROUP_SIZE = 64;
+  private static final byte[] NO_BYTES = {};
+
+  private final ReadCache cache;
+  private final UnappliedWrites writes;
+  private final Preloader pendingKeys = new Preloader(GROUP_SIZE);
+  private final ByteReader reader = new ByteReader(NO_BYTES);
+  private final Mutation mutation = new Mutation();
+
+  /** The offset in the open batch of the first write that the cache lacks. */
+  private int pendingOffset;
+
+  @SuppressWarnings("UnusedVariable") // See Preloader.
+  private long preloadChecksum;
+
+  CacheUpdater(ReadCache cache, UnappliedWrites writes) {
+    this.cache = cache;
+    this.writes = writes;
+  }
+
+  /** Takes note of the write that starts at {@code offset} and now ends the open batch. */
+  void addWrite(Key key, int offset) {
+    if (cache.isExcluded(key)) {
+      return;
+    }
+    if (pendingKeys.size() == 0) {
+      pendingOffset = offset;
+    }
+    pendingKeys.add(key);
+    if (pendingKeys.size() == GROUP_SIZE) {
+      flush();
+    }
+  }
+
+  /** Makes the cache's entry for {@code key} current. */
+  void flushKey(Key key) {
+    if (pendingKeys.mayContain(key)) {
+      flush();
+    }
+  }
+
+  void flush() {
+    if (pendingKeys.size() == 0) {
+      return;
+    }
+    preloadChecksum += cache.preload(pendingKeys);
+    pendingKeys.clear();
+    writes.getOpenBatch().read(pendingOffset, reader);
+    while (reader.hasRemaining()) {
+      mutation.decode(reader);
+      switch (mutation.getType()) {
+        case PUT -> cache.put(mutation.key, mutation.value);
+        case DELETE -> cache.put(mutation.key, null);
+        case APPEND -> cache.remove(mutation.key);
+        case DELETE_RANGE, PUT_TRANSIENT, DELETE_TRANSIENT -> {}
+      }
+    }
+    // The batch may be large.
+    mutation.clear();
+    reader.wrap(NO_BYTES, 0, 0);
+  }
+}

@@ -18,13 +18,13 @@ final class ConflictReporter {
   private static final int REPORTED_LOCKS_PER_MS = 5;
 
   private final EventLoop loop;
-  private final LockTable table;
+  private final WaitScheduler waits;
   private final Consumer<List<Conflict>> listener;
   private boolean isReportScheduled;
 
-  ConflictReporter(EventLoop loop, LockTable table, Consumer<List<Conflict>> listener) {
+  ConflictReporter(EventLoop loop, WaitScheduler waits, Consumer<List<Conflict>> listener) {
     this.loop = loop;
-    this.table = table;
+    this.waits = waits;
     this.listener = listener;
   }
 
@@ -43,10 +43,10 @@ final class ConflictReporter {
 
   private void reportConflicts() {
     isReportScheduled = false;
-    table.preemptHolders();
-    List<Conflict> conflicts = table.listConflicts(MIN_WAIT_MS);
+    waits.preemptHolders();
+    List<Conflict> conflicts = waits.listConflicts(MIN_WAIT_MS);
     listener.accept(conflicts);
-    int lockCount = table.getContendedLocks().size();
+    int lockCount = waits.contendedLocks.size();
     if (lockCount > 0) {
       scheduleReport(
           Math.clamp(

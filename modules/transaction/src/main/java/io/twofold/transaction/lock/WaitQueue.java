@@ -1,8 +1,13 @@
 package io.twofold.transaction.lock;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +19,27 @@ import org.jspecify.annotations.Nullable;
  * upgrade precedes them all.
  */
 final class WaitQueue {
+  /** Why a request for the key fails. */
+  enum Refusal {
+    QUEUE_FULL(ErrorCode.OVERLOADED, "too many transactions already wait for ", ""),
+    QUEUE_TOO_SLOW(ErrorCode.LOCK_TIMEOUT, "the queue for ", " is longer than the timeout allows"),
+    TIMEOUT(ErrorCode.LOCK_TIMEOUT, "the request's timeout passed while it waited for ", ""),
+    SECOND_UPGRADE(
+        ErrorCode.DEADLOCK,
+        "deadlock with an older transaction that also upgrades its lock on ",
+        "");
+
+    private final ErrorCode code;
+    private final String prefix;
+    private final String suffix;
+
+    Refusal(ErrorCode code, String prefix, String suffix) {
+      this.code = code;
+      this.prefix = prefix;
+      this.suffix = suffix;
+    }
+  }
+
   /** Caps one sample of the hold time, so that one idle holder does not cause early refusals. */
   private static final long MAX_HOLD_SAMPLE_MS = 100;
 
@@ -25,7 +51,7 @@ final class WaitQueue {
    */
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
-  final String keyDescription;
+  final ByteKey key;
 
   /** Requests that wait for a condition, such as an add whose bounds depend on pending adds. */
   final SequencedSet<Waiter> conditionWaiters = new LinkedHashSet<>();
@@ -41,12 +67,36 @@ final class WaitQueue {
 
   private final List<SequencedSet<Waiter>> waitersByMode =
       List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+  private final LockStore store;
+
+  /** Made on demand, since most queues end without a report or a refusal. */
+  private @Nullable String keyDescription;
+
+  private @Nullable Map<Refusal, TransactionError> errors;
   private long lastGrantTimeMs;
   private double meanHoldTimeMs;
 
-  WaitQueue(String keyDescription, long nowMs) {
-    this.keyDescription = keyDescription;
+  WaitQueue(byte[] key, LockStore store, long nowMs) {
+    this.key = new ByteKey(key);
+    this.store = store;
     this.lastGrantTimeMs = nowMs;
+  }
+
+  /** Returns an error that is built once, since a saturated key refuses most of its requests. */
+  TransactionError getError(Refusal refusal) {
+    if (errors == null) {
+      errors = new EnumMap<>(Refusal.class);
+    }
+    return errors.computeIfAbsent(
+        refusal,
+        _ -> new TransactionError(refusal.code, refusal.prefix + describeKey() + refusal.suffix));
+  }
+
+  private String describeKey() {
+    if (keyDescription == null) {
+      keyDescription = store.describeKey(key.bytes());
+    }
+    return keyDescription;
   }
 
   void add(Waiter waiter) {
@@ -96,11 +146,11 @@ final class WaitQueue {
       } else {
         // A waiter that is also a holder does not wait for itself.
         conflicts.add(
-            new Conflict(keyDescription, List.of(contender), lock.listHoldersExcept(waiter.owner)));
+            new Conflict(describeKey(), List.of(contender), lock.listHoldersExcept(waiter.owner)));
       }
     }
     if (!waiters.isEmpty()) {
-      conflicts.add(new Conflict(keyDescription, waiters, lock.listHoldersExcept(null)));
+      conflicts.add(new Conflict(describeKey(), waiters, lock.listHoldersExcept(null)));
     }
   }
 

@@ -88,6 +88,7 @@ class LockTablePropertyTest {
   }
 
   private static void assertEveryWaiterHasABlocker(LockTableFixture locks) {
-    assertThat(locks.table.listConflicts(0)).noneMatch(conflict -> conflict.holders().isEmpty());
+    assertThat(locks.table.waits.listConflicts(0))
+        .noneMatch(conflict -> conflict.holders().isEmpty());
   }
 }

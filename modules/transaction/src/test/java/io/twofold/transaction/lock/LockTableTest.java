@@ -135,6 +135,23 @@ class LockTableTest {
   }
 
   @Test
+  void freedLockIsHandedOverOnceWithoutAnIteration() {
+    Owner holder = locks.request("depot", EXCLUSIVE);
+    Owner first = locks.request("depot", EXCLUSIVE);
+    Owner second = locks.request("depot", EXCLUSIVE);
+
+    locks.table.releaseAll(holder);
+    assertThat(first.isGranted).isFalse();
+    locks.table.handOverFreedLocks();
+    assertThat(first.isGranted).isTrue();
+
+    locks.world.runFor(10);
+    assertThat(second.isGranted).isFalse();
+    first.release();
+    assertThat(second.isGranted).isTrue();
+  }
+
+  @Test
   void cancelledWaiterUnblocksCompatibleWaiters() {
     locks.request("depot", SHARED);
     Owner writer = locks.request("depot", EXCLUSIVE);

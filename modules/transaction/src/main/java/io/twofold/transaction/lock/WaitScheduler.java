@@ -1,0 +1,308 @@
+package io.twofold.transaction.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Invariants;
+import io.twofold.runtime.Settings;
+import io.twofold.transaction.TransactionSettings;
+import io.twofold.transaction.inspection.FrequentKeys;
+import io.twofold.transaction.lock.WaitQueue.Refusal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The contended locks of a {@link LockTable}: queues their requests and passes the locks on. */
+final class WaitScheduler {
+  private static final long STALL_CHECK_INTERVAL_MS = 5;
+
+  /** A queue this short is never refused for the sake of other keys. */
+  private static final int MIN_QUEUE_LIMIT = 4;
+
+  /** A queue may hold this many waiters for each that the table still has room for. */
+  private static final int QUEUE_LENGTH_PER_FREE_SLOT = 8;
+
+  /** How long a writer waits for a preemptible reader. */
+  private static final long PREEMPTION_DELAY_MS = 100;
+
+  private static final TransactionError PREEMPTION_ERROR =
+      new TransactionError(
+          ErrorCode.LOCK_LOST, "a writer needed a key that the transaction has read");
+
+  final Set<Lock> contendedLocks = new LinkedHashSet<>();
+  final FrequentKeys awaitedKeys = new FrequentKeys();
+  private final EventLoop loop;
+  private final LockTable table;
+  private final LockStore store;
+  private final ConflictReporter reporter;
+  private final int maxQueueLength;
+  private final int waiterBudget;
+  private final long stallTimeoutMs;
+  private final Counter waitCounter;
+
+  /** The locks that have lost their last holder since they were dispatched. */
+  private final ArrayDeque<Lock> freedLocks = new ArrayDeque<>();
+
+  private int waiterCount;
+  private long nextWaiterSequence;
+
+  WaitScheduler(
+      EventLoop loop,
+      LockTable table,
+      LockStore store,
+      Settings settings,
+      int waiterBudget,
+      MeterRegistry meters,
+      Consumer<List<Conflict>> conflictListener) {
+    this.loop = loop;
+    this.table = table;
+    this.store = store;
+    this.reporter = new ConflictReporter(loop, this, conflictListener);
+    this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
+    this.waiterBudget = waiterBudget;
+    this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
+    this.waitCounter = meters.counter("twofold.lock.waits");
+  }
+
+  /** Grants a lock that has waiters or a conflicting holder, or queues or refuses the request. */
+  @Nullable Hold acquire(Lock lock, LockOwner owner, LockMode mode, Runnable onGranted) {
+    if (lock.queue != null && lock.queue.canJoinHolders(lock, mode, loop.nowMs(), stallTimeoutMs)) {
+      return table.grant(lock, owner, mode, isPassingWaiters(lock));
+    }
+    enqueue(lock, owner, mode, null, onGranted);
+    return null;
+  }
+
+  /** Queues or refuses the upgrade of a lock that has other holders. */
+  void awaitUpgrade(Hold hold, Runnable onGranted) {
+    Lock lock = hold.lock;
+    WaitQueue queue = getOrCreateQueue(lock);
+    Waiter rival = queue.upgrader;
+    if (rival != null) {
+      // Two upgraders wait for each other, which needs no detector to see.
+      boolean isYounger = hold.owner.getContender().isYoungerThan(rival.owner.getContender());
+      refuse(isYounger ? hold.owner : rival.owner, queue.getError(Refusal.SECOND_UPGRADE));
+      if (isYounger) {
+        return;
+      }
+    }
+    queue.upgrader = createWaiter(lock, hold.owner, LockMode.EXCLUSIVE, null, onGranted);
+  }
+
+  void cancelWait(LockOwner owner) {
+    Waiter waiter = owner.waiter;
+    owner.waiter = null;
+    if (waiter != null && waiter.lock.queue != null) {
+      dequeue(waiter.lock.queue, waiter);
+      onLockChanged(waiter.lock, waiter.lock.queue);
+    }
+  }
+
+  boolean enqueue(
+      Lock lock,
+      LockOwner owner,
+      LockMode mode,
+      @Nullable BooleanSupplier condition,
+      Runnable continuation) {
+    WaitQueue queue = getOrCreateQueue(lock);
+    if (queue.size() >= getQueueLimit()) {
+      refuse(owner, queue.getError(Refusal.QUEUE_FULL));
+      return false;
+    }
+    // Without the margin, a queue settles at the length at which half of its waiters time out.
+    if (loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs()) {
+      refuse(owner, queue.getError(Refusal.QUEUE_TOO_SLOW));
+      return false;
+    }
+    queue.add(createWaiter(lock, owner, mode, condition, continuation));
+    scheduleStallCheck(lock, queue);
+    return true;
+  }
+
+  /**
+   * Returns a limit that falls as the budget is used up. Saturated keys thus get equal shares, and
+   * their waiters cannot fill the admission limits that all transactions depend on.
+   */
+  private long getQueueLimit() {
+    long share = (long) QUEUE_LENGTH_PER_FREE_SLOT * (waiterBudget - waiterCount);
+    return Math.min(maxQueueLength, Math.max(MIN_QUEUE_LIMIT, share));
+  }
+
+  private void dequeue(WaitQueue queue, Waiter waiter) {
+    if (queue.remove(waiter)) {
+      Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
+    }
+  }
+
+  private Waiter createWaiter(
+      Lock lock,
+      LockOwner owner,
+      LockMode mode,
+      @Nullable BooleanSupplier condition,
+      Runnable continuation) {
+    Invariants.check(owner.waiter == null, "an owner waits for one key at a time");
+    waitCounter.increment();
+    waiterCount++;
+    awaitedKeys.add(requireNonNull(lock.queue).key, loop.nowMs());
+    Waiter waiter =
+        new Waiter(lock, owner, mode, condition, continuation, nextWaiterSequence++, loop.nowMs());
+    waiter.timeout =
+        loop.schedule(
+            Math.max(1, owner.getLockDeadlineMs() - loop.nowMs()), () -> expireWaiter(waiter));
+    owner.waiter = waiter;
+    if (owner.isDistributed() || owner.getHoldCount() > 0) {
+      requireNonNull(lock.queue).blockingWaiters.add(waiter);
+    }
+    return waiter;
+  }
+
+  private WaitQueue getOrCreateQueue(Lock lock) {
+    if (lock.queue == null) {
+      lock.queue = new WaitQueue(lock.key, store, loop.nowMs());
+      contendedLocks.add(lock);
+      reporter.onContention();
+    }
+    return requireNonNull(lock.queue);
+  }
+
+  private void refuse(LockOwner owner, TransactionError error) {
+    cancelWait(owner);
+    owner.refuse(error);
+  }
+
+  /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
+  void onLockChanged(Lock lock, WaitQueue queue) {
+    if (!lock.isHeld()) {
+      freedLocks.add(lock);
+    }
+    if (!queue.isDispatchScheduled) {
+      queue.isDispatchScheduled = true;
+      loop.runAtIterationEnd(
+          () -> {
+            queue.isDispatchScheduled = false;
+            freedLocks.clear();
+            dispatchWaiters(lock);
+          });
+    }
+  }
+
+  void handOverFreedLocks() {
+    while (!freedLocks.isEmpty()) {
+      dispatchWaiters(freedLocks.remove());
+    }
+  }
+
+  /** Resumes the waiters that can proceed, and discards the queue once it is empty. */
+  private void dispatchWaiters(Lock lock) {
+    WaitQueue queue = lock.queue;
+    if (queue == null) {
+      return;
+    }
+    resumeConditionWaiters(lock, queue);
+    List<Waiter> group = queue.selectGrantable(lock, loop.nowMs(), stallTimeoutMs);
+    boolean isPassingWaiters = isPassingWaiters(lock);
+    for (Waiter waiter : group) {
+      if (waiter == queue.upgrader) {
+        Invariants.check(
+            lock.findOldestHoldExcept(waiter.owner) == null, "only a sole holder upgrades");
+        lock.mode = LockMode.EXCLUSIVE;
+      } else {
+        table.grant(lock, waiter.owner, waiter.mode, isPassingWaiters);
+      }
+      dequeue(queue, waiter);
+    }
+    group.forEach(WaitScheduler::resumeWaiter);
+    if (queue.size() == 0) {
+      lock.queue = null;
+      contendedLocks.remove(lock);
+      table.onLockChanged(lock);
+    } else {
+      scheduleStallCheck(lock, queue);
+    }
+  }
+
+  private void resumeConditionWaiters(Lock lock, WaitQueue queue) {
+    for (Waiter waiter : List.copyOf(queue.conditionWaiters)) {
+      if (waiter.owner.waiter == waiter && requireNonNull(waiter.condition).getAsBoolean()) {
+        dequeue(queue, waiter);
+        // It has waited its turn already. Behind the queue, later requests could block it again.
+        if (lock.findHold(waiter.owner) == null && lock.admitsMode(waiter.mode)) {
+          table.grant(lock, waiter.owner, waiter.mode, isPassingWaiters(lock));
+        }
+        resumeWaiter(waiter);
+      }
+    }
+  }
+
+  private static void resumeWaiter(Waiter waiter) {
+    if (waiter.owner.waiter == waiter) {
+      waiter.owner.waiter = null;
+      waiter.continuation.run();
+    }
+  }
+
+  /** Dispatches again later, when compatible waiters may be able to pass a stalled holder. */
+  private void scheduleStallCheck(Lock lock, WaitQueue queue) {
+    if (!queue.isStallCheckScheduled && queue.hasCompatibleWaiter(lock)) {
+      queue.isStallCheckScheduled = true;
+      loop.schedule(
+          STALL_CHECK_INTERVAL_MS,
+          () -> {
+            queue.isStallCheckScheduled = false;
+            dispatchWaiters(lock);
+          });
+    }
+  }
+
+  private void expireWaiter(Waiter waiter) {
+    refuse(waiter.owner, requireNonNull(waiter.lock.queue).getError(Refusal.TIMEOUT));
+  }
+
+  /**
+   * Returns the conflicts that may be part of a deadlock and are at least {@code minWaitMs} old.
+   */
+  List<Conflict> listConflicts(long minWaitMs) {
+    List<Conflict> conflicts = new ArrayList<>();
+    for (Lock lock : contendedLocks) {
+      requireNonNull(lock.queue).collectConflicts(lock, loop.nowMs() - minWaitMs, conflicts);
+    }
+    return conflicts;
+  }
+
+  /** Refuses the preemptible holders for which a request has waited too long. */
+  void preemptHolders() {
+    List<LockOwner> victims = new ArrayList<>();
+    for (Lock lock : contendedLocks) {
+      Waiter blocked =
+          lock.mode == LockMode.SHARED
+              ? requireNonNull(lock.queue).findConflictingWaiter(lock.mode)
+              : null;
+      if (blocked != null && loop.nowMs() - blocked.startTimeMs >= PREEMPTION_DELAY_MS) {
+        for (Hold hold = lock.oldestHold; hold != null; hold = hold.nextHolder) {
+          if (hold.owner.isPreemptible()) {
+            victims.add(hold.owner);
+          }
+        }
+      }
+    }
+    for (LockOwner victim : victims) {
+      refuse(victim, PREEMPTION_ERROR);
+    }
+  }
+
+  /** Returns whether a request that joins the holders now gets ahead of a waiter. */
+  private static boolean isPassingWaiters(Lock lock) {
+    return lock.queue != null
+        && lock.isHeld()
+        && lock.queue.findConflictingWaiter(lock.mode) != null;
+  }
+}

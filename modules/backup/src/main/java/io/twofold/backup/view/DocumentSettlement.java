@@ -56,7 +56,7 @@ final class DocumentSettlement implements ShardSettlement {
       IntentToken token = new IntentToken(key, attachment.version());
       if (committedTokens.getOrDefault(intent.attempt(), Set.of()).contains(token)) {
         byte[] bodyKey = DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key);
-        patches.put(new ByteKey(bodyKey), intent.patch());
+        patches.put(new ByteKey(bodyKey), intent.patch().decodeEdits());
       }
     }
   }

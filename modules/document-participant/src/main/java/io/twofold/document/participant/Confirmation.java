@@ -18,7 +18,7 @@ final class Confirmation {
 
   private final DocumentParticipant participant;
   private final DocumentBranch branch;
-  private Map<ByteKey, Integer> accessIndexes = Map.of();
+  private Map<ByteKey, DocumentHold> holdsByKey = Map.of();
   private @Nullable ByteKey changedKey;
 
   Confirmation(DocumentParticipant participant, DocumentBranch branch) {
@@ -26,29 +26,30 @@ final class Confirmation {
     this.branch = branch;
   }
 
-  /** Runs {@code onConfirmed}, or refuses the attempt. */
-  void run(Runnable onConfirmed) {
+  /** Completes the confirmation, or refuses the attempt. */
+  void run() {
     Runnable onChecked =
         new Countdown(
             2,
             () -> {
               if (changedKey == null) {
-                onConfirmed.run();
+                branch.completeConfirmation();
               } else {
                 branch.refuse(participant.createConflictError(changedKey));
               }
             });
-    Countdown.runAll(branch.accesses, this::checkVersion, onChecked);
-    if (!branch.scannedRanges.isEmpty()) {
-      accessIndexes = new HashMap<>();
-      branch.accesses.forEach(access -> accessIndexes.put(access.key, accessIndexes.size()));
+    List<DocumentHold> holds = branch.listDocuments();
+    Countdown.runAll(holds, this::checkVersion, onChecked);
+    if (!branch.getScannedRanges().isEmpty()) {
+      holdsByKey = new HashMap<>();
+      holds.forEach(hold -> holdsByKey.put(hold.key, hold));
     }
     checkRanges(0, onChecked);
   }
 
-  /** Checks the ranges from {@code fromIndex} on in batches, since each may list every access. */
+  /** Checks the ranges from {@code fromIndex} on in batches, since each may list every document. */
   private void checkRanges(int fromIndex, Runnable onChecked) {
-    List<DocumentBranch.ScannedRange> ranges = branch.scannedRanges;
+    List<DocumentBranch.ScannedRange> ranges = branch.getScannedRanges();
     int toIndex =
         Math.min(ranges.size(), fromIndex + participant.loop().getLimit(MAX_BATCH_RANGES));
     Countdown.runAll(
@@ -64,20 +65,20 @@ final class Confirmation {
   }
 
   /** Checks a document, unless an intent of the attempt protects it. */
-  private void checkVersion(DocumentBranch.Access access, Runnable onChecked) {
-    if (access.isPrepared) {
+  private void checkVersion(DocumentHold hold, Runnable onChecked) {
+    if (hold.isPrepared) {
       onChecked.run();
       return;
     }
     participant
         .store()
         .get(
-            access.key,
+            hold.key,
             null,
             DocumentStore.Consistency.LINEARIZABLE,
             document -> {
-              if (document.version() != access.version) {
-                changedKey = access.key;
+              if (document.version() != hold.version) {
+                changedKey = hold.key;
               }
               onChecked.run();
             });
@@ -88,8 +89,8 @@ final class Confirmation {
    * document that the attempt first found after the scan does not: that document is a phantom.
    */
   private boolean isChecked(ByteKey key, DocumentBranch.ScannedRange range) {
-    Integer index = accessIndexes.get(key);
-    return index != null && (index < range.accessCount() || !branch.accesses.get(index).wasPresent);
+    DocumentHold hold = holdsByKey.get(key);
+    return hold != null && (hold.openIndex < range.documentCount() || !hold.wasPresent);
   }
 
   /** Checks that no unchecked key has an intent, or has had a body since the scan. */
@@ -98,7 +99,7 @@ final class Confirmation {
         .listRange(
             range.fromKey(),
             range.toKey(),
-            accessIndexes.size() + 1,
+            holdsByKey.size() + 1,
             range.version(),
             listing -> {
               if (!listing.isComplete()

@@ -164,11 +164,13 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       if (kind == Kind.UNSET && depth == 0) {
         throw createError("document.unset needs a path; document.delete removes it all");
       }
-      command.writeByte(
-          kind == Kind.SET ? Edit.ASSIGN : kind == Kind.APPEND ? Edit.APPEND : Edit.UNSET);
+      command.writeEnum(
+          kind == Kind.SET
+              ? Edit.Type.ASSIGN
+              : kind == Kind.APPEND ? Edit.Type.APPEND : Edit.Type.UNSET);
       writePath(write, command);
     } else {
-      command.writeByte(kind == Kind.DELETE ? Edit.DELETE : Edit.REPLACE);
+      command.writeEnum(kind == Kind.DELETE ? Edit.Type.DELETE : Edit.Type.REPLACE);
     }
     bound.meaningWriter().writeRaw(command);
     if (kind != Kind.UNSET && kind != Kind.DELETE) {

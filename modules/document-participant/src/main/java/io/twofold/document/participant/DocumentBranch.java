@@ -1,80 +1,124 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.Draft;
-import io.twofold.document.store.Document;
 import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Branch;
+import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** What a participant knows about one attempt. Any of it may be outdated (R8). */
-final class DocumentBranch extends Branch {
-  /** A locked document. It is the attachment of the lock's {@link Hold}. */
-  static final class Access {
-    final ByteKey key;
-
-    /** The version on which everything that the attempt has read here rests. */
-    final long version;
-
-    /** Whether that version has a body. */
-    final boolean wasPresent;
-
-    final Draft draft;
-
-    /** Whether an intent with the draft's edits is known to be durable. */
-    boolean isPrepared;
-
-    /** The version of the document with that intent. */
-    long intentVersion;
-
-    Access(ByteKey key, Document document) {
-      this.key = key;
-      this.version = document.version();
-      this.wasPresent = document.outline().exists();
-      this.draft = new Draft(document.outline());
-    }
-  }
-
+/**
+ * What a participant knows about one attempt. Any of it may be outdated (R8). It is the
+ * continuation of its own commands.
+ */
+final class DocumentBranch extends Branch implements Runnable {
   /**
    * Keys that a scan has covered.
    *
    * @param version that of its {@link RangeLister.Listing}
-   * @param accessCount the size of {@link #accesses} at its end; it found all other keys absent
+   * @param documentCount the {@link #documentCount} at its end; it found all other keys absent
    */
-  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version, int accessCount) {}
+  record ScannedRange(ByteKey fromKey, ByteKey toKey, long version, int documentCount) {}
 
-  List<ScannedRange> scannedRanges = List.of();
+  /** An intent of this attempt that a get has shown at {@code version}. */
+  record InheritedIntent(long version, long baseVersion) {}
 
-  /** The documents that the attempt has read or written, in locking order. */
-  final List<Access> accesses = new ArrayList<>(1);
+  final DocumentParticipant participant;
 
-  /** The intents of this attempt that this participant has written or found. */
-  final IntentTable intents = new IntentTable();
+  /** The number of documents that the attempt has read or written. */
+  int documentCount;
 
-  long writtenBytes;
+  int writtenBytes;
 
   /** The total size of the bodies that the drafts have loaded. */
   long loadedBytes;
 
-  private boolean isPreparing;
-  private @Nullable Runnable afterPreparing;
+  /** Whether {@link CommandRunner#resume} is on the stack. */
+  boolean isRunning;
+
+  /** Whether that call must take another step. */
+  boolean isResumed;
+
+  /** The document of the current command, if that is a write and has its lock. */
+  @Nullable DocumentHold writtenDocument;
+
+  /** The keys that the request's commands lock exclusively, once a read has needed them. */
+  @Nullable Set<ByteKey> exclusiveKeys;
+
+  /** Null until a command has examined a body. */
+  @Nullable ExecutionBudget budget;
+
+  /** The documents for which the prepare or the commit still waits. */
+  int pendingWriteCount;
+
+  /** A commit or abort that waits until every CAS of the prepare has a known outcome. */
+  @Nullable Runnable deferredResolution;
+
+  private List<ScannedRange> scannedRanges = List.of();
+  private @Nullable Map<ByteKey, InheritedIntent> inheritedIntents;
 
   /** Each with its timeout. */
   private @Nullable Map<Runnable, Cancellable> endListeners;
+
+  private boolean hasEnded;
+
+  DocumentBranch(DocumentParticipant participant) {
+    this.participant = participant;
+  }
+
+  @Override
+  public void run() {
+    participant.commands().resume(this);
+  }
+
+  @Nullable DocumentHold getFirstDocument() {
+    return DocumentHold.findOpen(getFirstHold());
+  }
+
+  /** Returns the open holds, in locking order. */
+  List<DocumentHold> listDocuments() {
+    List<DocumentHold> holds = new ArrayList<>(documentCount);
+    for (DocumentHold hold = getFirstDocument(); hold != null; hold = hold.getNextDocument()) {
+      holds.add(hold);
+    }
+    return holds;
+  }
+
+  List<ScannedRange> getScannedRanges() {
+    return scannedRanges;
+  }
 
   void addScannedRange(ScannedRange range) {
     if (scannedRanges.isEmpty()) {
       scannedRanges = new ArrayList<>();
     }
     scannedRanges.add(range);
+  }
+
+  Map<ByteKey, InheritedIntent> getInheritedIntents() {
+    return inheritedIntents != null ? inheritedIntents : Map.of();
+  }
+
+  /** Returns false, and changes nothing, if {@code key} already has one. */
+  boolean addInheritedIntent(ByteKey key, InheritedIntent intent) {
+    if (inheritedIntents == null) {
+      inheritedIntents = new LinkedHashMap<>();
+    }
+    return inheritedIntents.putIfAbsent(key, intent) == null;
+  }
+
+  void removeInheritedIntent(ByteKey key) {
+    if (inheritedIntents != null) {
+      inheritedIntents.remove(key);
+    }
   }
 
   @Override
@@ -87,7 +131,7 @@ final class DocumentBranch extends Branch {
   }
 
   boolean hasWaiters() {
-    for (Hold hold : getHolds()) {
+    for (Hold hold = getFirstHold(); hold != null; hold = hold.getNext()) {
       if (hold.getLock().hasWaiters()) {
         return true;
       }
@@ -95,30 +139,17 @@ final class DocumentBranch extends Branch {
     return false;
   }
 
+  void addExaminedBytes(long byteCount) {
+    if (budget == null) {
+      budget = new ExecutionBudget();
+    }
+    budget.addExaminedBytes(byteCount);
+  }
+
   void unloadBodies() {
-    accesses.forEach(access -> access.draft.unloadBody());
+    listDocuments().forEach(hold -> hold.getDraft().unloadBody());
     releaseData(loadedBytes);
     loadedBytes = 0;
-  }
-
-  void beginPreparing() {
-    isPreparing = true;
-  }
-
-  void finishPreparing() {
-    isPreparing = false;
-    if (afterPreparing != null) {
-      afterPreparing.run();
-    }
-  }
-
-  /** Runs the commit or abort once every CAS of the prepare has a known outcome. */
-  void runAfterPreparing(Runnable resolution) {
-    if (isPreparing) {
-      afterPreparing = resolution;
-    } else {
-      resolution.run();
-    }
   }
 
   /**
@@ -142,7 +173,12 @@ final class DocumentBranch extends Branch {
             }));
   }
 
+  /** Does nothing after its first call. */
   void endAndNotify() {
+    if (hasEnded) {
+      return;
+    }
+    hasEnded = true;
     end();
     if (endListeners != null) {
       endListeners.values().forEach(Cancellable::cancel);

@@ -1,23 +1,22 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonScanner;
-import io.twofold.document.json.PathCache;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Operation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
 import org.jspecify.annotations.Nullable;
 
-/** A document operation as a participant receives it. */
-sealed interface DocumentCommand extends Message {
+/** A read as a participant receives it. A write is only viewed, by a {@link CommandView}. */
+sealed interface DocumentCommand {
   int GET = 0;
   int CHECK = 1;
   int WRITE = 2;
   int GET_SLICE = 3;
+  int SCAN = 4;
 
   ByteKey key();
 
@@ -30,18 +29,6 @@ sealed interface DocumentCommand extends Message {
 
   record Get(ByteKey key, String path, boolean isExclusive, Operation.@Nullable ArraySlice slice)
       implements Read {
-    @Override
-    public void encode(ByteWriter writer) {
-      writer
-          .writeByte(slice == null ? 0 : 3)
-          .writeBytes(key.bytes())
-          .writeString(path)
-          .writeBoolean(isExclusive);
-      if (slice != null) {
-        writer.writeSignedVarint(slice.start()).writeVarint(slice.count());
-      }
-    }
-
     String describeMissingArray() {
       return "has no array to slice at path '" + path + "'";
     }
@@ -58,17 +45,6 @@ sealed interface DocumentCommand extends Message {
     @Override
     public boolean isExclusive() {
       return false;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      writer
-          .writeByte(1)
-          .writeBytes(key.bytes())
-          .writeString(path)
-          .writeOptional(exists, (flag, output) -> output.writeBoolean(flag))
-          .writeOptional(value, (text, output) -> output.writeBytes(text))
-          .writeOptional(length, (count, output) -> output.writeVarint(count));
     }
 
     /** Describes the first condition that {@code actual} violates, or returns null. */
@@ -117,10 +93,9 @@ sealed interface DocumentCommand extends Message {
       return pageBytes <= maxBytes || documentKey.equals(key);
     }
 
-    @Override
-    public void encode(ByteWriter writer) {
+    void encode(ByteWriter writer) {
       writer
-          .writeByte(4)
+          .writeByte(SCAN)
           .writeBytes(key.bytes())
           .writeBytes(toKey.bytes())
           .writeString(path)
@@ -129,66 +104,42 @@ sealed interface DocumentCommand extends Message {
     }
   }
 
-  /** What a {@link Write} requires of the document. */
+  /** What a write requires of the document. */
   enum Precondition {
     NONE,
     PRESENT,
-    ABSENT;
-
-    private static final Precondition[] VALUES = values();
+    ABSENT
   }
 
-  record Write(ByteKey key, Precondition precondition, Edit edit) implements DocumentCommand {
-    @Override
-    public String path() {
-      return edit.path();
-    }
-
-    @Override
-    public boolean isExclusive() {
-      return true;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      edit.encode(writer.writeByte(2).writeBytes(key.bytes()).writeEnum(precondition));
-    }
-  }
-
-  static ByteKey decodeKey(byte[] bytes) {
-    return new ByteKey(new ByteReader(bytes, 1, bytes.length - 1).readBytes());
-  }
-
-  static DocumentCommand decode(byte[] bytes, PathCache paths) {
-    ByteReader reader = new ByteReader(bytes);
+  static DocumentCommand decode(ByteSlice bytes) {
+    ByteReader reader = new ByteReader(bytes.array(), bytes.offset(), bytes.length());
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
     return switch (type) {
-      case 0, 3 ->
+      case GET, GET_SLICE ->
           new Get(
               key,
               reader.readString(),
               reader.readBoolean(),
-              type == 0
+              type == GET
                   ? null
                   : new Operation.ArraySlice(
                       (int) reader.readSignedVarint(), reader.readVarintAsInt()));
-      case 1 ->
+      case CHECK ->
           new Check(
               key,
               reader.readString(),
               reader.readOptional(ByteReader::readBoolean),
               reader.readOptional(ByteReader::readBytes),
               reader.readOptional(ByteReader::readVarintAsInt));
-      case 2 -> new Write(key, reader.readEnum(Precondition.VALUES), Edit.decode(reader, paths));
-      case 4 ->
+      case SCAN ->
           new Scan(
               key,
               new ByteKey(reader.readBytes()),
               reader.readString(),
               reader.readVarintAsInt(),
               reader.readVarintAsInt());
-      default -> throw new DecodingException("unknown document command type " + type);
+      default -> throw new DecodingException("unknown document read type " + type);
     };
   }
 }

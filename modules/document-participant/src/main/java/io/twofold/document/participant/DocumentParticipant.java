@@ -2,8 +2,6 @@ package io.twofold.document.participant;
 
 import io.micrometer.core.instrument.Counter;
 import io.twofold.document.json.Edit;
-import io.twofold.document.json.PathCache;
-import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Document;
@@ -16,15 +14,13 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Countdown;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
+import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockTable;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Two-phase commit for one document shard, over {@link DocumentStore} alone.
@@ -36,9 +32,10 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   private final EventLoop loop;
   private final DocumentStore store;
   private final BodyWorker worker;
-  private final IntentProtocol intentProtocol;
+  private final IntentProtocol intents;
+  private final DocumentAccess access = new DocumentAccess(this);
+  private final CommandRunner commands = new CommandRunner(this, access);
   private final CollectionDirectory collections;
-  private final PathCache paths = new PathCache();
   private final ParticipantServer<DocumentBranch> server;
   private final ScannedRanges scannedRanges;
   private final Counter inheritedIntentCounter;
@@ -55,7 +52,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     this.loop = loop;
     this.store = store;
     this.worker = worker;
-    this.intentProtocol = new IntentProtocol(store, worker);
+    this.intents = new IntentProtocol(this, store, worker);
     this.collections = new CollectionDirectory(context.catalog());
     this.inheritedIntentCounter = context.meters().counter("twofold.document.inherited.intents");
     this.conflictCounter = context.meters().counter("twofold.document.version.conflicts");
@@ -95,141 +92,42 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public DocumentBranch createBranch() {
-    return new DocumentBranch();
+    return new DocumentBranch(this);
+  }
+
+  @Override
+  public Hold createHold() {
+    return new DocumentHold();
   }
 
   @Override
   public void execute(DocumentBranch branch) {
-    new CommandExecution(this, branch, branch.listCommands(), branch::complete).resume();
+    commands.start(branch);
   }
 
   @Override
   public void confirm(DocumentBranch branch) {
-    new Confirmation(this, branch).run(branch::completeConfirmation);
+    new Confirmation(this, branch).run();
   }
 
   @Override
   public void prepare(DocumentBranch branch) {
-    branch.beginPreparing();
-    Countdown.runAll(
-        branch.accesses,
-        (access, onSettled) -> {
-          if (access.draft.getEdits().isEmpty()) {
-            onSettled.run();
-          } else {
-            intentProtocol.writeIntent(branch, access, onSettled);
-          }
-        },
-        () -> {
-          castVote(branch);
-          branch.finishPreparing();
-        });
-  }
-
-  private void castVote(DocumentBranch branch) {
-    boolean needsConfirmation = !branch.scannedRanges.isEmpty();
-    for (Access access : branch.accesses) {
-      if (!access.isPrepared && !access.draft.getEdits().isEmpty()) {
-        branch.refuse(createConflictError(access.key));
-        return;
-      }
-      needsConfirmation |= !access.isPrepared;
-    }
-    branch.completePrepare(needsConfirmation);
+    intents.prepare(branch);
   }
 
   @Override
   public void encodeVoteToken(DocumentBranch branch, ByteWriter writer) {
-    for (Access access : branch.accesses) {
-      if (access.isPrepared) {
-        new IntentToken(access.key, access.intentVersion).encode(writer);
-      }
-    }
+    IntentProtocol.encodeVoteToken(branch, writer);
   }
 
   @Override
   public void commit(DocumentBranch branch, ByteSlice voteToken) {
-    List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken.toByteArray());
-    branch.runAfterPreparing(() -> applyIntents(branch, tokens, branch::acknowledgeCommit));
-  }
-
-  /** Applies the intents that {@code tokens} name, then removes the attempt's others (R6). */
-  private void applyIntents(DocumentBranch branch, List<IntentToken> tokens, Runnable onDurable) {
-    Commit commit = new Commit(branch, tokens.size() + 1, onDurable);
-    boolean areAllKnown = true;
-    for (IntentToken token : tokens) {
-      ObservedIntent known = branch.intents.remove(token.key());
-      areAllKnown &= known != null && known.version() == token.version();
-      intentProtocol.commitIntent(token, known, commit);
-    }
-    if (areAllKnown && store.areUpdatesVisible()) {
-      commit.endAttempt();
-    } else if (branch.hasWaiters()) {
-      releaseLocksIfVisible(branch, tokens);
-    }
-    commit.run();
-  }
-
-  /**
-   * Counts a commit's writes until they are durable. Its locks are released as soon as the writes
-   * are visible, so the next intent shares their replication round. Should they be lost, the next
-   * holder has read a version that it can neither confirm nor prepare on (R7, R8).
-   */
-  private final class Commit implements Runnable {
-    private final Runnable onDurable;
-    private @Nullable DocumentBranch branch;
-    private int remainingCount;
-
-    Commit(DocumentBranch branch, int remainingCount, Runnable onDurable) {
-      this.branch = branch;
-      this.remainingCount = remainingCount;
-      this.onDurable = onDurable;
-    }
-
-    @Override
-    public void run() {
-      if (--remainingCount == 0) {
-        onDurable.run();
-        endAttempt();
-      }
-    }
-
-    void endAttempt() {
-      DocumentBranch ending = branch;
-      branch = null;
-      if (ending != null) {
-        removeIntentsAndEnd(ending);
-      }
-    }
-  }
-
-  private void releaseLocksIfVisible(DocumentBranch branch, List<IntentToken> tokens) {
-    Countdown.runAll(
-        tokens,
-        (token, onVisible) ->
-            store.get(
-                token.key(),
-                null,
-                DocumentStore.Consistency.POSSIBLY_STALE,
-                document -> {
-                  if (!document.hasAttachment()) {
-                    onVisible.run();
-                  }
-                }),
-        () -> lockTable().releaseAll(branch));
+    intents.commit(branch, voteToken);
   }
 
   @Override
   public void abort(DocumentBranch branch) {
-    branch.runAfterPreparing(() -> removeIntentsAndEnd(branch));
-  }
-
-  private void removeIntentsAndEnd(DocumentBranch branch) {
-    Countdown.runAll(
-        branch.intents.toList(),
-        (intent, onSettled) ->
-            intentProtocol.abortIntent(intent.key(), intent.version(), onSettled),
-        branch::endAndNotify);
+    intents.abort(branch);
   }
 
   /**
@@ -242,8 +140,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     if (owner == null || !owner.isPrepared()) {
       owner = server.adoptPrepared(intent.attempt());
     }
-    if (owner.isActive() && owner.intents.get(key) == null) {
-      owner.intents.put(new ObservedIntent(key, document.version(), intent));
+    if (owner.isActive()
+        && owner.addInheritedIntent(
+            key, new DocumentBranch.InheritedIntent(document.version(), intent.baseVersion()))) {
       inheritedIntentCounter.increment();
     }
     return owner;
@@ -257,9 +156,8 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
 
   @Override
   public boolean addsData(ByteSlice command) {
-    return DocumentCommand.decode(command.toByteArray(), paths)
-            instanceof DocumentCommand.Write write
-        && !(write.edit() instanceof Edit.Delete);
+    CommandView view = new CommandView().wrap(command);
+    return view.isWrite() && view.getEdit().getType() != Edit.Type.DELETE;
   }
 
   @Override
@@ -308,8 +206,16 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     return worker;
   }
 
-  PathCache paths() {
-    return paths;
+  DocumentAccess access() {
+    return access;
+  }
+
+  CommandRunner commands() {
+    return commands;
+  }
+
+  IntentProtocol intents() {
+    return intents;
   }
 
   CollectionDirectory collections() {

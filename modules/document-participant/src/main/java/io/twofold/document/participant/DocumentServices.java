@@ -78,7 +78,7 @@ public final class DocumentServices {
               databases.getDatabase(host.shard()),
               context.catalog(),
               createWorker(host),
-              Intent::decode);
+              attachment -> Intent.decode(attachment).patch().decodeEdits());
       store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
       views.start(
           new ForwardingStore(host) {

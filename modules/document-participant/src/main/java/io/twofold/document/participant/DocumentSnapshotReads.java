@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.JsonTree;
-import io.twofold.document.json.PathCache;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
@@ -16,6 +15,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.SnapshotRead;
@@ -32,7 +32,7 @@ public final class DocumentSnapshotReads {
   /** Decodes a command that only reads. {@code collectionNames} gives the name for an id. */
   public static SnapshotRead decode(
       byte[] command, IntFunction<String> collectionNames, ValueMapping mapping) {
-    return switch (DocumentCommand.decode(command, new PathCache())) {
+    return switch (DocumentCommand.decode(ByteSlice.of(command))) {
       case DocumentCommand.Read read ->
           SnapshotRead.ofKey(
               toBodyKey(read.key()),
@@ -47,7 +47,6 @@ public final class DocumentSnapshotReads {
                   scan.maxCount() + 1,
                   scan.maxBytes()),
               (documents, resumeKey) -> createPage(scan, documents, resumeKey).toBytes());
-      case DocumentCommand.Write _ -> throw new IllegalArgumentException("a snapshot is read-only");
     };
   }
 

@@ -1,14 +1,12 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.Edit;
-import io.twofold.document.json.PathCache;
+import io.twofold.document.json.Patch;
 import io.twofold.document.store.Versions;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
-import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
-import java.util.List;
+import io.twofold.transaction.AttemptRef;
 
 /**
  * A prepared write, stored as its document's attachment.
@@ -16,9 +14,10 @@ import java.util.List;
  * @param baseVersion the version that the attempt read, which tells one prepare from another
  * @param patch applies to the body beside it, which no one changes while the intent is there (R9)
  */
-public record Intent(AttemptId attempt, long baseVersion, List<Edit> patch) implements Message {
+public record Intent(AttemptId attempt, long baseVersion, Patch patch) {
   private static final int FORMAT_VERSION = 1;
 
+  /** Returns an intent whose patch is a view of {@code attachment}. */
   public static Intent decode(byte[] attachment) {
     ByteReader reader = new ByteReader(attachment);
     int formatVersion = reader.readByte();
@@ -26,15 +25,13 @@ public record Intent(AttemptId attempt, long baseVersion, List<Edit> patch) impl
       throw new DecodingException(
           "intent has format version " + formatVersion + ", expected " + FORMAT_VERSION);
     }
-    return new Intent(
-        AttemptId.decode(reader),
-        Versions.decode(reader),
-        Edit.decodeList(reader, new PathCache()));
+    return new Intent(AttemptId.decode(reader), Versions.decode(reader), Patch.wrapRest(reader));
   }
 
-  @Override
-  public void encode(ByteWriter writer) {
-    attempt.encode(writer.writeByte(FORMAT_VERSION));
-    Edit.encodeList(patch, Versions.encode(baseVersion, writer));
+  /** Returns the attachment for an intent. {@code buffer} is overwritten. */
+  static byte[] encode(AttemptRef attempt, long baseVersion, Patch patch, ByteWriter buffer) {
+    buffer.truncate(0);
+    Versions.encode(baseVersion, attempt.encodeAttempt(buffer.writeByte(FORMAT_VERSION)));
+    return patch.encodeAfter(buffer);
   }
 }

@@ -1,166 +1,283 @@
 package io.twofold.document.participant;
 
+import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
+import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
+import static io.twofold.document.store.DocumentStore.INVALID_PATCH;
+import static io.twofold.document.store.DocumentStore.NO_ATTACHMENT;
 
-import io.twofold.document.json.Edit;
-import io.twofold.document.participant.DocumentBranch.Access;
+import io.twofold.document.json.Patch;
+import io.twofold.document.participant.DocumentBranch.InheritedIntent;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
-import io.twofold.document.store.MessageEncoder;
-import io.twofold.document.store.PreloadableCallback;
-import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Countdown;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.Preloading;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /**
- * Writes, applies and removes the intent of one document.
+ * Writes, applies and removes an attempt's intents.
  *
  * <p>Each conclusion rests on a successful CAS or a linearizable get (R8). A CAS that reports a
  * conflict proves nothing, so a linearizable get follows wherever the outcome matters.
  */
 final class IntentProtocol {
+  private final DocumentParticipant participant;
   private final DocumentStore store;
   private final BodyWorker worker;
-  private final MessageEncoder encoder = new MessageEncoder();
+  private final ByteWriter buffer = new ByteWriter();
 
-  IntentProtocol(DocumentStore store, BodyWorker worker) {
-    this.worker = worker;
+  IntentProtocol(DocumentParticipant participant, DocumentStore store, BodyWorker worker) {
+    this.participant = participant;
     this.store = store;
+    this.worker = worker;
   }
 
-  /** Stores a draft's edits as an intent, and sets {@link Access#isPrepared} if that succeeds. */
-  void writeIntent(DocumentBranch branch, Access access, Runnable onSettled) {
-    ObservedIntent earlier = branch.intents.get(access.key);
-    if (earlier != null && earlier.version() == access.version) {
+  /** Stores each draft's edits as an intent, and then votes or refuses. */
+  void prepare(DocumentBranch branch) {
+    branch.pendingWriteCount = 1;
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (hold.getDraft().hasEdits()) {
+        branch.pendingWriteCount++;
+        writeIntent(hold);
+      }
+    }
+    onIntentSettled(branch);
+  }
+
+  private void writeIntent(DocumentHold hold) {
+    Patch patch = hold.getDraft().getPatch();
+    hold.intentPatch = patch;
+    InheritedIntent earlier = hold.branch.getInheritedIntents().get(hold.key);
+    if (earlier != null && earlier.version() == hold.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
-      long baseVersion = earlier.baseVersion();
-      Intent intent = new Intent(branch.getId(), baseVersion, access.draft.getEdits());
-      verifyIntent(branch, access, intent, onSettled);
+      verifyIntent(hold, earlier.baseVersion());
+    } else if (worker.isInline(hold.branch.writtenBytes)) {
+      attachIntent(hold, Intent.encode(hold.branch, hold.version, patch, buffer));
+    } else {
+      worker.run(
+          patch.size(),
+          () -> Intent.encode(hold.branch, hold.version, patch, new ByteWriter()),
+          intent -> attachIntent(hold, intent));
+    }
+  }
+
+  private void attachIntent(DocumentHold hold, byte[] intent) {
+    store.compareAndSet(hold.key, hold.version, Patch.EMPTY, intent, hold);
+  }
+
+  void onIntentWritten(DocumentHold hold, long version) {
+    if (version == CONFLICT) {
+      verifyIntent(hold, hold.version);
       return;
     }
-    Intent intent =
-        new Intent(branch.getId(), access.version, List.copyOf(access.draft.getEdits()));
-    IntentWrite write = new IntentWrite(branch, access, intent, onSettled);
-    if (worker.isInline(branch.writtenBytes)) {
-      write.start(encoder.encode(intent));
-    } else {
-      worker.run(Edit.estimateSize(intent.patch()), intent::toBytes, write::start);
-    }
+    hold.intentVersion = version;
+    hold.isPrepared = true;
+    hold.branch.removeInheritedIntent(hold.key);
+    onIntentSettled(hold.branch);
   }
 
-  /** The CAS that stores an intent. */
-  private final class IntentWrite extends PreloadableCallback {
-    private final DocumentBranch branch;
-    private final Access access;
-    private final Intent intent;
-    private final Runnable onSettled;
+  /** Finds out whether a retransmission or another participant has stored the same intent. */
+  private void verifyIntent(DocumentHold hold, long baseVersion) {
+    store.get(
+        hold.key,
+        null,
+        LINEARIZABLE,
+        document -> {
+          byte[] intent = Intent.encode(hold.branch, baseVersion, hold.intentPatch, buffer);
+          if (Arrays.equals(document.attachment(), intent)) {
+            onIntentWritten(hold, document.version());
+          } else {
+            onIntentSettled(hold.branch);
+          }
+        });
+  }
 
-    IntentWrite(DocumentBranch branch, Access access, Intent intent, Runnable onSettled) {
-      this.branch = branch;
-      this.access = access;
-      this.intent = intent;
-      this.onSettled = onSettled;
+  private void onIntentSettled(DocumentBranch branch) {
+    if (--branch.pendingWriteCount > 0) {
+      return;
     }
-
-    void start(byte[] attachment) {
-      store.compareAndSet(access.key, access.version, List.of(), attachment, this);
+    Runnable resolution = branch.deferredResolution;
+    if (resolution != null) {
+      resolution.run();
+      return;
     }
-
-    @Override
-    protected int preload() {
-      return branch.getId().coordinatorShard()
-          + branch.accesses.size()
-          + access.key.bytes().length
-          + Preloading.readHeader(onSettled);
+    boolean needsConfirmation = !branch.getScannedRanges().isEmpty();
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (!hold.isPrepared && hold.getDraft().hasEdits()) {
+        branch.refuse(participant.createConflictError(hold.key));
+        return;
+      }
+      needsConfirmation |= !hold.isPrepared;
     }
+    branch.completePrepare(needsConfirmation);
+  }
 
-    @Override
-    public void accept(long version) {
-      if (version == DocumentStore.CONFLICT) {
-        verifyIntent(branch, access, intent, onSettled);
-      } else {
-        recordIntent(branch, access, new ObservedIntent(access.key, version, intent));
-        onSettled.run();
+  static void encodeVoteToken(DocumentBranch branch, ByteWriter writer) {
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (hold.isPrepared) {
+        IntentToken.encode(hold.key, hold.intentVersion, writer);
       }
     }
   }
 
-  /** Finds out whether a retransmission or another participant has stored the same intent. */
-  private void verifyIntent(
-      DocumentBranch branch, Access access, Intent intent, Runnable onSettled) {
-    store.get(
-        access.key,
-        null,
-        LINEARIZABLE,
-        document -> {
-          if (Arrays.equals(document.attachment(), intent.toBytes())) {
-            recordIntent(
-                branch, access, new ObservedIntent(access.key, document.version(), intent));
-          }
-          onSettled.run();
-        });
+  /** Applies the intents that {@code voteToken} names, and removes the attempt's others (R6). */
+  void commit(DocumentBranch branch, ByteSlice voteToken) {
+    if (branch.pendingWriteCount > 0) {
+      ByteSlice copy = ByteSlice.of(voteToken.toByteArray());
+      branch.deferredResolution = () -> commit(branch, copy);
+    } else if (branch.getInheritedIntents().isEmpty() && isOwnVote(branch, voteToken)) {
+      commitOwnVote(branch);
+    } else {
+      List<IntentToken> tokens = IntentToken.decodeVoteToken(voteToken.toByteArray());
+      Countdown.runAll(
+          tokens,
+          this::readAndApplyIntent,
+          () -> {
+            branch.acknowledgeCommit();
+            removeIntentsAndEnd(branch, Set.copyOf(tokens));
+          });
+    }
   }
 
-  private static void recordIntent(DocumentBranch branch, Access access, ObservedIntent intent) {
-    branch.intents.put(intent);
-    access.intentVersion = intent.version();
-    access.isPrepared = true;
+  private boolean isOwnVote(DocumentBranch branch, ByteSlice voteToken) {
+    buffer.truncate(0);
+    encodeVoteToken(branch, buffer);
+    int start = voteToken.offset();
+    return Arrays.equals(
+        buffer.array(), 0, buffer.size(), voteToken.array(), start, start + voteToken.length());
+  }
+
+  /**
+   * Releases the locks as soon as the writes are visible, so the next intent shares their
+   * replication round. Should they be lost, the next holder has read a version that it can neither
+   * confirm nor prepare on (R7, R8).
+   */
+  private void commitOwnVote(DocumentBranch branch) {
+    branch.pendingWriteCount = 1;
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (hold.isPrepared) {
+        branch.pendingWriteCount++;
+        hold.isCommitting = true;
+        store.compareAndSet(hold.key, hold.intentVersion, hold.intentPatch, NO_ATTACHMENT, hold);
+      }
+    }
+    if (store.areUpdatesVisible()) {
+      branch.endAndNotify();
+    } else if (branch.hasWaiters()) {
+      releaseLocksIfVisible(branch);
+    }
+    onWriteDurable(branch);
+  }
+
+  void onIntentApplied(DocumentHold hold, long version) {
+    if (isApplied(version)) {
+      onWriteDurable(hold.branch);
+    } else {
+      readAndApplyIntent(
+          new IntentToken(hold.key, hold.intentVersion), () -> onWriteDurable(hold.branch));
+    }
+  }
+
+  private static void onWriteDurable(DocumentBranch branch) {
+    if (--branch.pendingWriteCount == 0) {
+      branch.acknowledgeCommit();
+      branch.endAndNotify();
+    }
+  }
+
+  private void releaseLocksIfVisible(DocumentBranch branch) {
+    Countdown.runAll(
+        branch.listDocuments().stream().filter(hold -> hold.isPrepared).toList(),
+        (hold, onVisible) ->
+            store.get(
+                hold.key,
+                null,
+                POSSIBLY_STALE,
+                document -> {
+                  if (!document.hasAttachment()) {
+                    onVisible.run();
+                  }
+                }),
+        () -> participant.lockTable().releaseAll(branch));
   }
 
   /**
    * Applies the intent that a committed token names. A later version means that it was applied,
    * because no one aborts an intent that an unacknowledged commit lists (R3, R4).
-   *
-   * @param known an intent of the same attempt that was seen on the document
    */
-  void commitIntent(IntentToken token, @Nullable ObservedIntent known, Runnable onDurable) {
-    if (known == null) {
-      readAndCommitIntent(token, onDurable);
-    } else if (known.version() == token.version()) {
-      applyIntent(token, known.patch(), onDurable);
-    } else {
-      abortIntent(token.key(), known.version(), () -> readAndCommitIntent(token, onDurable));
-    }
-  }
-
-  private void readAndCommitIntent(IntentToken token, Runnable onDurable) {
+  private void readAndApplyIntent(IntentToken token, Runnable onDurable) {
     store.get(
         token.key(),
         null,
         LINEARIZABLE,
         document -> {
-          if (document.version() == token.version()) {
-            applyIntent(token, Intent.decode(document.attachment()).patch(), onDurable);
-          } else {
+          if (document.version() != token.version()) {
             onDurable.run();
+            return;
           }
+          store.compareAndSet(
+              token.key(),
+              token.version(),
+              Intent.decode(document.attachment()).patch(),
+              NO_ATTACHMENT,
+              version -> {
+                if (isApplied(version)) {
+                  onDurable.run();
+                } else {
+                  readAndApplyIntent(token, onDurable);
+                }
+              });
         });
   }
 
-  private void applyIntent(IntentToken token, List<Edit> patch, Runnable onDurable) {
-    store.compareAndSet(
-        token.key(),
-        token.version(),
-        patch,
-        DocumentStore.NO_ATTACHMENT,
-        version -> {
-          Invariants.check(version != DocumentStore.INVALID_PATCH, "a prepared patch applies (R9)");
-          if (version == DocumentStore.CONFLICT) {
-            readAndCommitIntent(token, onDurable);
-          } else {
-            onDurable.run();
-          }
-        });
+  private static boolean isApplied(long version) {
+    Invariants.check(version != INVALID_PATCH, "a prepared patch applies (R9)");
+    return version != CONFLICT;
+  }
+
+  void abort(DocumentBranch branch) {
+    if (branch.pendingWriteCount > 0) {
+      branch.deferredResolution = () -> abort(branch);
+    } else {
+      removeIntentsAndEnd(branch, Set.of());
+    }
   }
 
   /**
-   * Removes an intent, only by a CAS on the version that showed it (R8). A conflict needs no retry:
-   * an intent that remains is found again, on access or by the sweep.
+   * Removes each intent only by a CAS on the version that showed it (R8). A conflict needs no
+   * retry: an intent that remains is found again, on access or by the sweep.
    */
-  void abortIntent(ByteKey key, long version, Runnable onSettled) {
-    store.compareAndSet(key, version, List.of(), DocumentStore.NO_ATTACHMENT, _ -> onSettled.run());
+  private void removeIntentsAndEnd(DocumentBranch branch, Set<IntentToken> committed) {
+    List<IntentToken> intents = new ArrayList<>();
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (hold.isPrepared) {
+        intents.add(new IntentToken(hold.key, hold.intentVersion));
+      }
+    }
+    branch
+        .getInheritedIntents()
+        .forEach((key, intent) -> intents.add(new IntentToken(key, intent.version())));
+    intents.removeAll(committed);
+    Countdown.runAll(
+        intents,
+        (intent, onSettled) ->
+            store.compareAndSet(
+                intent.key(), intent.version(), Patch.EMPTY, NO_ATTACHMENT, _ -> onSettled.run()),
+        branch::endAndNotify);
   }
 }

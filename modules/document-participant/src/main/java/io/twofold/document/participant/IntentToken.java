@@ -21,8 +21,8 @@ public record IntentToken(ByteKey key, long version) {
     return tokens;
   }
 
-  /** Appends this token to a vote token. */
-  void encode(ByteWriter voteToken) {
+  /** Appends a token to a vote token. */
+  static void encode(ByteKey key, long version, ByteWriter voteToken) {
     Versions.encode(version, voteToken.writeBytes(key.bytes()));
   }
 }

@@ -1,42 +1,38 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.participant.DocumentBranch.Access;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
-import io.twofold.transaction.Command;
+import io.twofold.transaction.CommandCursor;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Rejects a request's last write to a document that the store could not hold afterwards (R9). */
 final class PatchValidation {
-  private final DocumentParticipant participant;
+  private final DocumentBranch branch;
   private final PatchValidator validator;
   private final Map<ByteKey, Integer> lastWriteIndexes = new HashMap<>();
   private @Nullable TransactionError firstRejection;
 
-  PatchValidation(
-      DocumentParticipant participant,
-      PatchValidator validator,
-      List<Command> commands,
-      DocumentCommand[] decodedCommands) {
-    this.participant = participant;
+  PatchValidation(DocumentBranch branch, PatchValidator validator) {
+    this.branch = branch;
     this.validator = validator;
-    for (int index = 0; index < decodedCommands.length; index++) {
-      if (decodedCommands[index] instanceof DocumentCommand.Write write) {
-        lastWriteIndexes.put(write.key(), commands.get(index).operationIndex());
+    CommandView command = new CommandView();
+    CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
+    for (commands.rewind(); commands.hasCommand(); commands.advance()) {
+      if (command.wrap(commands.bytes()).isWrite()) {
+        lastWriteIndexes.put(command.copyKey(), commands.operationIndex());
       }
     }
   }
 
   /** Passes the first rejection, or null, to {@code callback} unless the attempt ends before. */
-  void run(DocumentBranch branch, Consumer<@Nullable TransactionError> callback) {
+  void run(Consumer<@Nullable TransactionError> callback) {
     Countdown.runAll(
-        branch.accesses,
+        branch.listDocuments(),
         this::validateDraft,
         () -> {
           if (branch.isActive()) {
@@ -45,21 +41,21 @@ final class PatchValidation {
         });
   }
 
-  private void validateDraft(Access access, Runnable onValidated) {
-    Integer index = lastWriteIndexes.get(access.key);
+  private void validateDraft(DocumentHold hold, Runnable onValidated) {
+    Integer index = lastWriteIndexes.get(hold.key);
     if (index == null) {
       onValidated.run();
       return;
     }
     validator.validatePatch(
-        access.key,
-        access.version,
-        List.copyOf(access.draft.getEdits()),
+        hold.key,
+        hold.version,
+        hold.getDraft().getPatch().decodeEdits(),
         obstacle -> {
           if (obstacle != null
               && (firstRejection == null || index < firstRejection.operationIndex())) {
             String message =
-                participant.describeKey(access.key)
+                branch.participant.describeKey(hold.key)
                     + " cannot be changed: "
                     + obstacle.getMessage();
             firstRejection = new TransactionError(obstacle.getCode(), message, index);

@@ -1,18 +1,15 @@
 package io.twofold.document.participant;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.document.json.Draft;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.RangeLister;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.transaction.Command;
+import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.ScannedRanges;
-import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.List;
@@ -107,7 +104,7 @@ final class ScanExecution {
   }
 
   private void readDocuments(List<ByteKey> storedKeys) {
-    Stream.concat(storedKeys.stream(), branch.accesses.stream().map(access -> access.key))
+    Stream.concat(storedKeys.stream(), branch.listDocuments().stream().map(hold -> hold.key))
         .filter(key -> key.compareTo(scan.key()) >= 0 && key.compareTo(endKey) < 0)
         .forEach(unreadKeys::add);
     if (branch.reserveData(
@@ -128,7 +125,7 @@ final class ScanExecution {
       if (unreadKeys.isEmpty()) {
         branch.addScannedRange(
             new DocumentBranch.ScannedRange(
-                scan.key(), endKey, listedVersion, branch.accesses.size()));
+                scan.key(), endKey, listedVersion, branch.documentCount));
         onPage.accept(
             new ScanPage(entries, endKey.equals(scan.toKey()) ? null : endKey.bytes()).toBytes());
       } else if (!budget.deferIfExhausted(participant.loop(), this::resume)) {
@@ -139,19 +136,16 @@ final class ScanExecution {
   }
 
   private void readDocument(ByteKey key) {
-    Command get = new Command(0, new DocumentCommand.Get(key, scan.path(), false, null).toBytes());
-    CommandExecution execution =
-        new CommandExecution(
-            participant, branch, List.of(get), read -> addDocument(key, read.results().getFirst()));
-    execution.countsResults = false;
-    execution.resume();
+    new DocumentRead(
+            branch,
+            key,
+            scan.path(),
+            false,
+            (draft, value) -> addDocument(key, draft, value != null ? value : CommandResults.EMPTY))
+        .run();
   }
 
-  private void addDocument(ByteKey key, byte[] value) {
-    Hold hold =
-        requireNonNull(
-            participant.lockTable().acquire(branch, key.bytes(), LockMode.SHARED, () -> {}));
-    Draft draft = ((DocumentBranch.Access) requireNonNull(hold.getStoreState())).draft;
+  private void addDocument(ByteKey key, Draft draft, byte[] value) {
     budget.addExaminedBytes(8L * BYTES_PER_LOCK + draft.getSize());
     if (draft.exists()) {
       pageBytes += key.bytes().length + value.length;

@@ -2,9 +2,9 @@ package io.twofold.document.participant;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.twofold.document.json.Edit;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.Patch;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.runtime.ByteKey;
@@ -75,7 +75,7 @@ final class MemoryDocumentStore implements DocumentStore {
 
   @Override
   public void compareAndSet(
-      ByteKey key, long version, List<Edit> patch, byte[] attachment, LongConsumer callback) {
+      ByteKey key, long version, Patch patch, byte[] attachment, LongConsumer callback) {
     if (heldWrites != null) {
       heldWrites.add(() -> compareAndSet(key, version, patch, attachment, callback));
       heldWrites = null;
@@ -88,7 +88,7 @@ final class MemoryDocumentStore implements DocumentStore {
       return;
     }
     JsonTree body = new JsonTree(stored.body);
-    patch.forEach(body::apply);
+    patch.decodeEdits().forEach(body::apply);
     documents.put(key, new Stored(version + 1, attachment, body.read("")));
     writeCount++;
     if (dropsNextReply) {

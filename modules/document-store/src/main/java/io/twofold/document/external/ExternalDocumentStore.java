@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.Outline;
+import io.twofold.document.json.Patch;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.AbsentVersions;
 import io.twofold.document.store.BodyWorker;
@@ -106,6 +107,12 @@ public final class ExternalDocumentStore
             ? callback
             : document -> log.confirmLeadership(() -> callback.accept(document));
     read(key, projection != null, state -> project(key, state, projection, deliver));
+  }
+
+  @Override
+  public void compareAndSet(
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+    compareAndSet(key, expectedVersion, patch.decodeEdits(), attachment, callback);
   }
 
   @Override

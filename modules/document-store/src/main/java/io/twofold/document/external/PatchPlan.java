@@ -64,7 +64,7 @@ sealed interface PatchPlan {
       draft.loadBody(new JsonTree(document.text()));
     }
     try {
-      if (!unflushed.stream().allMatch(draft::tryApply)) {
+      if (!unflushed.stream().allMatch(edit -> draft.tryApply(edit))) {
         return new NeedsBody();
       }
       List<Edit> edits = new ArrayList<>(patch.size());
@@ -94,7 +94,8 @@ sealed interface PatchPlan {
             "the size would be %d bytes, the limit is %d"
                 .formatted(draft.getSize(), Limits.MAX_DOCUMENT_BYTES));
       }
-      EncodedPatch encoded = database.encodePatch(draft.getEdits(), state.storedSize(), document);
+      EncodedPatch encoded =
+          database.encodePatch(draft.getPatch().decodeEdits(), state.storedSize(), document);
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e);

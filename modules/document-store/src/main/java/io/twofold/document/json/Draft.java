@@ -2,25 +2,34 @@ package io.twofold.document.json;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.document.json.Outline.KnownArray;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a body with edits on top. It starts from the version's {@link Outline}, and needs
- * the version's text only for what the outline cannot answer.
+ * One version of a body with edits on top, which stay encoded. It starts from the version's {@link
+ * Outline}, and needs the version's text only for what the outline cannot answer.
  */
 public final class Draft {
-  /** Immutable while it has at most one edit, as it mostly does. */
-  private List<Edit> edits = List.of();
-
-  private final boolean isOriginalAbsent;
   private final int maxSize;
 
-  /** The outline after the edits, or null if it must be derived from {@link #tree}. */
-  private @Nullable Outline outline;
+  /** Holds the edits. Its bytes before {@link #patchEnd} never change, since patches view them. */
+  private byte[] patchBytes = Patch.EMPTY.bytes();
+
+  private int patchStart;
+  private int patchEnd;
+  private int editCount;
+
+  /** Whether the edits apply to a body that exists, and do not discard it. */
+  private boolean dependsOnOriginal;
+
+  private int size;
+
+  /** The outline's arrays after the edits, or null if they must be found in the text. */
+  private @Nullable List<KnownArray> arrays;
 
   private @Nullable JsonTree tree;
 
@@ -31,69 +40,134 @@ public final class Draft {
   /** Creates a draft whose text may grow to {@code maxSize}. */
   public Draft(Outline outline, int maxSize) {
     this.maxSize = maxSize;
-    this.outline = outline;
-    this.isOriginalAbsent = !outline.exists();
+    reset(outline.size(), outline.arrays());
+  }
+
+  /** Starts again, without edits, from a version with the given parts of an outline. */
+  public void reset(int originalSize, @Nullable List<KnownArray> originalArrays) {
+    patchBytes = Patch.EMPTY.bytes();
+    patchStart = 0;
+    patchEnd = 0;
+    editCount = 0;
+    dependsOnOriginal = originalSize > 0;
+    size = originalSize;
+    arrays = originalArrays;
+    tree = null;
+  }
+
+  public boolean hasEdits() {
+    return editCount > 0;
   }
 
   /** Returns a patch that turns the original version into this draft. */
-  public List<Edit> getEdits() {
-    return edits;
+  public Patch getPatch() {
+    return new Patch(patchBytes, patchStart, patchEnd, editCount);
+  }
+
+  /** Moves {@code cursor} before the first edit of {@link #getPatch}. */
+  public EditCursor viewEdits(EditCursor cursor) {
+    return cursor.wrap(patchBytes, patchStart, patchEnd - patchStart);
   }
 
   public int getSize() {
-    return tree != null ? tree.getSize() : requireNonNull(outline).size();
+    return size;
   }
 
   public boolean exists() {
-    return getSize() > 0;
+    return size > 0;
+  }
+
+  /** Returns false if the original body is absent or discarded. */
+  public boolean dependsOnOriginal() {
+    return dependsOnOriginal;
   }
 
   /** Returns whether {@link #read} and every edit work without {@link #loadBody}. */
   public boolean hasBody() {
-    return tree != null || isOriginalAbsent;
+    return tree != null || !dependsOnOriginal;
   }
 
   /** Supplies the original version's body. The draft takes ownership of it. */
   public void loadBody(JsonTree body) {
     tree = body;
-    edits.forEach(body::apply);
+    getPatch().decodeEdits().forEach(body::apply);
+    size = body.getSize();
   }
 
   /** Releases the body, which {@link #loadBody} can supply again. */
   public void unloadBody() {
-    if (exists()) {
-      outline = outline != null ? outline : new Outline(getSize(), List.of());
-      tree = null;
-    }
+    tree = null;
   }
 
   /**
-   * Applies an edit, or throws {@link EditException}, after which the draft must be discarded.
+   * Applies the edit at a cursor and copies it, or throws {@link EditException}, after which the
+   * draft must be discarded.
    *
    * @return false, with nothing changed, if the edit needs {@link #loadBody} first
    */
-  public boolean tryApply(Edit edit) {
-    Outline next =
-        outline != null && edit instanceof Edit.Append append ? outline.applyAppend(append) : null;
-    if (edit.discardsBody()) {
-      edits = List.of();
-      tree = new JsonTree(null);
-    }
-    if (next == null && !hasBody()) {
+  public boolean tryApply(EditCursor edit) {
+    if (!tryChangeBody(edit)) {
       return false;
     }
-    if (next == null || tree != null) {
-      getTree().apply(edit);
+    int newEnd = patchEnd + edit.getSize();
+    if (newEnd > patchBytes.length) {
+      patchBytes = Arrays.copyOf(patchBytes, Math.max(newEnd, patchEnd + patchEnd / 2));
     }
-    if (next == null && outline != null) {
-      next = outline.recordEdit(edit, getSize());
+    edit.copyEdit(patchBytes, patchEnd);
+    patchEnd = newEnd;
+    editCount++;
+    return true;
+  }
+
+  /** As {@link #tryApply(EditCursor)}. */
+  public boolean tryApply(Edit edit) {
+    EditCursor cursor = new EditCursor().wrap(Patch.of(List.of(edit)));
+    cursor.advance();
+    return tryApply(cursor);
+  }
+
+  /**
+   * Applies the draft's only edits, without copying them. After false or an {@link EditException},
+   * the draft must be reset.
+   */
+  public boolean tryApplyOnly(Patch patch, EditCursor cursor) {
+    int position = patch.start();
+    for (cursor.wrap(patch); cursor.advance(); ) {
+      if (!tryChangeBody(cursor)) {
+        return false;
+      }
+      patchStart = hasEdits() ? patchStart : position;
+      position += cursor.getSize();
+      patchBytes = patch.bytes();
+      patchEnd = position;
+      editCount++;
     }
-    outline = next;
-    addEdit(edit);
-    if (getSize() > maxSize) {
+    return true;
+  }
+
+  private boolean tryChangeBody(EditCursor edit) {
+    int appendedSize =
+        arrays != null && edit.getType() == Edit.Type.APPEND
+            ? Outline.computeAppendedSize(size, arrays, edit.getPath(), edit.getValueSize())
+            : -1;
+    if (edit.discardsBody()) {
+      reset(0, edit.getType() == Edit.Type.DELETE ? List.of() : null);
+      size = edit.getValueSize();
+    } else if (appendedSize >= 0 && tree == null) {
+      size = appendedSize;
+      arrays = Outline.moveAppendedFirst(requireNonNull(arrays), edit.getPath(), edit.paths);
+    } else if (hasBody()) {
+      Edit decoded = edit.decodeEdit();
+      getTree().apply(decoded);
+      size = getTree().getSize();
+      arrays = arrays == null ? null : Outline.recordEdit(arrays, decoded, edit.paths);
+    } else {
+      return false;
+    }
+    if (size > maxSize) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
-          "the size would be %d bytes, the limit is %d".formatted(getSize(), maxSize));
+          "the size would be %d bytes, the limit is %d".formatted(size, maxSize));
     }
     return true;
   }
@@ -108,32 +182,30 @@ public final class Draft {
     return getTree().measure(path);
   }
 
-  private void addEdit(Edit edit) {
-    if (edits.isEmpty()) {
-      edits = List.of(edit);
-      return;
-    }
-    if (edits.size() == 1) {
-      edits = new ArrayList<>(edits);
-    }
-    edits.add(edit);
-  }
-
   private JsonTree getTree() {
-    if (tree == null && isOriginalAbsent) {
+    if (tree == null && !dependsOnOriginal) {
       loadBody(new JsonTree(null));
     }
     return requireNonNull(tree);
   }
 
-  /** Returns the outline after the edits. If the last is an append, its array is listed first. */
-  public Outline getOutline() {
-    if (outline == null) {
-      outline = Outline.ofText(read(""));
-      if (edits.getLast() instanceof Edit.Append append) {
-        outline = outline.withAppendedArray(append.path(), outline.size());
+  /** Returns the outline's arrays after the edits. If the last is an append, its array is first. */
+  public List<KnownArray> getArrays() {
+    if (arrays == null) {
+      arrays = Outline.ofText(read("")).arrays();
+      String appendPath = null;
+      EditCursor edit = viewEdits(new EditCursor());
+      while (edit.advance()) {
+        appendPath = edit.getAppendPath();
+      }
+      if (appendPath != null) {
+        arrays = Outline.moveAppendedFirst(arrays, appendPath, edit.paths);
       }
     }
-    return outline;
+    return arrays;
+  }
+
+  public Outline getOutline() {
+    return new Outline(size, getArrays());
   }
 }

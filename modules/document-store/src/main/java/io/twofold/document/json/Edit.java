@@ -2,18 +2,21 @@ package io.twofold.document.json;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
-import java.util.ArrayList;
 import java.util.List;
 
 /** One change to a document's body. Values are compact text, and paths are valid pointers. */
 public sealed interface Edit extends Message {
-  int REPLACE = 0;
-  int DELETE = 1;
-  int ASSIGN = 2;
-  int APPEND = 3;
-  int UNSET = 4;
+  /** The first byte of an encoded edit. Its path and its value follow, if it has them. */
+  enum Type {
+    REPLACE,
+    DELETE,
+    ASSIGN,
+    APPEND,
+    UNSET;
+
+    static final Type[] VALUES = values();
+  }
 
   /** An edit that writes a value. */
   sealed interface WithValue extends Edit {
@@ -33,7 +36,7 @@ public sealed interface Edit extends Message {
   record Replace(byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(0).writeBytes(value);
+      writer.writeEnum(Type.REPLACE).writeBytes(value);
     }
   }
 
@@ -41,7 +44,7 @@ public sealed interface Edit extends Message {
   record Delete() implements Edit {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(1);
+      writer.writeEnum(Type.DELETE);
     }
   }
 
@@ -49,7 +52,7 @@ public sealed interface Edit extends Message {
   record Assign(String path, byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(2).writeString(path).writeBytes(value);
+      writer.writeEnum(Type.ASSIGN).writeString(path).writeBytes(value);
     }
   }
 
@@ -57,7 +60,7 @@ public sealed interface Edit extends Message {
   record Append(String path, byte[] value) implements WithValue {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(3).writeString(path).writeBytes(value);
+      writer.writeEnum(Type.APPEND).writeString(path).writeBytes(value);
     }
   }
 
@@ -65,7 +68,7 @@ public sealed interface Edit extends Message {
   record Unset(String path) implements Edit {
     @Override
     public void encode(ByteWriter writer) {
-      writer.writeByte(4).writeString(path);
+      writer.writeEnum(Type.UNSET).writeString(path);
     }
   }
 
@@ -74,37 +77,13 @@ public sealed interface Edit extends Message {
   }
 
   static Edit decode(ByteReader reader, PathCache paths) {
-    int type = reader.readByte();
-    return switch (type) {
-      case 0 -> new Replace(reader.readBytes());
-      case 1 -> new Delete();
-      case 2 -> new Assign(paths.readPath(reader), reader.readBytes());
-      case 3 -> new Append(paths.readPath(reader), reader.readBytes());
-      case 4 -> new Unset(paths.readPath(reader));
-      default -> throw new DecodingException("unknown edit type " + type);
+    return switch (reader.readEnum(Type.VALUES)) {
+      case REPLACE -> new Replace(reader.readBytes());
+      case DELETE -> new Delete();
+      case ASSIGN -> new Assign(paths.readPath(reader), reader.readBytes());
+      case APPEND -> new Append(paths.readPath(reader), reader.readBytes());
+      case UNSET -> new Unset(paths.readPath(reader));
     };
-  }
-
-  /**
-   * As {@link ByteWriter#writeList}, whose calls the compiler cannot inline for so many callers.
-   */
-  static void encodeList(List<Edit> patch, ByteWriter writer) {
-    writer.writeVarint(patch.size());
-    for (int index = 0; index < patch.size(); index++) {
-      patch.get(index).encode(writer);
-    }
-  }
-
-  static List<Edit> decodeList(ByteReader reader, PathCache paths) {
-    int count = reader.readVarintAsInt();
-    if (count <= 1) {
-      return count == 0 ? List.of() : List.of(decode(reader, paths));
-    }
-    List<Edit> patch = new ArrayList<>();
-    while (patch.size() < count) {
-      patch.add(decode(reader, paths));
-    }
-    return patch;
   }
 
   /** Returns an upper bound of a patch's encoded size. */

@@ -33,10 +33,12 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(size).writeVarint(arrays.size());
-    for (int index = 0; index < arrays.size(); index++) {
-      writer.writeString(arrays.get(index).path).writeBoolean(arrays.get(index).isEmpty);
-    }
+    encodeArrays(arrays, writer.writeVarint(size));
+  }
+
+  static ByteWriter encodeArrays(List<KnownArray> arrays, ByteWriter writer) {
+    return writer.writeList(
+        arrays, (array, output) -> output.writeString(array.path).writeBoolean(array.isEmpty));
   }
 
   /** Lists the first arrays of compact text that have only objects around them. */
@@ -53,58 +55,46 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
     return size > 0;
   }
 
-  /** Returns the outline after an append, or null if this outline does not determine it. */
-  @Nullable Outline applyAppend(Edit.Append append) {
-    if (!exists()) {
-      int parentsSize = JsonPointers.computeParentsSize(append.path());
-      return parentsSize < 0
-          ? null
-          : withAppendedArray(append.path(), parentsSize + append.value().length + 2);
+  /** Returns the size after an append, or -1 if the parts of an outline do not determine it. */
+  static int computeAppendedSize(int size, List<KnownArray> arrays, String path, int valueSize) {
+    if (size == 0) {
+      int parentsSize = JsonPointers.computeParentsSize(path);
+      return parentsSize < 0 ? -1 : parentsSize + valueSize + 2;
     }
     for (int i = 0; i < arrays.size(); i++) {
       KnownArray array = arrays.get(i);
-      if (array.path.equals(append.path())) {
-        return withAppendedArray(
-            array.path, size + append.value().length + (array.isEmpty ? 0 : 1));
+      if (array.path.equals(path)) {
+        return size + valueSize + (array.isEmpty ? 0 : 1);
       }
     }
-    return null;
+    return -1;
   }
 
   /**
-   * Returns the outline after an edit that has been applied to the body, or null if only the new
-   * text can give it.
+   * Returns the arrays after an edit that has been applied to the body, and does not discard it.
    */
-  @Nullable Outline recordEdit(Edit edit, int newSize) {
-    return switch (edit) {
-      case Edit.Append append -> withAppendedArray(append.path(), newSize);
-      case Edit.Assign assign -> {
-        List<KnownArray> kept = listArraysOutside(assign.path());
-        if (assign.value().length <= MAX_SCANNED_VALUE_BYTES) {
-          collectArrays(assign.value(), 0, assign.path(), kept);
-        }
-        yield new Outline(newSize, kept);
-      }
-      // Removing an element moves its siblings, and may empty their array.
-      case Edit.Unset(String path) ->
-          new Outline(newSize, listArraysOutside(JsonPointers.removeTrailingIndex(path)));
-      case Edit.Replace _, Edit.Delete _ -> null;
-    };
-  }
-
-  private List<KnownArray> listArraysOutside(String path) {
-    List<KnownArray> outside = new ArrayList<>(arrays);
-    outside.removeIf(array -> array.path.equals(path) || array.path.startsWith(path + '/'));
-    return outside;
+  static List<KnownArray> recordEdit(List<KnownArray> arrays, Edit edit, PathCache paths) {
+    if (edit instanceof Edit.Append) {
+      return moveAppendedFirst(arrays, edit.path(), paths);
+    }
+    // Removing an element moves its siblings, and may empty their array.
+    String path =
+        edit instanceof Edit.Unset ? JsonPointers.removeTrailingIndex(edit.path()) : edit.path();
+    List<KnownArray> kept = new ArrayList<>(arrays);
+    kept.removeIf(array -> array.path.equals(path) || array.path.startsWith(path + '/'));
+    if (edit instanceof Edit.Assign(_, byte[] value) && value.length <= MAX_SCANNED_VALUE_BYTES) {
+      collectArrays(value, 0, path, kept);
+    }
+    return kept;
   }
 
   /** Lists the non-empty array at {@code path} first. */
-  Outline withAppendedArray(String path, int newSize) {
+  static List<KnownArray> moveAppendedFirst(List<KnownArray> arrays, String path, PathCache paths) {
     if (!arrays.isEmpty() && !arrays.get(0).isEmpty && arrays.get(0).path.equals(path)) {
-      return new Outline(newSize, arrays);
+      return arrays;
     }
-    if (arrays.isEmpty()) {
-      return new Outline(newSize, List.of(new KnownArray(path, false)));
+    if (arrays.isEmpty() || (arrays.size() == 1 && arrays.get(0).path.equals(path))) {
+      return paths.listOnlyArray(path);
     }
     List<KnownArray> reordered = new ArrayList<>(arrays.size() + 1);
     reordered.add(new KnownArray(path, false));
@@ -117,7 +107,7 @@ public record Outline(int size, List<KnownArray> arrays) implements Message {
         }
       }
     }
-    return new Outline(newSize, reordered);
+    return reordered;
   }
 
   /** Adds the arrays of the value at {@code start}, and returns the offset after that value. */

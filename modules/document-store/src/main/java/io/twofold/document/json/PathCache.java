@@ -3,6 +3,7 @@ package io.twofold.document.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 
@@ -16,6 +17,7 @@ public final class PathCache {
   private String path = "";
   private byte[] arraysBytes = {0};
   private List<Outline.KnownArray> arrays = List.of();
+  private List<Outline.KnownArray> onlyArray = List.of(new Outline.KnownArray("", false));
 
   String readPath(ByteReader reader) {
     int length = reader.readVarintAsInt();
@@ -27,7 +29,32 @@ public final class PathCache {
     return path;
   }
 
-  List<Outline.KnownArray> readArrays(ByteReader reader) {
+  /** Returns a list of one non-empty array. */
+  List<Outline.KnownArray> listOnlyArray(String arrayPath) {
+    if (!onlyArray.getFirst().path().equals(arrayPath)) {
+      onlyArray = List.of(new Outline.KnownArray(arrayPath, false));
+    }
+    return onlyArray;
+  }
+
+  public ByteWriter writeArrays(List<Outline.KnownArray> newArrays, ByteWriter writer) {
+    if (!areEqual(arrays, newArrays)) {
+      arrays = List.copyOf(newArrays);
+      arraysBytes = Outline.encodeArrays(arrays, new ByteWriter()).toByteArray();
+    }
+    return writer.writeRaw(arraysBytes);
+  }
+
+  /** As {@link List#equals}, without an iterator. */
+  private static boolean areEqual(List<Outline.KnownArray> left, List<Outline.KnownArray> right) {
+    boolean isEqual = left.size() == right.size();
+    for (int index = 0; isEqual && index < left.size(); index++) {
+      isEqual = left.get(index).equals(right.get(index));
+    }
+    return isEqual;
+  }
+
+  public List<Outline.KnownArray> readArrays(ByteReader reader) {
     int start = reader.position();
     int end = start + Math.min(arraysBytes.length, reader.remaining());
     if (Arrays.equals(arraysBytes, 0, arraysBytes.length, reader.array(), start, end)) {

@@ -3,13 +3,13 @@ package io.twofold.document.store;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.store.DocumentFormat.Attachment;
-import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Message;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
@@ -39,13 +39,36 @@ final class Attachments {
   private final TransientLog log;
   private final Map<ByteKey, Attached> attachedByKey = new HashMap<>(16, LOAD_FACTOR);
 
+  private final ByteWriter addedKey = new ByteWriter();
+  private final Message addedKeyEncoder =
+      writer -> writer.writeRaw(addedKey.array(), 0, addedKey.size());
+
   /**
-   * A document that has an attachment, and so will soon be written again.
-   *
-   * @param head saves that write a lookup, unless an earlier leader wrote the attachment
+   * A document that has an attachment, and so will soon be written again. Its copy of the head
+   * saves that write a lookup. As a message, it is the log's {@link Attachment} record.
    */
-  record Attached(
-      long version, byte[] bytes, @Nullable Head head, long handle, LongList pieceHandles) {}
+  static final class Attached extends Head implements Message {
+    final long attachedVersion;
+    final byte[] bytes;
+
+    /** False if an earlier leader wrote the attachment. */
+    boolean hasHead;
+
+    private final LongList pieceHandles;
+    private long handle;
+
+    private Attached(long attachedVersion, byte[] bytes, LongList pieceHandles) {
+      this.attachedVersion = attachedVersion;
+      this.bytes = bytes;
+      this.pieceHandles = pieceHandles;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      Versions.encode(attachedVersion, writer)
+          .writeRaw(pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT);
+    }
+  }
 
   Attachments(ReplicatedStore records) {
     log = new TransientLog(records, DocumentFormat.ATTACHMENT_KEYSPACE);
@@ -92,10 +115,13 @@ final class Attachments {
 
   /** Adds the attachment of a document that has none, with all of its pieces if it was staged. */
   void add(ByteKey key, long version, byte[] bytes, Head head, LongList pieceHandles) {
-    Attachment record =
-        new Attachment(version, pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT);
-    long handle = log.add(writer -> writer.writeRaw(key.bytes()), record);
-    attachedByKey.put(key, new Attached(version, bytes, head, handle, pieceHandles));
+    Attached attached = new Attached(version, bytes, pieceHandles);
+    attached.copyFrom(head);
+    attached.hasHead = true;
+    addedKey.truncate(0);
+    addedKey.writeRaw(key.bytes());
+    attached.handle = log.add(addedKeyEncoder, attached);
+    attachedByKey.put(key, attached);
   }
 
   void remove(ByteKey key) {
@@ -139,10 +165,9 @@ final class Attachments {
               }
               return values.get(recordKey);
             });
-    attachedByKey.put(
-        key,
-        new Attached(
-            attachment.version(), attachment.bytes(), null, handles.removeLong(0), handles));
+    Attached attached = new Attached(attachment.version(), attachment.bytes(), handles);
+    attached.handle = handles.removeLong(0);
+    attachedByKey.put(key, attached);
   }
 
   /** Looks up the record of {@code key}, and then any pieces in order. */

@@ -5,10 +5,10 @@ import static io.twofold.document.store.DocumentFormat.RELOCATED_BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.RELOCATION_MARK;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
-import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +28,7 @@ final class BodyRecords {
   private static final byte[] STAGING_KEY = {0, 1};
 
   private final ReplicatedStore records;
+  private final RecordKey reusedKey = new RecordKey();
 
   BodyRecords(ReplicatedStore records) {
     this.records = records;
@@ -57,28 +58,27 @@ final class BodyRecords {
         });
   }
 
-  void append(ByteKey key, Head head, byte[] suffix) {
-    records.append(toRecordKey(head.getBodyKeyspace(), key), suffix);
+  void append(ByteKey key, Head head, ByteSlice suffix) {
+    records.append(reusedKey.encode(head.getBodyKeyspace(), key), suffix);
   }
 
   /**
    * Replaces the record that {@code oldHead} names with one that is not relocated, or deletes it.
    */
-  void replace(ByteKey key, Head oldHead, byte @Nullable [] record) {
+  void replace(ByteKey key, Head oldHead, @Nullable ByteSlice record) {
     if (record == null) {
       records.delete(toRecordKey(BODY_KEYSPACE, key));
     } else {
-      records.put(toRecordKey(BODY_KEYSPACE, key), record);
+      records.put(reusedKey.encode(BODY_KEYSPACE, key), record);
     }
-    if (oldHead.isRelocated()) {
+    if (oldHead.isRelocated) {
       records.delete(toRecordKey(RELOCATED_BODY_KEYSPACE, key));
     }
   }
 
   /** Stages the next part of {@code record}. One document at a time may have staged pieces. */
   void stagePiece(ByteKey key, Head head, byte[] record, int start, int end) {
-    byte[] recordKey =
-        toRecordKey(head.isRelocated() ? BODY_KEYSPACE : RELOCATED_BODY_KEYSPACE, key);
+    byte[] recordKey = toRecordKey(head.isRelocated ? BODY_KEYSPACE : RELOCATED_BODY_KEYSPACE, key);
     if (start == 0) {
       records.put(STAGING_KEY, key.bytes());
       records.put(recordKey, encodeHeader(record.length));
@@ -89,7 +89,7 @@ final class BodyRecords {
   /** Ends the staging, and empties the keyspace that the current {@code head} does not name. */
   void endStaging(ByteKey key, Head head) {
     records.delete(STAGING_KEY);
-    if (head.isRelocated()) {
+    if (head.isRelocated) {
       records.put(toRecordKey(BODY_KEYSPACE, key), encodeHeader(Integer.MAX_VALUE));
     } else {
       records.delete(toRecordKey(RELOCATED_BODY_KEYSPACE, key));

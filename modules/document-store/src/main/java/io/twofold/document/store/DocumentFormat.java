@@ -50,61 +50,8 @@ public final class DocumentFormat {
   /** Starts the header that {@link BodyRecords} puts before some body records. */
   static final byte RELOCATION_MARK = (byte) 0x81;
 
-  private static final int ENDS_WITH_APPEND = 1;
-  private static final int IS_RELOCATED = 2;
-
   /** In a body record, an append to the same path as the append before it. */
-  private static final int REPEATED_APPEND = 0x80;
-
-  /**
-   * What a write needs to know about a document.
-   *
-   * @param patchCost estimates the bytes of superseded data and replay work in the body record
-   * @param endsWithAppend whether the body record ends with an append to the outline's first array
-   * @param isRelocated whether the body record is in {@link #RELOCATED_BODY_KEYSPACE}
-   */
-  record Head(
-      long version, int patchCost, boolean endsWithAppend, boolean isRelocated, Outline outline)
-      implements Message {
-    static final Head ABSENT = new Head(0, 0, false, false, Outline.ABSENT);
-
-    static Head decode(byte @Nullable [] bytes, PathCache paths) {
-      if (bytes == null) {
-        return ABSENT;
-      }
-      ByteReader reader = new ByteReader(bytes);
-      long version = Versions.decode(reader);
-      int patchCost = reader.readVarintAsInt();
-      int flags = reader.readByte();
-      return new Head(
-          version,
-          patchCost,
-          (flags & ENDS_WITH_APPEND) != 0,
-          (flags & IS_RELOCATED) != 0,
-          Outline.decode(reader, paths));
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      outline.encode(
-          Versions.encode(version, writer)
-              .writeVarint(patchCost)
-              .writeByte(
-                  (endsWithAppend ? ENDS_WITH_APPEND : 0) | (isRelocated ? IS_RELOCATED : 0)));
-    }
-
-    Head withRelocation(boolean relocated) {
-      return new Head(version, patchCost, endsWithAppend, relocated, outline);
-    }
-
-    byte getBodyKeyspace() {
-      return isRelocated ? RELOCATED_BODY_KEYSPACE : BODY_KEYSPACE;
-    }
-
-    @Nullable String getLastAppendPath() {
-      return endsWithAppend ? outline.arrays().getFirst().path() : null;
-    }
-  }
+  static final int REPEATED_APPEND = 0x80;
 
   /** A document's attachment and current version. */
   public record Attachment(long version, byte[] bytes) implements Message {
@@ -134,9 +81,14 @@ public final class DocumentFormat {
 
   /** Returns the records that hold a document with the compact text {@code body} in a new shard. */
   public static List<ReplicatedStore.Entry> encodeDocument(ByteKey key, byte[] body) {
-    Head head = new Head(1, 0, false, false, Outline.ofText(body));
+    Head head = new Head();
+    head.version = 1;
+    head.size = body.length;
+    head.arrays = Outline.ofText(body).arrays();
     return List.of(
-        new ReplicatedStore.Entry(toRecordKey(HEAD_KEYSPACE, key), head.toBytes()),
+        new ReplicatedStore.Entry(
+            toRecordKey(HEAD_KEYSPACE, key),
+            head.encode(new ByteWriter(), new PathCache()).toByteArray()),
         new ReplicatedStore.Entry(
             toRecordKey(BODY_KEYSPACE, key), new Edit.Replace(body).toBytes()));
   }
@@ -144,6 +96,7 @@ public final class DocumentFormat {
   /** Replays a body record, which is null for an absent body. */
   public static JsonTree decodeBody(byte @Nullable [] record) {
     JsonTree body = new JsonTree(null);
+    PathCache paths = new PathCache();
     ByteReader reader = new ByteReader(record == null ? new byte[0] : record);
     if (reader.hasRemaining() && reader.array()[0] == RELOCATION_MARK) {
       reader.skip(BodyRecords.HEADER_BYTES);
@@ -152,7 +105,7 @@ public final class DocumentFormat {
       if (isAtRepeatedAppend(reader)) {
         replayRepeatedAppends(reader, body);
       } else {
-        body.apply(Edit.decode(reader));
+        body.apply(Edit.decode(reader, paths));
       }
     }
     return body;
@@ -175,19 +128,6 @@ public final class DocumentFormat {
 
   private static boolean isAtRepeatedAppend(ByteReader reader) {
     return reader.hasRemaining() && reader.array()[reader.position()] == (byte) REPEATED_APPEND;
-  }
-
-  /** Encodes edits to follow a body record whose last append was to {@code lastAppendPath}. */
-  static void encodeEdits(List<Edit> edits, @Nullable String lastAppendPath, ByteWriter writer) {
-    String appendPath = lastAppendPath;
-    for (Edit edit : edits) {
-      if (edit instanceof Edit.Append append && append.path().equals(appendPath)) {
-        writer.writeByte(REPEATED_APPEND).writeBytes(append.value());
-      } else {
-        edit.encode(writer);
-        appendPath = edit instanceof Edit.Append append ? append.path() : null;
-      }
-    }
   }
 
   /** Encodes an epoch or a fence, with the format version. */

@@ -1,6 +1,7 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
 import java.util.List;
 import java.util.function.Consumer;
@@ -66,11 +67,17 @@ public interface DocumentStore {
    *     #INVALID_PATCH}
    */
   void compareAndSet(
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback);
+
+  /** Encodes {@code edits} as the patch of a compare-and-set. */
+  default void compareAndSet(
       ByteKey key,
       long expectedVersion,
-      List<Edit> patch,
+      List<Edit> edits,
       byte[] attachment,
-      LongConsumer callback);
+      LongConsumer callback) {
+    compareAndSet(key, expectedVersion, Patch.of(edits), attachment, callback);
+  }
 
   /**
    * Lists up to {@code limit} keys from {@code fromKey} on, in ascending order and possibly stale.
@@ -95,13 +102,5 @@ public interface DocumentStore {
    */
   default boolean areUpdatesVisible() {
     return false;
-  }
-
-  /** Loads into the CPU cache what gets of {@code keys} are about to read. */
-  default void preloadForGet(List<ByteKey> keys) {}
-
-  /** Reads what a compare-and-set of {@code key} is about to use, and returns a checksum. */
-  default int preloadForUpdate(ByteKey key) {
-    return 0;
   }
 }

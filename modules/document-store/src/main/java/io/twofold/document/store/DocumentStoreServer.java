@@ -1,27 +1,20 @@
 package io.twofold.document.store;
 
-import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
-import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
-import io.twofold.runtime.Preloading;
-import java.util.ArrayList;
-import java.util.List;
 
 /** Serves a {@link DocumentStore} to {@link RemoteDocumentStore}s. */
 public final class DocumentStoreServer {
   private final DocumentStore store;
   private final MessageBatch results;
-  private final PathCache paths = new PathCache();
-  private final Preloading<Call> executor = new Preloading<>(this::preload, this::execute);
 
   /** The caller to which the open batch of results goes. */
   private long resultSessionId;
 
-  private record Call(int nodeId, long sessionId, long number, StoreRequest request) {}
+  private record Call(int nodeId, long sessionId, long number) {}
 
   private DocumentStoreServer(EventLoop loop, ShardId shard, DocumentStore store) {
     this.store = store;
@@ -40,34 +33,16 @@ public final class DocumentStoreServer {
 
   private void onCalls(int senderNodeId, ByteReader batch) {
     long sessionId = batch.readLong();
-    List<Call> calls = new ArrayList<>();
     while (batch.hasRemaining()) {
-      calls.add(
-          new Call(
-              senderNodeId,
-              sessionId,
-              batch.readVarint(),
-              StoreRequest.decode(MessageBatch.readItem(batch), paths)));
+      long number = batch.readVarint();
+      execute(
+          new Call(senderNodeId, sessionId, number),
+          StoreRequest.decode(MessageBatch.readItem(batch)));
     }
-    executor.handleAll(calls);
   }
 
-  private int preload(List<Call> calls) {
-    List<ByteKey> readKeys = new ArrayList<>(calls.size());
-    int checksum = 0;
-    for (Call call : calls) {
-      if (call.request instanceof StoreRequest.CompareAndSet update && !update.patch().isEmpty()) {
-        checksum += store.preloadForUpdate(update.key());
-      } else {
-        readKeys.add(call.request.key());
-      }
-    }
-    store.preloadForGet(readKeys);
-    return checksum;
-  }
-
-  private void execute(Call call) {
-    switch (call.request) {
+  private void execute(Call call, StoreRequest request) {
+    switch (request) {
       case StoreRequest.Get get ->
           store.get(
               get.key(), get.projection(), get.consistency(), document -> respond(call, document));

@@ -4,126 +4,149 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Draft;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
-import io.twofold.document.store.DocumentFormat.Head;
-import java.util.List;
+import io.twofold.document.json.Outline;
+import io.twofold.document.json.Patch;
+import io.twofold.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** What a patch does to a document's records. Computing it uses no state of the store. */
-sealed interface PatchResult {
+/**
+ * What a patch does to a document's records. Computing it uses no state of the store, so a worker
+ * can do that. One instance serves many patches, one after another.
+ */
+final class PatchResult {
   /** The work to replay an edit other than an append, as a number of bytes read. */
-  int EDIT_REPLAY_COST = 256;
+  private static final int EDIT_REPLAY_COST = 256;
 
   /** Below this patch cost, an append never reads the body only to rewrite its record. */
-  int MIN_FORCED_REWRITE_COST = 1 << 20;
+  private static final int MIN_FORCED_REWRITE_COST = 1 << 20;
 
-  /** The patch does not apply. */
-  record Invalid() implements PatchResult {}
+  private static final int MAX_RETAINED_BYTES = 16 << 10;
 
-  /** The head alone does not determine the result. */
-  record NeedsBody() implements PatchResult {}
+  enum Kind {
+    NOT_COMPUTED,
+    /** The patch does not apply. */
+    INVALID,
+    /** The head alone does not determine the result. */
+    NEEDS_BODY,
+    /** The document has no body after the patch. */
+    ABSENT,
+    /** The body record is unchanged. */
+    HEAD_ONLY,
+    /** {@link #bodyBytes} extends the body record. */
+    SUFFIX,
+    /** {@link #bodyBytes} is the new body record. */
+    RECORD,
+    /** {@link #largeRecord} is the new body record. */
+    LARGE_RECORD
+  }
 
-  /** The document has no body after the patch. */
-  record Absent() implements PatchResult {}
+  Kind kind = Kind.NOT_COMPUTED;
 
-  /**
-   * The document has a body after the patch.
-   *
-   * @param bodyBytes the new body record or a suffix of it, or null if it is unchanged
-   */
-  record Present(Head head, byte @Nullable [] bodyBytes, boolean isSuffix) implements PatchResult {}
+  /** The head after the patch. */
+  final Head head = new Head();
+
+  ByteWriter bodyBytes = new ByteWriter();
+  byte @Nullable [] largeRecord;
+
+  private final Draft draft = new Draft(Outline.ABSENT);
+  private final EditCursor cursor = new EditCursor();
+  private final int maxUnstagedBytes;
+
+  /** A patch above {@code maxUnstagedBytes} rewrites the body record. */
+  PatchResult(int maxUnstagedBytes) {
+    this.maxUnstagedBytes = maxUnstagedBytes;
+  }
+
+  void clear() {
+    kind = Kind.NOT_COMPUTED;
+    largeRecord = null;
+    bodyBytes = bodyBytes.size() > MAX_RETAINED_BYTES ? new ByteWriter() : bodyBytes;
+  }
 
   /**
    * Computes the records of {@code version} from those of the version before.
    *
    * @param body null if it has not been read
-   * @param maxSuffixBytes a larger patch rewrites the body record
    */
-  static PatchResult compute(
-      Head head,
-      @Nullable JsonTree body,
-      List<Edit> patch,
-      long version,
-      long maxSuffixBytes,
-      MessageEncoder encoder) {
-    Draft draft = new Draft(head.outline());
+  PatchResult compute(Head oldHead, @Nullable JsonTree body, Patch patch, long version) {
+    head.copyFrom(oldHead).version = version;
+    bodyBytes.truncate(0);
+    draft.reset(oldHead.size, oldHead.arrays);
     if (body != null) {
       draft.loadBody(body);
     }
     try {
-      for (int i = 0; i < patch.size(); i++) {
-        if (!draft.tryApply(patch.get(i))) {
-          return new NeedsBody();
-        }
-      }
-    } catch (EditException e) {
-      return new Invalid();
+      kind = draft.tryApplyOnly(patch, cursor) ? encodeDraft(patch) : Kind.NEEDS_BODY;
+    } catch (EditException _) {
+      kind = Kind.INVALID;
     }
-    boolean isNewBody =
-        !head.outline().exists()
-            || (!patch.isEmpty() && draft.getEdits().getFirst().discardsBody());
-    boolean mustRewrite =
-        !isNewBody
-            && (head.patchCost() > Math.max(MIN_FORCED_REWRITE_COST, head.outline().size())
-                || Edit.estimateSize(patch) > maxSuffixBytes);
-    if (mustRewrite && !draft.hasBody()) {
-      return new NeedsBody();
+    if (kind == Kind.RECORD && bodyBytes.size() > maxUnstagedBytes) {
+      kind = Kind.LARGE_RECORD;
+      largeRecord = bodyBytes.toByteArray();
+      bodyBytes = new ByteWriter();
     }
-    if (!draft.exists()) {
-      return new Absent();
-    }
-    return draft.getEdits().isEmpty()
-        ? new Present(
-            new Head(
-                version,
-                head.patchCost(),
-                head.endsWithAppend(),
-                head.isRelocated(),
-                head.outline()),
-            null,
-            false)
-        : encodeDraft(isNewBody ? Head.ABSENT : head, draft, version, mustRewrite, encoder);
+    draft.reset(0, null);
+    draft.viewEdits(cursor);
+    return this;
   }
 
   /** Appends the draft's edits to the body record, or rewrites it once edits outweigh the body. */
-  private static Present encodeDraft(
-      Head head, Draft draft, long version, boolean mustRewrite, MessageEncoder encoder) {
-    List<Edit> edits = draft.getEdits();
-    String lastAppendPath = head.getLastAppendPath();
-    long patchCost = head.patchCost() + computePatchCost(edits, lastAppendPath);
-    if (mustRewrite || (patchCost > draft.getSize() / 2 && draft.hasBody())) {
-      byte[] record = new Edit.Replace(requireNonNull(draft.read(""))).toBytes();
-      return new Present(new Head(version, 0, false, false, draft.getOutline()), record, false);
+  private Kind encodeDraft(Patch patch) {
+    boolean isNewBody = !draft.dependsOnOriginal();
+    boolean mustRewrite =
+        !isNewBody
+            && (head.patchCost > Math.max(MIN_FORCED_REWRITE_COST, head.size)
+                || patch.size() > maxUnstagedBytes);
+    if (mustRewrite && !draft.hasBody()) {
+      return Kind.NEEDS_BODY;
     }
-    return new Present(
-        new Head(
-            version,
-            (int) patchCost,
-            edits.getLast() instanceof Edit.Append,
-            head.isRelocated(),
-            draft.getOutline()),
-        encoder.encode(writer -> DocumentFormat.encodeEdits(edits, lastAppendPath, writer)),
-        head.outline().exists());
+    if (!draft.exists()) {
+      head.clear();
+      return Kind.ABSENT;
+    }
+    if (!draft.hasEdits()) {
+      return Kind.HEAD_ONLY;
+    }
+    if (isNewBody) {
+      head.patchCost = 0;
+      head.endsWithAppend = false;
+      head.isRelocated = false;
+    }
+    if (!mustRewrite) {
+      encodeEdits();
+    }
+    head.size = draft.getSize();
+    head.arrays = draft.getArrays();
+    if (!mustRewrite && (head.patchCost <= head.size / 2 || !draft.hasBody())) {
+      return isNewBody ? Kind.RECORD : Kind.SUFFIX;
+    }
+    head.patchCost = 0;
+    head.endsWithAppend = false;
+    head.isRelocated = false;
+    bodyBytes.truncate(0);
+    new Edit.Replace(requireNonNull(draft.read(""))).encode(bodyBytes);
+    return Kind.RECORD;
   }
 
-  /** Returns what stored edits cost a reader beyond the document's own text. */
-  private static long computePatchCost(List<Edit> edits, @Nullable String lastAppendPath) {
-    long cost = 0;
-    String appendPath = lastAppendPath;
-    for (Edit edit : edits) {
-      cost +=
-          switch (edit) {
-            case Edit.Assign(String path, byte[] value) ->
-                EDIT_REPLAY_COST + path.length() + value.length;
-            case Edit.Unset(String path) -> EDIT_REPLAY_COST + path.length();
-            // A repeated path is not stored again.
-            case Edit.Append append ->
-                append.path().equals(appendPath) ? 0 : append.path().length();
-            case Edit.Replace _, Edit.Delete _ -> 0;
-          };
-      appendPath = edit instanceof Edit.Append append ? append.path() : null;
+  /** Encodes the edits to follow the body record, and adds what they cost a reader to the head. */
+  private void encodeEdits() {
+    String lastAppendPath = head.getLastAppendPath();
+    for (draft.viewEdits(cursor); cursor.advance(); ) {
+      String appendPath = cursor.getAppendPath();
+      if (appendPath != null && appendPath.equals(lastAppendPath)) {
+        cursor.encodeValue(bodyBytes.writeByte(DocumentFormat.REPEATED_APPEND));
+      } else {
+        cursor.encodeEdit(bodyBytes);
+        head.patchCost +=
+            appendPath != null || cursor.discardsBody()
+                ? cursor.getPath().length()
+                : EDIT_REPLAY_COST + cursor.getPath().length() + cursor.getValueSize();
+      }
+      lastAppendPath = appendPath;
     }
-    return cost;
+    head.endsWithAppend = lastAppendPath != null;
   }
 }

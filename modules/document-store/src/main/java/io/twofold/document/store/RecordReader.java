@@ -5,9 +5,10 @@ import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.PathCache;
-import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -27,7 +28,11 @@ final class RecordReader {
   private @Nullable ByteKey recentKey;
 
   /** Saves the lookup of a CAS that follows its get at once. */
-  private Head recentHead = Head.ABSENT;
+  private final Head recentHead = new Head();
+
+  private final RecordKey recordKey = new RecordKey();
+  private final ByteWriter headBytes = new ByteWriter();
+  private final ByteReader headReader = new ByteReader(headBytes.array());
 
   /** Returns, on the loop and while {@code head} is current, the work to do on its body. */
   interface BodyTask<T> {
@@ -43,22 +48,41 @@ final class RecordReader {
     recentKey = null;
   }
 
-  @Nullable Head findRecentHead(ByteKey key) {
-    return key.equals(recentKey) ? recentHead : null;
+  /** Returns the head, valid until the next call, or null if only {@link #readHead} can read it. */
+  @Nullable Head findHead(ByteKey key) {
+    if (key.equals(recentKey)) {
+      return recentHead;
+    }
+    headBytes.truncate(0);
+    return switch (records.readFromMemory(recordKey.encode(HEAD_KEYSPACE, key), headBytes)) {
+      case PRESENT -> decodeHead(key, headBytes.array(), headBytes.size());
+      case ABSENT -> decodeHead(key, null, 0);
+      case UNKNOWN -> null;
+    };
   }
 
+  /** Passes on a copy of the head. During the callback, {@link #findHead} finds it too. */
   void readHead(ByteKey key, Consumer<Head> callback) {
-    if (key.equals(recentKey)) {
-      callback.accept(recentHead);
+    Head head = findHead(key);
+    if (head != null) {
+      callback.accept(new Head().copyFrom(head));
       return;
     }
     records.get(
         toRecordKey(HEAD_KEYSPACE, key),
-        bytes -> {
-          recentHead = Head.decode(bytes, paths);
-          recentKey = key;
-          callback.accept(recentHead);
-        });
+        bytes ->
+            callback.accept(
+                new Head().copyFrom(decodeHead(key, bytes, bytes == null ? 0 : bytes.length))));
+  }
+
+  private Head decodeHead(ByteKey key, byte @Nullable [] bytes, int length) {
+    if (bytes == null) {
+      recentHead.clear();
+    } else {
+      recentHead.decode(headReader.wrap(bytes, 0, length), paths);
+    }
+    recentKey = key;
+    return recentHead;
   }
 
   /** Runs a task on the current body, on the worker if it is large, and passes on its result. */
@@ -66,7 +90,7 @@ final class RecordReader {
     readHead(
         key,
         head -> {
-          if (worker.isInline(head.outline().size())) {
+          if (worker.isInline(head.size)) {
             readAndProcessBody(key, task, callback);
             return;
           }
@@ -112,7 +136,7 @@ final class RecordReader {
     readHead(
         key,
         head -> {
-          if (!head.outline().exists()) {
+          if (!head.exists()) {
             callback.accept(head, null);
             return;
           }
@@ -122,7 +146,7 @@ final class RecordReader {
                   readHead(
                       key,
                       laterHead -> {
-                        if (laterHead.version() == head.version()) {
+                        if (laterHead.version == head.version) {
                           callback.accept(head, record);
                         } else {
                           readBodyRecord(key, callback);

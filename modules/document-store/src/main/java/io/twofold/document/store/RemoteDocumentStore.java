@@ -1,6 +1,8 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditCursor;
+import io.twofold.document.json.Patch;
 import io.twofold.document.json.PathCache;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
@@ -40,6 +42,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   private final long sessionId;
   private final MessageBatch requests;
   private final PathCache paths = new PathCache();
+  private final EditCursor cursor = new EditCursor();
   private final Long2ObjectLinkedOpenHashMap<Call> pendingCalls =
       new Long2ObjectLinkedOpenHashMap<>(256);
   private long nextCallNumber;
@@ -91,15 +94,11 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
 
   @Override
   public void compareAndSet(
-      ByteKey key,
-      long expectedVersion,
-      List<Edit> patch,
-      byte[] attachment,
-      LongConsumer callback) {
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
     int slowCount = isQuick(patch) ? 0 : 1;
     slowUpdateCount += slowCount;
     call(
-        new StoreRequest.CompareAndSet(key, expectedVersion, patch, attachment),
+        new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch),
         result -> {
           slowUpdateCount -= slowCount;
           callback.accept(result.readSignedVarint());
@@ -114,13 +113,13 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     return slowUpdateCount == 0 && hasLeader();
   }
 
-  private static boolean isQuick(List<Edit> patch) {
-    for (int index = 0; index < patch.size(); index++) {
-      if (!(patch.get(index) instanceof Edit.Append || patch.get(index).discardsBody())) {
-        return false;
-      }
+  private boolean isQuick(Patch patch) {
+    boolean isQuick = patch.size() <= MAX_QUICK_BYTES;
+    for (cursor.wrap(patch); isQuick && cursor.advance(); ) {
+      isQuick = cursor.getType() == Edit.Type.APPEND || cursor.discardsBody();
     }
-    return Edit.estimateSize(patch) <= MAX_QUICK_BYTES;
+    cursor.wrap(Patch.EMPTY);
+    return isQuick;
   }
 
   @Override
@@ -152,8 +151,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
           (int)
               Math.min(
                   MAX_RESEND_DELAY_MS - FIRST_RESEND_DELAY_MS,
-                  (update.attachment().length + Edit.estimateSize(update.patch()))
-                      / MIN_WRITE_BYTES_PER_MS);
+                  (update.attachment().length + update.patch().size()) / MIN_WRITE_BYTES_PER_MS);
     }
     long number = nextCallNumber++;
     pendingCalls.put(number, call);

@@ -2,20 +2,19 @@ package io.twofold.document.store;
 
 import static io.twofold.document.store.DocumentFormat.HEAD_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
-import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.json.Edit;
-import io.twofold.document.json.JsonTree;
+import io.twofold.document.json.Outline;
+import io.twofold.document.json.Patch;
+import io.twofold.document.json.PathCache;
 import io.twofold.document.store.Attachments.Attached;
-import io.twofold.document.store.DocumentFormat.Head;
-import io.twofold.replication.DurabilityQueue;
+import io.twofold.document.store.PatchResult.Kind;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.InternalLimit;
-import io.twofold.runtime.Preloading;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -38,42 +37,34 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final BodyRecords bodies;
   private final Attachments attachments;
   private final StagedWrites stagedWrites;
-  private final DurabilityQueue<Update> writtenUpdates;
+  private final DurableVersions durableVersions;
   private final long firstVersion;
   private final AbsentVersions absentVersions;
   private final RecentDeletions deletions;
-  private final MessageEncoder encoder = new MessageEncoder();
+  private final RecordKey recordKey = new RecordKey();
+  private final PathCache paths = new PathCache();
+  private final ByteWriter headBytes = new ByteWriter();
+  private final ByteSlice recordValue = new ByteSlice();
+
+  /** Serves the next call. Only an update that never waited is reused, so no callback names it. */
+  private @Nullable Update idleUpdate;
 
   /** The calls of {@link #compareAndSet} that wait for the disk, a worker or their staging. */
   private int unwrittenUpdateCount;
 
   /** One call of {@link #compareAndSet}. */
   private static final class Update {
-    final ByteKey key;
-    final long expectedVersion;
-    final long version;
-    final List<Edit> patch;
-    final byte[] attachment;
-    final LongConsumer callback;
-
-    /** What the patch does to the expected version, once that is known. */
-    @Nullable PatchResult result;
-
+    final PatchResult result;
+    ByteKey key = DocumentKeys.MIN_KEY;
+    long expectedVersion;
+    long version;
+    Patch patch = Patch.EMPTY;
+    byte[] attachment = NO_ATTACHMENT;
+    LongConsumer callback = _ -> {};
     StagedWrites.@Nullable Write staged;
 
-    Update(
-        ByteKey key,
-        long expectedVersion,
-        long version,
-        List<Edit> patch,
-        byte[] attachment,
-        LongConsumer callback) {
-      this.key = key;
-      this.expectedVersion = expectedVersion;
-      this.version = version;
-      this.patch = patch;
-      this.attachment = attachment;
-      this.callback = callback;
+    Update(int maxUnstagedBytes) {
+      result = new PatchResult(maxUnstagedBytes);
     }
   }
 
@@ -86,11 +77,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     this.attachments = new Attachments(records);
     this.stagedWrites =
         new StagedWrites(records, bodies, attachments, pacer, worker.maxInlineBytes());
-    Preloading<Update> callbacks =
-        new Preloading<>(
-            ReplicatedDocumentStore::preloadCallbacks,
-            update -> update.callback.accept(update.version));
-    this.writtenUpdates = new DurabilityQueue<>(records, callbacks::handleAll);
+    this.durableVersions = new DurableVersions(records);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
     this.deletions = new RecentDeletions(records.loop(), firstVersion);
@@ -116,33 +103,6 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
         });
   }
 
-  private static int preloadCallbacks(List<Update> updates) {
-    int checksum = 0;
-    for (Update update : updates) {
-      checksum += Preloading.readHeader(update.callback);
-    }
-    for (Update update : updates) {
-      checksum += update.callback instanceof PreloadableCallback callback ? callback.preload() : 0;
-    }
-    return checksum;
-  }
-
-  @Override
-  public void preloadForGet(List<ByteKey> keys) {
-    List<byte[]> headKeys = new ArrayList<>(keys.size());
-    for (ByteKey key : keys) {
-      headKeys.add(toRecordKey(HEAD_KEYSPACE, key));
-    }
-    records.preload(headKeys);
-  }
-
-  @Override
-  public int preloadForUpdate(ByteKey key) {
-    Attached attached = attachments.find(key);
-    Head head = attached == null ? null : attached.head();
-    return head == null ? 0 : head.outline().size();
-  }
-
   @Override
   public void get(
       ByteKey key,
@@ -153,9 +113,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
         consistency == Consistency.POSSIBLY_STALE
             ? callback
             : document -> records.confirmLeadership(() -> callback.accept(document));
-    if (projection == null) {
-      reader.readHead(key, head -> deliver.accept(toDocument(key, head)));
-    } else {
+    if (projection != null) {
       reader.processBody(
           key,
           head -> {
@@ -163,19 +121,34 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
             return body -> document.withValue(body.read(projection));
           },
           deliver);
+      return;
+    }
+    Head head = reader.findHead(key);
+    if (head != null) {
+      deliver.accept(toDocument(key, head));
+    } else {
+      reader.readHead(key, read -> deliver.accept(toDocument(key, read)));
     }
   }
 
   @Override
   public void compareAndSet(
-      ByteKey key,
-      long expectedVersion,
-      List<Edit> patch,
-      byte[] attachment,
-      LongConsumer callback) {
-    long version = Math.max(expectedVersion, firstVersion) + 1;
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+    Update update =
+        idleUpdate != null ? idleUpdate : new Update(stagedWrites.getMaxUnstagedBytes());
+    idleUpdate = null;
+    update.key = key;
+    update.expectedVersion = expectedVersion;
+    update.version = Math.max(expectedVersion, firstVersion) + 1;
+    update.patch = patch;
+    update.attachment = attachment;
+    update.callback = callback;
     unwrittenUpdateCount++;
-    compareAndApply(new Update(key, expectedVersion, version, patch, attachment, callback));
+    if (compareAndApply(update)) {
+      update.patch = Patch.EMPTY;
+      update.result.clear();
+      idleUpdate = update;
+    }
   }
 
   @Override
@@ -183,75 +156,59 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     return unwrittenUpdateCount == 0;
   }
 
-  private void compareAndApply(Update update) {
+  /**
+   * Compares and writes in one loop callback, and returns true. Or else starts a wait, after which
+   * it compares again.
+   */
+  private boolean compareAndApply(Update update) {
     Attached attached = attachments.find(update.key);
-    Head head = attached == null ? reader.findRecentHead(update.key) : attached.head();
-    if (head != null) {
-      compareAndApply(update, head, attached);
-    } else {
-      reader.readHead(
-          update.key, read -> compareAndApply(update, read, attachments.find(update.key)));
+    Head head = attached != null && attached.hasHead ? attached : reader.findHead(update.key);
+    if (head == null) {
+      reader.readHead(update.key, _ -> compareAndApply(update));
+      return false;
     }
-  }
-
-  /** Compares and writes in one loop callback. After any wait, it compares again. */
-  private void compareAndApply(Update update, Head head, @Nullable Attached attached) {
     if (getVersion(update.key, head, attached) != update.expectedVersion) {
       failUpdate(update, head, CONFLICT);
-      return;
+      return true;
     }
-    if (update.result == null && (!update.patch.isEmpty() || update.attachment.length == 0)) {
-      long patchBytes = Edit.estimateSize(update.patch);
-      if (!worker.isInline(patchBytes)) {
+    PatchResult result = update.result;
+    if (result.kind == Kind.NOT_COMPUTED
+        && (!update.patch.isEmpty() || update.attachment.length == 0)) {
+      if (!worker.isInline(update.patch.size())) {
+        Head headCopy = new Head().copyFrom(head);
         worker.run(
-            patchBytes,
-            () -> computeResult(update, head, null, new MessageEncoder()),
-            result -> resumeUpdate(update, result));
-        return;
+            update.patch.size(),
+            () -> result.compute(headCopy, null, update.patch, update.version),
+            _ -> compareAndApply(update));
+        return false;
       }
-      update.result = computeResult(update, head, null, encoder);
+      result.compute(head, null, update.patch, update.version);
     }
-    byte[] bodyRecord =
-        update.result instanceof PatchResult.Present present && !present.isSuffix()
-            ? present.bodyBytes()
-            : null;
-    if (update.result instanceof PatchResult.Invalid) {
+    if (result.kind == Kind.INVALID) {
       failUpdate(update, head, INVALID_PATCH);
-    } else if (update.result instanceof PatchResult.NeedsBody) {
+      return true;
+    }
+    if (result.kind == Kind.NEEDS_BODY) {
       reader.<PatchResult>processBody(
           update.key,
-          bodyHead -> body -> computeResult(update, bodyHead, body, new MessageEncoder()),
-          result -> resumeUpdate(update, result));
-    } else if (update.staged == null
-        && (stagedWrites.isLarge(bodyRecord) || stagedWrites.isLarge(update.attachment))) {
+          bodyHead -> body -> result.compute(bodyHead, body, update.patch, update.version),
+          _ -> compareAndApply(update));
+      return false;
+    }
+    if (update.staged == null
+        && (result.kind == Kind.LARGE_RECORD || stagedWrites.isLarge(update.attachment))) {
       update.staged =
           stagedWrites.add(
               update.key,
               head,
               update.version,
-              bodyRecord,
+              result.largeRecord,
               update.attachment,
               () -> compareAndApply(update));
-    } else {
-      writeUpdate(update, head, attached != null);
+      return false;
     }
-  }
-
-  /** May run on a worker. */
-  private PatchResult computeResult(
-      Update update, Head head, @Nullable JsonTree body, MessageEncoder recordEncoder) {
-    return PatchResult.compute(
-        head,
-        body,
-        update.patch,
-        update.version,
-        stagedWrites.getMaxUnstagedBytes(),
-        recordEncoder);
-  }
-
-  private void resumeUpdate(Update update, PatchResult result) {
-    update.result = result;
-    compareAndApply(update);
+    writeUpdate(update, head, attached != null);
+    return true;
   }
 
   private void failUpdate(Update update, Head head, long failure) {
@@ -265,7 +222,11 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   /** Writes the records, and reports the new version once they are durable. */
   private void writeUpdate(Update update, Head oldHead, boolean wasAttached) {
     unwrittenUpdateCount--;
-    Head newHead = update.result == null ? oldHead : writeBodyAndHead(update, oldHead);
+    Head newHead = oldHead;
+    if (update.result.kind != Kind.NOT_COMPUTED) {
+      newHead = update.result.head;
+      writeBodyAndHead(update, oldHead);
+    }
     if (wasAttached) {
       attachments.remove(update.key);
     }
@@ -282,38 +243,40 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       update.staged.finish(newHead, true);
     }
     stagedWrites.onVersionChanged(update.key);
-    if (wasAttached || isAttached || oldHead.outline().exists() || newHead.outline().exists()) {
-      writtenUpdates.add(update);
+    LongConsumer callback = update.callback;
+    long version = update.version;
+    if (wasAttached || isAttached || oldHead.exists() || newHead.exists()) {
+      durableVersions.add(callback, version);
     } else {
       // Nothing was written, so durability alone would not show that the comparison was current.
-      records.confirmLeadership(() -> update.callback.accept(update.version));
+      records.confirmLeadership(() -> callback.accept(version));
     }
   }
 
-  /** Returns the new head. */
-  private Head writeBodyAndHead(Update update, Head oldHead) {
+  private void writeBodyAndHead(Update update, Head oldHead) {
     ByteKey key = update.key;
+    PatchResult result = update.result;
     reader.onHeadWritten();
-    if (!(update.result instanceof PatchResult.Present result)) {
+    if (result.kind == Kind.ABSENT) {
       absentVersions.raise(key, update.version);
-      if (oldHead.outline().exists()) {
+      if (oldHead.exists()) {
         records.delete(toRecordKey(HEAD_KEYSPACE, key));
         bodies.replace(key, oldHead, null);
         deletions.add(key);
       }
-      return Head.ABSENT;
+      return;
     }
-    Head head = result.head();
-    byte[] bodyBytes = result.bodyBytes();
-    if (result.isSuffix()) {
-      bodies.append(key, head, requireNonNull(bodyBytes));
-    } else if (stagedWrites.isLarge(bodyBytes)) {
-      head = head.withRelocation(!oldHead.isRelocated());
-    } else if (bodyBytes != null) {
-      bodies.replace(key, oldHead, bodyBytes);
+    if (result.kind == Kind.SUFFIX) {
+      bodies.append(key, result.head, recordValue.wrap(result.bodyBytes));
+    } else if (result.kind == Kind.RECORD) {
+      bodies.replace(key, oldHead, recordValue.wrap(result.bodyBytes));
+    } else if (result.kind == Kind.LARGE_RECORD) {
+      result.head.isRelocated = !oldHead.isRelocated;
     }
-    records.put(toRecordKey(HEAD_KEYSPACE, key), encoder.encode(head));
-    return head;
+    headBytes.truncate(0);
+    records.put(
+        recordKey.encode(HEAD_KEYSPACE, key),
+        recordValue.wrap(result.head.encode(headBytes, paths)));
   }
 
   @Override
@@ -372,15 +335,15 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     Attached attached = attachments.find(key);
     return new Document(
         getVersion(key, head, attached),
-        attached == null ? NO_ATTACHMENT : attached.bytes(),
-        head.outline(),
+        attached == null ? NO_ATTACHMENT : attached.bytes,
+        head.exists() ? new Outline(head.size, head.arrays) : Outline.ABSENT,
         null);
   }
 
   private long getVersion(ByteKey key, Head head, @Nullable Attached attached) {
     if (attached != null) {
-      return attached.version();
+      return attached.attachedVersion;
     }
-    return head.outline().exists() ? head.version() : absentVersions.get(key);
+    return head.exists() ? head.version : absentVersions.get(key);
   }
 }

@@ -2,7 +2,6 @@ package io.twofold.document.store;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.document.store.DocumentFormat.Head;
 import io.twofold.model.Limits;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
@@ -69,7 +68,7 @@ final class StagedWrites {
     Write write =
         new Write(
             key,
-            head,
+            new Head().copyFrom(head),
             version,
             isLarge(body) ? requireNonNull(body) : NOT_STAGED,
             isLarge(attachment) ? attachment : NOT_STAGED,

@@ -1,13 +1,11 @@
 package io.twofold.document.store;
 
-import io.twofold.document.json.Edit;
-import io.twofold.document.json.PathCache;
+import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link DocumentStore} call on the network. It may be executed more than once. */
@@ -26,13 +24,12 @@ sealed interface StoreRequest extends Message {
     }
   }
 
-  record CompareAndSet(ByteKey key, long expectedVersion, List<Edit> patch, byte[] attachment)
+  record CompareAndSet(ByteKey key, long expectedVersion, byte[] attachment, Patch patch)
       implements StoreRequest {
     @Override
     public void encode(ByteWriter writer) {
       Versions.encode(expectedVersion, writer.writeByte(1).writeBytes(key.bytes()));
-      Edit.encodeList(patch, writer);
-      writer.writeBytes(attachment);
+      patch.encode(writer.writeBytes(attachment));
     }
   }
 
@@ -52,7 +49,7 @@ sealed interface StoreRequest extends Message {
     }
   }
 
-  static StoreRequest decode(ByteReader reader, PathCache paths) {
+  static StoreRequest decode(ByteReader reader) {
     int type = reader.readByte();
     ByteKey key = new ByteKey(reader.readBytes());
     return switch (type) {
@@ -63,7 +60,7 @@ sealed interface StoreRequest extends Message {
               reader.readEnum(DocumentStore.Consistency.values()));
       case 1 ->
           new CompareAndSet(
-              key, Versions.decode(reader), Edit.decodeList(reader, paths), reader.readBytes());
+              key, Versions.decode(reader), reader.readBytes(), Patch.wrapRest(reader).copy());
       case 2 ->
           new ScanKeys(
               key, reader.readEnum(DocumentStore.KeyFilter.values()), reader.readVarintAsInt());

@@ -1,0 +1,265 @@
+package io.twofold.document.participant;
+
+import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
+
+import io.twofold.document.json.Draft;
+import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonScanner;
+import io.twofold.document.json.ValueMapping;
+import io.twofold.document.participant.DocumentCommand.Precondition;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.PatchValidator;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.CommandCursor;
+import io.twofold.transaction.CommandResults;
+import java.util.HashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the commands of each request in order. A write goes from the request's bytes straight into
+ * its document's draft. A request's progress is in its {@link DocumentBranch}.
+ */
+final class CommandRunner {
+  /** Above this, drafts release their bodies at the end of a request. */
+  private static final InternalLimit MAX_RETAINED_BYTES =
+      new InternalLimit("retained_body_bytes", 16 << 10, 1);
+
+  private final DocumentParticipant participant;
+  private final DocumentAccess access;
+
+  /**
+   * Valid only until the next call of the lock table or the store, which may run other requests.
+   */
+  private final CommandView command = new CommandView();
+
+  CommandRunner(DocumentParticipant participant, DocumentAccess access) {
+    this.participant = participant;
+    this.access = access;
+  }
+
+  void start(DocumentBranch branch) {
+    branch.writtenDocument = null;
+    branch.exclusiveKeys = null;
+    resume(branch);
+  }
+
+  /** Continues the current command. A synchronous callback loops instead of recursing. */
+  void resume(DocumentBranch branch) {
+    branch.isResumed = true;
+    if (branch.isRunning) {
+      return;
+    }
+    branch.isRunning = true;
+    while (branch.isResumed && branch.isActive()) {
+      branch.isResumed = false;
+      CommandCursor commands = branch.getCommands();
+      if (branch.writtenDocument != null) {
+        applyWrite(branch, branch.writtenDocument, commands.bytes());
+      } else if (!commands.hasCommand()) {
+        validateAndFinish(branch);
+      } else if (branch.budget == null
+          || !branch.budget.deferIfExhausted(participant.loop(), branch)) {
+        startCommand(branch, commands.bytes());
+      }
+    }
+    branch.isRunning = false;
+    command.clear();
+  }
+
+  private void startCommand(DocumentBranch branch, ByteSlice bytes) {
+    if (command.wrap(bytes).isWrite()) {
+      startWrite(branch, command.copyKey());
+      return;
+    }
+    DocumentCommand decoded = DocumentCommand.decode(bytes);
+    if (decoded instanceof DocumentCommand.Read read) {
+      startRead(branch, read);
+    } else if (access.checkAvailable(branch, decoded.key())) {
+      new ScanExecution(
+              participant,
+              branch,
+              (DocumentCommand.Scan) decoded,
+              page -> completeGet(branch, decoded.key(), page, page.length))
+          .start();
+    }
+  }
+
+  private void startWrite(DocumentBranch branch, ByteKey key) {
+    DocumentHold hold = access.lock(branch, key, true, branch);
+    branch.writtenDocument = hold;
+    if (hold != null && hold.isOpen()) {
+      resume(branch);
+    } else if (hold != null) {
+      participant.store().get(key, null, POSSIBLY_STALE, hold);
+    }
+  }
+
+  /** Continues a write with the first read of its document. */
+  void onDocumentRead(DocumentHold hold, Document document) {
+    DocumentBranch branch = hold.branch;
+    if (!branch.isActive() || branch.writtenDocument != hold) {
+      return;
+    }
+    if (access.tryOpen(hold, document, branch)) {
+      resume(branch);
+    } else {
+      branch.writtenDocument = null;
+    }
+  }
+
+  private void applyWrite(DocumentBranch branch, DocumentHold hold, ByteSlice bytes) {
+    Draft draft = hold.getDraft();
+    Precondition precondition = command.wrap(bytes).getPrecondition();
+    if (precondition == Precondition.PRESENT && !draft.exists()) {
+      reject(branch, ErrorCode.NOT_FOUND, hold.key, "does not exist");
+      return;
+    }
+    if (precondition == Precondition.ABSENT && draft.exists()) {
+      reject(branch, ErrorCode.ALREADY_EXISTS, hold.key, "already exists");
+      return;
+    }
+    if (branch.writtenBytes + bytes.length() > Limits.MAX_REQUEST_BYTES) {
+      String excess = "takes the transaction's writes past " + Limits.MAX_REQUEST_BYTES + " bytes";
+      reject(branch, ErrorCode.TOO_LARGE, hold.key, excess);
+      return;
+    }
+    boolean isApplied;
+    try {
+      isApplied = draft.tryApply(command.getEdit());
+    } catch (EditException e) {
+      reject(branch, e.getCode(), hold.key, "cannot be changed: " + e.getMessage());
+      return;
+    }
+    if (isApplied) {
+      branch.writtenBytes += bytes.length();
+      branch.writtenDocument = null;
+      completeCommand(branch, CommandResults.EMPTY);
+    } else {
+      access.loadBody(hold, branch);
+    }
+  }
+
+  private void startRead(DocumentBranch branch, DocumentCommand.Read read) {
+    boolean isExclusive = read.isExclusive() || isLockedExclusivelyLater(branch, read.key());
+    // The outline shows all that is still needed of such a read: its result's size.
+    boolean isOnlyMeasured =
+        branch.hasDiscardedResults()
+            && read instanceof DocumentCommand.Get get
+            && get.path().isEmpty()
+            && get.slice() == null;
+    DocumentRead.Callback onRead =
+        isOnlyMeasured
+            ? (draft, _) -> completeGet(branch, read.key(), CommandResults.EMPTY, draft.getSize())
+            : (_, value) -> completeRead(branch, read, value);
+    new DocumentRead(branch, read.key(), isOnlyMeasured ? null : read.path(), isExclusive, onRead)
+        .run();
+  }
+
+  /**
+   * A read of such a key locks it exclusively too, because two requests that both check and then
+   * write a document would deadlock.
+   */
+  private boolean isLockedExclusivelyLater(DocumentBranch branch, ByteKey key) {
+    CommandCursor current = branch.getCommands();
+    if (current.index() + 1 == current.count()) {
+      return false;
+    }
+    if (branch.exclusiveKeys == null) {
+      Set<ByteKey> keys = new HashSet<>();
+      for (CommandCursor later = new CommandCursor().moveTo(current);
+          later.advance().hasCommand(); ) {
+        if (command.wrap(later.bytes()).isWrite()
+            || DocumentCommand.decode(later.bytes()).isExclusive()) {
+          keys.add(command.copyKey());
+        }
+      }
+      branch.exclusiveKeys = keys;
+    }
+    return branch.exclusiveKeys.contains(key);
+  }
+
+  private void completeRead(
+      DocumentBranch branch, DocumentCommand.Read read, byte @Nullable [] value) {
+    int valueSize = value == null ? 0 : value.length;
+    branch.addExaminedBytes(valueSize);
+    if (read instanceof DocumentCommand.Check check) {
+      access.<@Nullable String>compute(
+          branch,
+          valueSize,
+          () -> check.findViolation(value, ValueMapping.of(participant.store())),
+          violation -> completeCheck(branch, check, violation));
+      return;
+    }
+    DocumentCommand.Get get = (DocumentCommand.Get) read;
+    Operation.ArraySlice slice = get.slice();
+    if (value == null) {
+      completeCommand(branch, CommandResults.EMPTY);
+    } else if (slice == null) {
+      completeGet(branch, read.key(), value, valueSize);
+    } else if (value[0] != '[') {
+      reject(branch, ErrorCode.TYPE_MISMATCH, read.key(), get.describeMissingArray());
+    } else {
+      access.compute(
+          branch,
+          valueSize,
+          () -> JsonScanner.sliceArray(value, slice),
+          part -> completeGet(branch, read.key(), part, part.length));
+    }
+  }
+
+  private void completeCheck(
+      DocumentBranch branch, DocumentCommand.Check check, @Nullable String violation) {
+    if (violation == null) {
+      completeCommand(branch, CommandResults.EMPTY);
+    } else {
+      reject(branch, ErrorCode.CHECK_FAILED, check.key(), violation);
+    }
+  }
+
+  private void completeGet(DocumentBranch branch, ByteKey key, byte[] result, long byteCount) {
+    boolean isKept = branch.reserveResult(byteCount);
+    if (branch.getResultBytes() > Limits.MAX_RESULT_BYTES) {
+      String excess = "takes the results past " + Limits.MAX_RESULT_BYTES + " bytes";
+      reject(branch, ErrorCode.TOO_LARGE, key, excess);
+    } else {
+      completeCommand(branch, isKept ? result : CommandResults.EMPTY);
+    }
+  }
+
+  private void completeCommand(DocumentBranch branch, byte[] result) {
+    branch.completeCommand(result);
+    resume(branch);
+  }
+
+  private void reject(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {
+    String message = participant.describeKey(key) + " " + predicate;
+    finish(branch, new TransactionError(code, message, branch.getCommands().operationIndex()));
+  }
+
+  private void validateAndFinish(DocumentBranch branch) {
+    if (participant.store() instanceof PatchValidator validator) {
+      new PatchValidation(branch, validator).run(rejection -> finish(branch, rejection));
+    } else {
+      finish(branch, null);
+    }
+  }
+
+  private void finish(DocumentBranch branch, @Nullable TransactionError rejection) {
+    if (branch.loadedBytes > 0
+        && branch.loadedBytes > participant.loop().getLimit(MAX_RETAINED_BYTES)) {
+      branch.unloadBodies();
+    }
+    if (rejection == null) {
+      branch.completeExecution();
+    } else {
+      branch.reject(rejection);
+    }
+  }
+}

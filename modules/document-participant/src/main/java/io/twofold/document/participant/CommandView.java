@@ -1,0 +1,55 @@
+package io.twofold.document.participant;
+
+import io.twofold.document.json.EditCursor;
+import io.twofold.document.json.Patch;
+import io.twofold.document.participant.DocumentCommand.Precondition;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+
+/** A movable view of an encoded command: any command's key, and all parts of a write. */
+final class CommandView {
+  private static final Precondition[] PRECONDITIONS = Precondition.values();
+
+  private final ByteReader reader = new ByteReader(Patch.EMPTY.bytes());
+  private final ByteSlice key = new ByteSlice();
+  private final EditCursor edit = new EditCursor();
+  private boolean isWrite;
+
+  CommandView wrap(ByteSlice command) {
+    reader.wrap(command.array(), command.offset(), command.length());
+    isWrite = reader.readByte() == DocumentCommand.WRITE;
+    reader.readBytes(key);
+    return this;
+  }
+
+  /** Lets go of the command's array, which may be large. */
+  void clear() {
+    reader.wrap(Patch.EMPTY.bytes(), 0, 0);
+    key.wrap(Patch.EMPTY.bytes());
+    edit.wrap(Patch.EMPTY);
+  }
+
+  boolean isWrite() {
+    return isWrite;
+  }
+
+  boolean hasKey(ByteKey other) {
+    return key.contentEquals(other.bytes());
+  }
+
+  ByteKey copyKey() {
+    return new ByteKey(key.toByteArray());
+  }
+
+  /** Requires a write. */
+  Precondition getPrecondition() {
+    return PRECONDITIONS[reader.array()[reader.position()]];
+  }
+
+  /** Requires a write. */
+  EditCursor getEdit() {
+    edit.wrap(reader.array(), reader.position() + 1, reader.remaining() - 1).advance();
+    return edit;
+  }
+}

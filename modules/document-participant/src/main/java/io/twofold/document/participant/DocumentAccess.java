@@ -1,0 +1,208 @@
+package io.twofold.document.participant;
+
+import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
+
+import io.twofold.document.json.EditCursor;
+import io.twofold.document.json.EditException;
+import io.twofold.document.json.JsonTree;
+import io.twofold.document.store.Document;
+import io.twofold.document.store.DocumentKeys;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.CommandCursor;
+import io.twofold.transaction.lock.LockMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The steps that reads and writes share: locking a document, opening it and loading its body.
+ *
+ * <p>The reads are possibly stale. A later confirmation or prepare checks their versions (R8).
+ */
+final class DocumentAccess {
+  /** Above this, drafts release their bodies before another is loaded. */
+  private static final InternalLimit MAX_LOADED_BYTES =
+      new InternalLimit("loaded_body_bytes", 4 << 20, 1);
+
+  /** A wait for an inherited intent is invisible to the deadlock policy, so it is kept short. */
+  private static final long MAX_INTENT_WAIT_MS = 500;
+
+  private final DocumentParticipant participant;
+
+  DocumentAccess(DocumentParticipant participant) {
+    this.participant = participant;
+  }
+
+  /** Returns whether commands on {@code key} can run, and refuses the request if not. */
+  boolean checkAvailable(DocumentBranch branch, ByteKey key) {
+    if (participant.collections().isDropped(DocumentKeys.getCollectionId(key))) {
+      refuse(branch, ErrorCode.UNAVAILABLE, key, "belongs to a dropped collection");
+      return false;
+    }
+    String outage = participant.store().findOutage(key);
+    if (outage != null) {
+      refuse(branch, ErrorCode.UNAVAILABLE, key, "is unavailable: " + outage);
+    }
+    return outage == null;
+  }
+
+  /** Returns null if the request was refused, or if {@code retry} will run after a wait. */
+  @Nullable DocumentHold lock(
+      DocumentBranch branch, ByteKey key, boolean isExclusive, Runnable retry) {
+    if (!checkAvailable(branch, key)
+        || (isExclusive && !participant.scannedRanges().lockForWrite(branch, key.bytes(), retry))) {
+      return null;
+    }
+    LockMode mode = isExclusive ? LockMode.EXCLUSIVE : LockMode.SHARED;
+    DocumentHold hold =
+        (DocumentHold) participant.lockTable().acquire(branch, key.bytes(), mode, retry);
+    if (hold != null && !hold.isOpen()) {
+      hold.branch = branch;
+      hold.key = key;
+    }
+    return hold;
+  }
+
+  /**
+   * Opens a hold on the first read of its document, unless that shows another attempt's intent.
+   * Then the hold is released, and {@code retry} runs after that attempt has ended.
+   */
+  boolean tryOpen(DocumentHold hold, Document document, Runnable retry) {
+    DocumentBranch branch = hold.branch;
+    DocumentBranch owner =
+        document.hasAttachment() ? participant.adoptIntent(hold.key, document) : branch;
+    if (owner == branch) {
+      hold.open(document);
+      return true;
+    }
+    // The owner may need this lock to repeat its prepare.
+    participant.lockTable().release(hold);
+    EventLoop loop = participant.loop();
+    owner.awaitEnd(
+        loop,
+        Math.min(MAX_INTENT_WAIT_MS, branch.getWaitDeadlineMs() - loop.nowMs()),
+        retry,
+        () ->
+            refuse(
+                branch,
+                ErrorCode.LOCK_TIMEOUT,
+                hold.key,
+                "has an intent of attempt " + owner.attempt()));
+    return false;
+  }
+
+  /** Gets a document, and passes it on unless the attempt has ended. */
+  void read(DocumentHold hold, @Nullable String projection, Consumer<Document> callback) {
+    participant
+        .store()
+        .get(
+            hold.key,
+            projection,
+            POSSIBLY_STALE,
+            document -> {
+              if (hold.branch.isActive()) {
+                hold.branch.addExaminedBytes(projection == null ? 0 : document.outline().size());
+                callback.accept(document);
+              }
+            });
+  }
+
+  /** Gets the whole version on which an open hold rests, or refuses the request. */
+  void reread(DocumentHold hold, Consumer<Document> callback) {
+    read(
+        hold,
+        "",
+        document -> {
+          if (document.version() == hold.version) {
+            callback.accept(document);
+          } else {
+            hold.branch.refuse(participant.createConflictError(hold.key));
+          }
+        });
+  }
+
+  /** Gives a draft its body and runs {@code retry}, or refuses the request. */
+  void loadBody(DocumentHold hold, Runnable retry) {
+    DocumentBranch branch = hold.branch;
+    if (branch.loadedBytes > participant.loop().getLimit(MAX_LOADED_BYTES)) {
+      branch.unloadBodies();
+    }
+    reread(
+        hold,
+        document -> {
+          int size = document.outline().size();
+          if (!branch.reserveData(size)) {
+            return;
+          }
+          branch.loadedBytes += size;
+          List<String> paths = participant.worker().isInline(size) ? List.of() : listPaths(hold);
+          compute(
+              branch,
+              size,
+              () -> {
+                JsonTree body = new JsonTree(document.value());
+                paths.forEach(body::expand);
+                return body;
+              },
+              body -> replayEdits(hold, body, retry));
+        });
+  }
+
+  private void replayEdits(DocumentHold hold, JsonTree body, Runnable retry) {
+    try {
+      hold.getDraft().loadBody(body);
+    } catch (EditException _) {
+      // Another program has changed an external document, but not its version (R27).
+      hold.branch.refuse(participant.createConflictError(hold.key));
+      return;
+    }
+    retry.run();
+  }
+
+  /** Returns the paths of a document that its draft and the remaining commands use. */
+  private static List<String> listPaths(DocumentHold hold) {
+    List<String> paths = new ArrayList<>();
+    EditCursor edit = hold.getDraft().viewEdits(new EditCursor());
+    while (edit.advance()) {
+      paths.add(edit.getPath());
+    }
+    CommandView command = new CommandView();
+    CommandCursor commands = new CommandCursor().moveTo(hold.branch.getCommands());
+    int currentIndex = commands.index();
+    for (; commands.hasCommand(); commands.advance()) {
+      // The current command may be a scan, which has another key.
+      if (command.wrap(commands.bytes()).hasKey(hold.key) || commands.index() == currentIndex) {
+        paths.add(
+            command.isWrite()
+                ? command.getEdit().getPath()
+                : DocumentCommand.decode(commands.bytes()).path());
+      }
+    }
+    return paths;
+  }
+
+  /** Runs a task on the worker if it is large, and passes on its result unless the attempt ends. */
+  <T extends @Nullable Object> void compute(
+      DocumentBranch branch, long byteCount, Supplier<T> task, Consumer<T> callback) {
+    participant
+        .worker()
+        .run(
+            byteCount,
+            task,
+            result -> {
+              if (branch.isActive()) {
+                callback.accept(result);
+              }
+            });
+  }
+
+  private void refuse(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {
+    branch.refuse(new TransactionError(code, participant.describeKey(key) + " " + predicate));
+  }
+}

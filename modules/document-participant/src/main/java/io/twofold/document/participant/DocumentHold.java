@@ -1,0 +1,88 @@
+package io.twofold.document.participant;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.document.json.Draft;
+import io.twofold.document.json.Patch;
+import io.twofold.document.store.Document;
+import io.twofold.runtime.ByteKey;
+import io.twofold.transaction.lock.Hold;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An attempt's lock on a document, with what it has read and written there. It is open once the
+ * document is read, and it is the callback of a write's get and compare-and-sets.
+ */
+final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer {
+  @SuppressWarnings("NullAway.Init") // DocumentAccess sets both before it returns the hold.
+  DocumentBranch branch;
+
+  @SuppressWarnings("NullAway.Init")
+  ByteKey key;
+
+  /** The version on which everything that the attempt has read here rests. */
+  long version;
+
+  /** Whether that version has a body. */
+  boolean wasPresent;
+
+  /** The number of documents that the attempt had opened before. */
+  int openIndex;
+
+  /** Whether an intent with {@link #intentPatch} is known to be durable. */
+  boolean isPrepared;
+
+  /** Whether the compare-and-set in progress applies the intent, rather than writes it. */
+  boolean isCommitting;
+
+  /** The version of the document with that intent. */
+  long intentVersion;
+
+  Patch intentPatch = Patch.EMPTY;
+
+  private @Nullable Draft draft;
+
+  /** Returns the first open hold from {@code hold} on, in its owner's order. */
+  static @Nullable DocumentHold findOpen(@Nullable Hold hold) {
+    DocumentHold document = (DocumentHold) hold;
+    while (document != null && !document.isOpen()) {
+      document = (DocumentHold) document.getNext();
+    }
+    return document;
+  }
+
+  @Nullable DocumentHold getNextDocument() {
+    return findOpen(getNext());
+  }
+
+  void open(Document document) {
+    version = document.version();
+    wasPresent = document.outline().exists();
+    openIndex = branch.documentCount++;
+    draft = new Draft(document.outline());
+  }
+
+  boolean isOpen() {
+    return draft != null;
+  }
+
+  Draft getDraft() {
+    return requireNonNull(draft);
+  }
+
+  @Override
+  public void accept(Document document) {
+    branch.participant.commands().onDocumentRead(this, document);
+  }
+
+  @Override
+  public void accept(long newVersion) {
+    if (isCommitting) {
+      branch.participant.intents().onIntentApplied(this, newVersion);
+    } else {
+      branch.participant.intents().onIntentWritten(this, newVersion);
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package io.twofold.document.store;
+
+import io.twofold.document.json.Outline;
+import io.twofold.document.json.Outline.KnownArray;
+import io.twofold.document.json.PathCache;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a write needs to know about a document. It is mutable, and starts as an absent one's. */
+class Head {
+  private static final int ENDS_WITH_APPEND = 1;
+  private static final int IS_RELOCATED = 2;
+
+  long version;
+
+  /** Estimates the bytes of superseded data and replay work in the body record. */
+  int patchCost;
+
+  /** Whether the body record ends with an append to the first of {@link #arrays}. */
+  boolean endsWithAppend;
+
+  /** Whether the body record is in {@link DocumentFormat#RELOCATED_BODY_KEYSPACE}. */
+  boolean isRelocated;
+
+  /** With {@link #arrays}, the body's {@link Outline}. */
+  int size;
+
+  List<KnownArray> arrays = List.of();
+
+  final Head copyFrom(Head other) {
+    version = other.version;
+    patchCost = other.patchCost;
+    endsWithAppend = other.endsWithAppend;
+    isRelocated = other.isRelocated;
+    size = other.size;
+    arrays = other.arrays;
+    return this;
+  }
+
+  /** Makes this the head of an absent document. */
+  final void clear() {
+    version = 0;
+    patchCost = 0;
+    endsWithAppend = false;
+    isRelocated = false;
+    size = 0;
+    arrays = List.of();
+  }
+
+  final void decode(ByteReader reader, PathCache paths) {
+    version = Versions.decode(reader);
+    patchCost = reader.readVarintAsInt();
+    int flags = reader.readByte();
+    endsWithAppend = (flags & ENDS_WITH_APPEND) != 0;
+    isRelocated = (flags & IS_RELOCATED) != 0;
+    size = reader.readVarintAsInt();
+    arrays = paths.readArrays(reader);
+  }
+
+  final ByteWriter encode(ByteWriter writer, PathCache paths) {
+    Versions.encode(version, writer)
+        .writeVarint(patchCost)
+        .writeByte((endsWithAppend ? ENDS_WITH_APPEND : 0) | (isRelocated ? IS_RELOCATED : 0))
+        .writeVarint(size);
+    return paths.writeArrays(arrays, writer);
+  }
+
+  final boolean exists() {
+    return size > 0;
+  }
+
+  final byte getBodyKeyspace() {
+    return isRelocated ? DocumentFormat.RELOCATED_BODY_KEYSPACE : DocumentFormat.BODY_KEYSPACE;
+  }
+
+  final @Nullable String getLastAppendPath() {
+    return endsWithAppend ? arrays.getFirst().path() : null;
+  }
+}

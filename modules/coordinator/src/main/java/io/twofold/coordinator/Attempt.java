@@ -195,6 +195,14 @@ final class Attempt implements AttemptRef {
     close();
   }
 
+  boolean isLastStep() {
+    return isLastStep;
+  }
+
+  long getDeadlineMs() {
+    return deadlineMs;
+  }
+
   /** Returns the highest feed stamp that a participant has reported. */
   long getParticipantStamp() {
     return participantStamp;
@@ -215,6 +223,7 @@ final class Attempt implements AttemptRef {
 
   private void close() {
     coordinator.table.removeAttempt(this);
+    participants.releaseArray(coordinator.enlistmentPool);
     releaseResults();
     if (isPreparing) {
       isPreparing = false;
@@ -223,9 +232,8 @@ final class Attempt implements AttemptRef {
   }
 
   private void executeIfLeadersAreKnown() {
-    int partCount = 0;
     boolean areAllAvailable = true;
-    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
       Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
         if (availability == Availability.UNAVAILABLE || coordinator.loop.nowMs() >= deadlineMs) {
@@ -236,17 +244,17 @@ final class Attempt implements AttemptRef {
       }
     }
     if (areAllAvailable) {
-      enlistParticipants(partCount);
+      enlistParticipants();
       isStepConfirmed = false;
       startRound(Phase.EXECUTING);
     }
   }
 
-  private void enlistParticipants(int partCount) {
+  private void enlistParticipants() {
     for (int index = 0; index < participants.count(); index++) {
       participants.setPartOffset(index, NO_PART);
     }
-    participants.reserve(partCount);
+    participants.acquireArray(coordinator.enlistmentPool);
     for (PartCursor part = new PartCursor(work); part.advance(); ) {
       int index = requestNumber == 0 ? NOT_FOUND : participants.findIndex(part.shardCode());
       if (index == NOT_FOUND) {
@@ -359,7 +367,7 @@ final class Attempt implements AttemptRef {
     if (awaitedCount > 0) {
       return;
     }
-    if (phase == Phase.CONFIRMING) {
+    if (phase == Phase.CONFIRMING || (rejection != null && transaction.isGroupRunning())) {
       finishStep();
       return;
     }

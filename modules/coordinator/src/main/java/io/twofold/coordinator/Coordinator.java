@@ -51,6 +51,7 @@ public final class Coordinator {
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
+  final Enlistments.Pool enlistmentPool = new Enlistments.Pool();
   final Admission admission;
   final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
@@ -59,6 +60,7 @@ public final class Coordinator {
   final Counter retryCounter;
   final StageTimers stageTimers;
   final Counter deadlockCounter;
+  final CoordinatorReply timeoutRefusal;
 
   /** Counts an attempt from its prepare requests until it aborts or its commit is acknowledged. */
   final PreparedAttemptGauge preparedGauge;
@@ -69,6 +71,8 @@ public final class Coordinator {
   private final Calls calls;
   private final ParticipantResponse.Decoder decoder = new ParticipantResponse.Decoder();
   private final int maxRunningTransactions;
+  private final CoordinatorReply fullRefusal;
+  private final CoordinatorReply diskRefusal;
   private final Counter inheritedCommitCounter;
   private final Counter presumedAbortCounter;
   private boolean isClosed;
@@ -102,6 +106,10 @@ public final class Coordinator {
     participantLoad =
         new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
+    fullRefusal = createRefusal("shard " + store.shard() + " has reached max_running_transactions");
+    diskRefusal =
+        createRefusal("the disk of shard " + store.shard() + " is full or cannot keep up");
+    timeoutRefusal = createRefusal("the timeout passed in the queue of shard " + store.shard());
     stageTimers = new StageTimers(context.meters());
     retryCounter = context.meters().counter("twofold.coordinator.retries");
     deadlockCounter = context.meters().counter("twofold.deadlock.wounds");
@@ -289,42 +297,40 @@ public final class Coordinator {
           new TransactionError(
               ErrorCode.LOCK_LOST, "a later request with the same id superseded this attempt"));
     }
-    int limit =
-        call.request() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible()
-            ? maxRunningTransactions / 2
-            : maxRunningTransactions;
+    CoordinatorReply refusal = findRefusal(call);
+    if (refusal != null) {
+      call.reply(refusal);
+    } else if (call.request() instanceof CoordinatorRequest.Begin begin) {
+      AttemptId attempt = new InteractiveTransaction(this, call, begin).attempt.attempt();
+      call.reply(new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt, null));
+    } else if (admission.admit(call)) {
+      writeGroups.start(new OneShotTransaction(this, call));
+    }
+  }
+
+  /** Returns why a call may not start a transaction, or null if it may. */
+  private @Nullable CoordinatorReply findRefusal(Call call) {
+    boolean isPreemptible =
+        call.request() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible();
+    int limit = isPreemptible ? maxRunningTransactions / 2 : maxRunningTransactions;
     int freeCount = limit - table.size() - admission.getQueueLength();
     if (freeCount <= 0) {
-      call.replyWithError(
-          Status.RETRY,
-          ErrorCode.OVERLOADED,
-          "shard " + store.shard() + " has reached max_running_transactions");
-    } else if (call.key != null && store.isCongested()) {
-      call.replyWithError(
-          Status.RETRY,
-          ErrorCode.OVERLOADED,
-          "the disk of shard " + store.shard() + " is full or cannot keep up");
-    } else if (call.wasQueued && loop.nowMs() >= call.deadlineMs) {
-      call.replyWithError(
-          Status.RETRY,
-          ErrorCode.OVERLOADED,
-          "the timeout passed in the queue of shard " + store.shard());
-    } else if (call.request() instanceof CoordinatorRequest.OneShot request) {
-      ShardId lagging = participantLoad.findShardOverShare(request.work(), freeCount);
-      if (lagging != null) {
-        call.replyWithError(
-            Status.RETRY,
-            ErrorCode.OVERLOADED,
-            "the transactions that wait for shard "
-                + lagging
-                + " fill its share of max_running_transactions");
-      } else if (admission.admit(call)) {
-        writeGroups.start(new OneShotTransaction(this, call));
-      }
-    } else {
-      AttemptId attempt = new InteractiveTransaction(this, call).attempt.attempt();
-      call.reply(new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt, null));
+      return fullRefusal;
     }
+    if (call.key != null && store.isCongested()) {
+      return diskRefusal;
+    }
+    if (loop.nowMs() >= call.deadlineMs) {
+      return timeoutRefusal;
+    }
+    ShardId lagging = participantLoad.findShardOverShare(call.request().work(), freeCount);
+    return lagging == null
+        ? null
+        : createRefusal("shard " + lagging + " has used its share of max_running_transactions");
+  }
+
+  private static CoordinatorReply createRefusal(String message) {
+    return CoordinatorReply.ofError(Status.RETRY, ErrorCode.OVERLOADED, message);
   }
 
   private void continueTransaction(Call call) {

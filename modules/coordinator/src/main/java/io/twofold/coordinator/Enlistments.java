@@ -6,6 +6,7 @@ import io.twofold.transaction.LockToken;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
@@ -27,19 +28,27 @@ final class Enlistments {
   /** The flag of a participant that holds results until they are fetched. */
   static final int WITHHOLDING = 8;
 
-  private static final int SHARD_CODE = 0;
-  private static final int FLAGS = 2;
-  private static final int PART_OFFSET = 4;
-  private static final int LOCK_TOKEN = 8;
-  private static final int VOTE_OFFSET = 16;
-  private static final int VOTE_LENGTH = 20;
-  private static final int ENTRY_BYTES = 24;
-  private static final int EXPECTED_VOTE_BYTES = 24;
+  private static final int VOTED = 16;
+
+  private static final int LOCK_TOKEN = 0;
+  private static final int SHARD_CODE = 8;
+  private static final int FLAGS = 12;
+  private static final int PART_OFFSET = 16;
+  private static final int VOTE_OFFSET = 20;
+  private static final int VOTE_LENGTH = 24;
+  private static final int ENTRY_BYTES = 28;
 
   private static final byte[] EMPTY = {};
-  private static final VarHandle SHORT = createView(short[].class);
   private static final VarHandle INT = createView(int[].class);
   private static final VarHandle LONG = createView(long[].class);
+
+  /** Arrays that no attempt uses. The newest is the likeliest to be in the processor's cache. */
+  static final class Pool {
+    private static final int ARRAY_BYTES = 240;
+    private static final int MAX_ARRAY_COUNT = 2_048;
+
+    private final ArrayDeque<byte[]> arrays = new ArrayDeque<>();
+  }
 
   private byte[] bytes = EMPTY;
   private int size;
@@ -50,17 +59,32 @@ final class Enlistments {
     return count;
   }
 
-  /** Makes room for further participants and their votes, so that the array need not grow. */
-  void reserve(int participantCount) {
-    ensureCapacity(size + participantCount * (ENTRY_BYTES + EXPECTED_VOTE_BYTES));
+  /** Takes the first array from {@code pool}, unless there is one already. */
+  void acquireArray(Pool pool) {
+    if (bytes.length == 0) {
+      bytes = pool.arrays.isEmpty() ? new byte[Pool.ARRAY_BYTES] : pool.arrays.removeLast();
+    }
+  }
+
+  /** Forgets all participants, so that a late callback cannot reach the array's next user. */
+  void releaseArray(Pool pool) {
+    if (bytes.length == Pool.ARRAY_BYTES && pool.arrays.size() < Pool.MAX_ARRAY_COUNT) {
+      pool.arrays.addLast(bytes);
+    }
+    bytes = EMPTY;
+    size = 0;
+    count = 0;
+    voteCount = 0;
   }
 
   /** Adds a participant and returns its index. */
   int add(int shardCode) {
     Invariants.check(voteCount == 0, "no participant joins after a vote");
     ensureCapacity(size + ENTRY_BYTES);
-    SHORT.set(bytes, size + SHARD_CODE, (short) shardCode);
     size += ENTRY_BYTES;
+    setInt(count, SHARD_CODE, shardCode);
+    setInt(count, FLAGS, 0);
+    setPartOffset(count, NO_PART);
     setLockToken(count, LockToken.NONE);
     return count++;
   }
@@ -75,12 +99,12 @@ final class Enlistments {
   }
 
   int getShardCode(int index) {
-    return (short) SHORT.get(bytes, index * ENTRY_BYTES + SHARD_CODE);
+    return getInt(index, SHARD_CODE);
   }
 
   /** Returns whether a participant has at least one of {@code flags}. */
   boolean hasFlag(int index, int flags) {
-    return (bytes[index * ENTRY_BYTES + FLAGS] & flags) != 0;
+    return (getInt(index, FLAGS) & flags) != 0;
   }
 
   boolean hasFlagOnAny(int flags) {
@@ -93,8 +117,8 @@ final class Enlistments {
   }
 
   void setFlag(int index, int flag, boolean isSet) {
-    int position = index * ENTRY_BYTES + FLAGS;
-    bytes[position] = (byte) (isSet ? bytes[position] | flag : bytes[position] & ~flag);
+    int flags = getInt(index, FLAGS);
+    setInt(index, FLAGS, isSet ? flags | flag : flags & ~flag);
   }
 
   /** Returns the {@link PartCursor#offset} of the running step's commands, or {@link #NO_PART}. */
@@ -119,7 +143,7 @@ final class Enlistments {
   }
 
   boolean hasVoted(int index) {
-    return getInt(index, VOTE_OFFSET) != 0;
+    return hasFlag(index, VOTED);
   }
 
   void addVote(int index, ByteSlice token) {
@@ -129,6 +153,7 @@ final class Enlistments {
     setInt(index, VOTE_OFFSET, size);
     setInt(index, VOTE_LENGTH, token.length());
     size += token.length();
+    setFlag(index, VOTED, true);
     voteCount++;
   }
 
@@ -147,7 +172,7 @@ final class Enlistments {
 
   private void ensureCapacity(int byteCount) {
     if (byteCount > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.max(byteCount, bytes.length * 3 / 2));
+      bytes = Arrays.copyOf(bytes, Math.max(byteCount, 2 * bytes.length));
     }
   }
 

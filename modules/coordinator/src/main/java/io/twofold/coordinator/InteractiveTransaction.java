@@ -56,14 +56,11 @@ final class InteractiveTransaction extends Transaction {
   private long lastStepEndMs;
   private long leaseEndMs;
 
-  InteractiveTransaction(Coordinator coordinator, Call begin) {
+  InteractiveTransaction(Coordinator coordinator, Call call, CoordinatorRequest.Begin begin) {
     super(
-        coordinator,
-        begin,
-        begin.request().fingerprint().length == 0 ? NO_DESCRIPTION : begin.request().fingerprint());
-    CoordinatorRequest.Begin request = (CoordinatorRequest.Begin) begin.request();
-    leaseMs = request.leaseMs();
-    isPreemptible = request.isPreemptible();
+        coordinator, call, begin.fingerprint().length == 0 ? NO_DESCRIPTION : begin.fingerprint());
+    leaseMs = begin.leaseMs();
+    isPreemptible = begin.isPreemptible();
     renewLease();
   }
 

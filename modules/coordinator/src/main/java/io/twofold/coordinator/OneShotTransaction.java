@@ -22,6 +22,12 @@ final class OneShotTransaction extends Transaction {
   /** Whether {@link WriteGroups} holds later transactions back until this one ends. */
   boolean isGroupLeader;
 
+  /**
+   * Whether a rejection is likely. The commands then run in one step and prepare in a second, so
+   * that a rejection costs the busy document no replication round.
+   */
+  private boolean preparesSeparately;
+
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call, call.request().fingerprint());
     this.work = call.request().work();
@@ -33,7 +39,15 @@ final class OneShotTransaction extends Transaction {
   }
 
   void run() {
-    attempt.runStep(work, true, getDeadlineMs());
+    attempt.runStep(work, !preparesSeparately, getDeadlineMs());
+  }
+
+  /** Refuses an idle transaction whose deadline has passed, and returns whether it has ended. */
+  boolean endIfTimedOut() {
+    if (!hasEnded() && coordinator.loop.nowMs() >= getDeadlineMs()) {
+      endWithoutOutcome(coordinator.timeoutRefusal);
+    }
+    return hasEnded();
   }
 
   Work getWork() {
@@ -51,7 +65,7 @@ final class OneShotTransaction extends Transaction {
         group.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
     attempt.runStep(
         Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
-        true,
+        !preparesSeparately,
         (coordinator.loop.nowMs() + deadlineMs) / 2);
   }
 
@@ -106,6 +120,11 @@ final class OneShotTransaction extends Transaction {
     }
   }
 
+  @Override
+  boolean isGroupRunning() {
+    return !members.isEmpty();
+  }
+
   /** A rejection in a group may rest on other members' writes, so its cause runs again alone. */
   @Override
   void onRejected(TransactionError error) {
@@ -113,12 +132,12 @@ final class OneShotTransaction extends Transaction {
       super.onRejected(error);
       return;
     }
-    List<OneShotTransaction> others = new ArrayList<>(takeMembers());
-    if (error.operationIndex() > 0) {
-      others.remove(error.operationIndex() - 1).runAfter(0);
-    }
-    restart();
-    coordinator.loop.execute(() -> coordinator.writeGroups.runTogether(others));
+    List<OneShotTransaction> group = new ArrayList<>(takeMembers());
+    group.addFirst(this);
+    group.forEach(member -> member.preparesSeparately = true);
+    replaceAttempt();
+    group.remove(Math.max(0, error.operationIndex())).runAfter(0);
+    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(group));
   }
 
   @Override
@@ -138,7 +157,11 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   void onStepSucceeded() {
-    commit();
+    if (attempt.isLastStep()) {
+      commit();
+    } else {
+      attempt.runStep(Work.NONE, true, attempt.getDeadlineMs());
+    }
   }
 
   @Override
@@ -149,7 +172,7 @@ final class OneShotTransaction extends Transaction {
       return;
     }
     boolean isTransient = error.code() == ErrorCode.DEADLOCK || error.code() == ErrorCode.LOCK_LOST;
-    if (!isTransient || coordinator.loop.nowMs() >= getDeadlineMs()) {
+    if (!isTransient || coordinator.loop.nowMs() + getRetryDelayMs() >= getDeadlineMs()) {
       refuse(error);
       return;
     }
@@ -161,10 +184,19 @@ final class OneShotTransaction extends Transaction {
   }
 
   private void restart() {
+    replaceAttempt();
+    runAfter(getRetryDelayMs());
+    retryCount++;
+  }
+
+  private int getRetryDelayMs() {
+    return Math.min(retryCount, MAX_RETRY_DELAY_MS);
+  }
+
+  private void replaceAttempt() {
     coordinator.retryCounter.increment();
     discardAttempt();
     attempt = coordinator.table.addAttempt(this);
-    runAfter(Math.min(retryCount++, MAX_RETRY_DELAY_MS));
   }
 
   private void runAfter(int delayMs) {
@@ -172,7 +204,7 @@ final class OneShotTransaction extends Transaction {
     coordinator.loop.schedule(
         delayMs,
         () -> {
-          if (!hasEnded() && idleAttempt.equals(attempt)) {
+          if (idleAttempt.equals(attempt) && !endIfTimedOut()) {
             run();
           }
         });

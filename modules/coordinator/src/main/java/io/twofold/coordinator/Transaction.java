@@ -72,6 +72,13 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     }
   }
 
+  /**
+   * Returns whether the attempt runs several transactions, so that no client sees its rejection.
+   */
+  boolean isGroupRunning() {
+    return false;
+  }
+
   /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
   boolean isPreemptible() {
     return false;
@@ -141,7 +148,20 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     if (waitingCalls != null) {
       List<Call> resumed = waitingCalls;
       waitingCalls = null;
-      coordinator.loop.execute(() -> resumed.forEach(coordinator::handle));
+      coordinator.loop.execute(() -> resumed.forEach(waiting -> resumeCall(waiting, reply)));
+    }
+  }
+
+  /**
+   * A copy that has timed out behind a refused request shares the refusal, which names the cause.
+   */
+  private void resumeCall(Call call, CoordinatorReply earlierReply) {
+    if (earlierReply.status() == Status.RETRY
+        && call.request() instanceof CoordinatorRequest.OneShot
+        && coordinator.loop.nowMs() >= call.deadlineMs) {
+      call.reply(earlierReply);
+    } else {
+      coordinator.handle(call);
     }
   }
 

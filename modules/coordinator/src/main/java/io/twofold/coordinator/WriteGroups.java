@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 
 /**
  * Lets the one-shot transactions that write one busy document share an attempt.
@@ -25,6 +26,10 @@ final class WriteGroups {
       new InternalLimit("group_member_bytes", 4 << 10, 64);
   private static final InternalLimit MAX_MEMBER_COUNT =
       new InternalLimit("group_member_count", 256, 1);
+
+  /** Bounds the members that each further rejection in a group runs again. */
+  private static final InternalLimit MAX_RERUN_MEMBER_COUNT =
+      new InternalLimit("rerun_member_count", 128, 1);
 
   /** The earlier transaction may be waiting for a shard or key that the later ones do not need. */
   private static final int MAX_WAIT_MS = 100;
@@ -71,11 +76,18 @@ final class WriteGroups {
     }
   }
 
+  /** Runs the members that a rejection has left, in smaller groups. */
+  void rerunAfterRejection(List<OneShotTransaction> members) {
+    members.stream()
+        .gather(Gatherers.windowFixed(loop.getLimit(MAX_RERUN_MEMBER_COUNT)))
+        .forEach(this::runTogether);
+  }
+
   /** Runs idle transactions of one group key, with one attempt for each catalog version. */
-  void runTogether(List<OneShotTransaction> transactions) {
+  private void runTogether(List<OneShotTransaction> transactions) {
     Map<Long, List<OneShotTransaction>> groupsByCatalogVersion = new TreeMap<>();
     for (OneShotTransaction transaction : transactions) {
-      if (!transaction.hasEnded()) {
+      if (!transaction.endIfTimedOut()) {
         groupsByCatalogVersion
             .computeIfAbsent(transaction.getWork().catalogVersion(), _ -> new ArrayList<>())
             .add(transaction);
@@ -83,8 +95,10 @@ final class WriteGroups {
     }
     for (List<OneShotTransaction> group : groupsByCatalogVersion.values()) {
       OneShotTransaction leader = group.getFirst();
-      leader.isGroupLeader = true;
-      leaderCountsByKey.addTo(leader.getWork().groupKey(), 1);
+      if (!leader.isGroupLeader) {
+        leader.isGroupLeader = true;
+        leaderCountsByKey.addTo(leader.getWork().groupKey(), 1);
+      }
       if (group.size() == 1) {
         leader.run();
       } else {

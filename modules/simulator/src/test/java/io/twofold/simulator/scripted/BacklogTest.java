@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +45,28 @@ class BacklogTest extends ScriptedCluster {
       assertThat(waiters).noneMatch(CompletableFuture::isDone);
       assertThat(waitFor(submitTo(gateway, second.read())).isCommitted()).isTrue();
     }
+  }
+
+  @Test
+  void silentShardFillsNeitherTheWindowNorTheLimitOfOtherShards() {
+    startCluster(StoreKind.ROWS, "max_running_transactions=20", "admission_window=4");
+    Host gateway = getLeader(COORDINATOR);
+    Interceptor answers =
+        network.hold(Messages.matchResponses(ParticipantResponse.Executed.class, first.shard()));
+    List<CompletableFuture<Reply>> waiters = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      waiters.add(submitTo(gateway, first.read()));
+      world.runFor(20);
+    }
+
+    CompletableFuture<Reply> unrelated = submitTo(gateway, second.read());
+    world.runFor(20);
+    assertThat(unrelated).isCompletedWithValueMatching(Reply::isCommitted);
+    answers.release();
+    assertThat(waiters.stream().map(this::waitFor))
+        .filteredOn(reply -> !reply.isCommitted())
+        .hasSize(84)
+        .allMatch(reply -> reply.error().message().contains(first.shard() + " has used its share"));
   }
 
   private CompletableFuture<Reply> submitTo(Host gateway, Operation operation) {

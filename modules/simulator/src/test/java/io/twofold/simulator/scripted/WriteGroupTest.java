@@ -57,6 +57,20 @@ class WriteGroupTest extends ScriptedCluster {
     assertAllAppliedExcept(rejectedIndex);
   }
 
+  @Test
+  void membersBetweenRejectedOnesStillShareOneAttempt() {
+    startCluster(StoreKind.ROWS);
+    Tally absent = findAbsentTally(first.shard());
+
+    List<Status> statuses = waitForAll(submitBurst(index -> index % 3 == 2 ? absent : first));
+
+    assertThat(statuses).filteredOn(Status.ABORTED::equals).hasSize(3);
+    assertThat(readAppendedIndexes()).containsExactly("0", "1", "3", "4", "6", "7", "9");
+    assertThat(readCounts(first)).containsExactly(7L);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions"))
+        .isEqualTo(9 + 8 + 7 + 6);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,20", "5,20", "1,300", "5,300"})
   void memberThatIsResolvedWhileItWaitsOrRunsWritesNothing(int resolvedIndex, int delayMs) {

@@ -1,0 +1,53 @@
+package io.twofold.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class WindowSizerTest {
+  private static final int MIN_LIMIT = 1_000;
+  private static final int PERIOD_MS = 200;
+
+  private final WindowSizer sizer = new WindowSizer(MIN_LIMIT);
+  private int limit = MIN_LIMIT;
+
+  @Test
+  void windowGrowsUntilTheOfferedRateFits() {
+    runPeriods(5, 100, 1_000, 50);
+    assertThat(runPeriods(200, 100, 1_000, 50)).containsOnly(7_500);
+  }
+
+  @Test
+  void saturatedParticipantsDoNotEnlargeTheWindowAgainAndAgain() {
+    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(1_500);
+  }
+
+  @Test
+  void coldClusterKeepsTheSmallestWindow() {
+    assertThat(runPeriods(200, 100, 2, 10)).containsOnly(MIN_LIMIT);
+  }
+
+  @Test
+  void latencyOfAColdClusterIsForgottenUnderSustainedOverload() {
+    runPeriods(5, 100, 10, 10);
+    runPeriods(60, 100, 50, 10);
+    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(1_500);
+  }
+
+  /** Models participants with a capacity and an unloaded latency, and returns the limits. */
+  private List<Integer> runPeriods(
+      int count, double offeredPerMs, double capacityPerMs, double latencyMs) {
+    List<Integer> limits = new ArrayList<>();
+    for (int period = 0; period < count; period++) {
+      double ratePerMs = Math.min(Math.min(offeredPerMs, capacityPerMs), limit / latencyMs);
+      boolean isFull = ratePerMs < offeredPerMs;
+      double runningCount = isFull ? limit : ratePerMs * latencyMs;
+      limit = sizer.computeLimit(PERIOD_MS, runningCount, (int) (ratePerMs * PERIOD_MS), isFull);
+      limits.add(limit);
+    }
+    return limits;
+  }
+}

@@ -15,6 +15,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Arrays;
@@ -56,7 +57,8 @@ final class WireFuzzTest {
       StreamWire.addRequest(batch, i, encodeRandomRequest());
       try {
         StreamWire.visitRequests(
-            mutateBytes(batch.toByteArray()),
+            new ByteArrayInputStream(mutateBytes(batch.toByteArray())),
+            new byte[0],
             (tag, bytes, offset, length) -> checkRequest(bytes, offset, length));
       } catch (TwofoldException e) {
         assertThat(e.getStatus()).isEqualTo(Status.INVALID);

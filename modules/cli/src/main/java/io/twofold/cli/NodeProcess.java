@@ -85,7 +85,6 @@ record NodeProcess(
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
-                self.name(),
                 bindHost,
                 self.grpcPort(),
                 self.httpPort(),

@@ -31,6 +31,8 @@ public final class ApiServer implements AutoCloseable {
     GuardedServices services =
         new GuardedServices(
             options.authenticator(), transactions, new RequestTimer(meters), cluster, budgets);
+    // Loading this code later, under load, would invalidate much of what has been compiled.
+    var _ = meters.scrape();
     GrpcServer grpc = GrpcServer.start(options, services);
     try {
       return new ApiServer(grpc, HttpServer.start(options, services, meters));

@@ -7,24 +7,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Where a node listens. Port 0 picks a free port.
  *
- * @param nodeName the node's name in the cluster's status
  * @param certificate the identity for TLS, or null for plain text
  */
 public record ServerOptions(
-    String nodeName,
     String bindHost,
     int grpcPort,
     int httpPort,
     Authenticator authenticator,
     @Nullable NodeCertificate certificate) {
   /** Returns options for plain text. */
-  public ServerOptions(
-      String nodeName, String bindHost, int grpcPort, int httpPort, Authenticator authenticator) {
-    this(nodeName, bindHost, grpcPort, httpPort, authenticator, null);
+  public ServerOptions(String bindHost, int grpcPort, int httpPort, Authenticator authenticator) {
+    this(bindHost, grpcPort, httpPort, authenticator, null);
   }
 
   /** Returns options that grant every caller every right, which suits loopback only. */
-  public ServerOptions(String nodeName, String bindHost, int grpcPort, int httpPort) {
-    this(nodeName, bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
+  public ServerOptions(String bindHost, int grpcPort, int httpPort) {
+    this(bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
   }
 }

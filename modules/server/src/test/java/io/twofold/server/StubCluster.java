@@ -68,6 +68,13 @@ final class StubCluster implements ClusterService, AutoCloseable {
             }
 
             @Override
+            public List<Integer> listLedShardIndexes() {
+              return IntStream.range(0, nodeIndex == leaderIndex ? SHARD_COUNTS.coordinator() : 0)
+                  .boxed()
+                  .toList();
+            }
+
+            @Override
             public void start(ClientCall call) {
               Received request = new Received(nodeIndex, call.decodeRequest());
               received.add(request);
@@ -76,8 +83,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
           };
       servers.add(
           ApiServer.start(
-              new ServerOptions(
-                  "node-" + i, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
+              new ServerOptions("127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
               transactions,
               this,
               budgets,

@@ -20,6 +20,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -97,19 +98,21 @@ final class StubNodes implements AutoCloseable {
     sender.onCompleted();
   }
 
-  private StreamObserver<byte[]> openStream(StreamObserver<byte[]> sender, int shardIndex) {
-    ((ServerCallStreamObserver<byte[]>) sender).setOnCancelHandler(() -> {});
+  private StreamObserver<InputStream> openStream(
+      StreamObserver<InputStream> sender, int shardIndex) {
+    ((ServerCallStreamObserver<InputStream>) sender).setOnCancelHandler(() -> {});
     WireWriter writer = new WireWriter(1024);
     StreamWire.addLeadership(
         writer, Proto.Leadership.newBuilder().addCoordinatorShards(shardIndex).build());
-    sender.onNext(writer.takeBytes());
+    writer.sendTo(sender);
+    byte[] inputBuffer = new byte[2 * Batcher.TARGET_MESSAGE_BYTES];
     return new StreamObserver<>() {
       @Override
-      public void onNext(byte[] requests) {
+      public void onNext(InputStream requests) {
+        WireWriter replies = new WireWriter(1024);
         StreamWire.visitRequests(
-            requests, (tag, _, _, _) -> StreamWire.addReply(writer, tag, COMMITTED));
-        byte[] replies = writer.takeBytes();
-        thread.schedule(() -> sender.onNext(replies), delayMs, TimeUnit.MILLISECONDS);
+            requests, inputBuffer, (tag, _, _, _) -> StreamWire.addReply(replies, tag, COMMITTED));
+        thread.schedule(() -> replies.sendTo(sender), delayMs, TimeUnit.MILLISECONDS);
       }
 
       @Override

@@ -12,17 +12,19 @@ import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The messages {@code RequestBatch} and {@code ReplyBatch}. A batch is its entries, concatenated.
  */
 public final class StreamWire {
-  /** The call {@code Stream}, with its messages left as bytes. */
-  public static final MethodDescriptor<byte[], byte[]> METHOD =
-      TwofoldGrpc.getStreamMethod().toBuilder(new BytesMarshaller(), new BytesMarshaller()).build();
+  /** The call {@code Stream} for a node, with its messages left as gRPC's own streams. */
+  public static final MethodDescriptor<InputStream, InputStream> METHOD =
+      TwofoldGrpc.getStreamMethod().toBuilder(new StreamMarshaller(), new StreamMarshaller())
+          .build();
 
-  /** The same call for a client, which sends with {@link WireWriter#sendTo}. */
+  /** The same call for a client. Both sides send with {@link WireWriter#sendTo}. */
   public static final MethodDescriptor<InputStream, byte[]> CLIENT_METHOD =
       METHOD.toBuilder(new StreamMarshaller(), new BytesMarshaller()).build();
 
@@ -84,10 +86,17 @@ public final class StreamWire {
     batch.writeBytes(Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER, leadership.toByteArray());
   }
 
-  /** Throws an INVALID {@link TwofoldException} if the batch itself is malformed. */
-  public static void visitRequests(byte[] batch, RequestVisitor visitor) {
-    WireReader.decode(
+  /**
+   * Reads a batch, into {@code buffer} if it fits, and returns its size. Throws an INVALID {@link
+   * TwofoldException} if the batch itself is malformed.
+   */
+  public static int visitRequests(InputStream message, byte[] buffer, RequestVisitor visitor) {
+    ByteBuffer content = readMessage(message, buffer);
+    byte[] batch = content.array();
+    return WireReader.decode(
         batch,
+        0,
+        content.limit(),
         reader -> {
           for (int field; (field = reader.nextField()) != 0; ) {
             if (field != ENTRIES) {
@@ -95,7 +104,7 @@ public final class StreamWire {
             }
             visitRequest(reader, batch, visitor);
           }
-          return visitor;
+          return content.limit();
         });
   }
 
@@ -158,6 +167,20 @@ public final class StreamWire {
     visitor.onReply(tag, requireNonNull(reply, "TaggedReply has no reply"));
   }
 
+  /** Returns a part of {@code buffer}, or a whole new array if the message does not fit that. */
+  private static ByteBuffer readMessage(InputStream message, byte[] buffer) {
+    try {
+      if (!(message instanceof KnownLength)) {
+        return ByteBuffer.wrap(message.readAllBytes()); // A compressed message.
+      }
+      int length = message.available();
+      byte[] bytes = length <= buffer.length ? buffer : new byte[length];
+      return ByteBuffer.wrap(bytes, 0, message.readNBytes(bytes, 0, length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private static final class StreamMarshaller implements MethodDescriptor.Marshaller<InputStream> {
     @Override
     public InputStream stream(InputStream message) {
@@ -178,16 +201,7 @@ public final class StreamWire {
 
     @Override
     public byte[] parse(InputStream stream) {
-      try {
-        if (!(stream instanceof KnownLength)) {
-          return stream.readAllBytes(); // A compressed message.
-        }
-        byte[] bytes = new byte[stream.available()];
-        stream.readNBytes(bytes, 0, bytes.length);
-        return bytes;
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
+      return readMessage(stream, new byte[0]).array();
     }
   }
 }

@@ -42,13 +42,6 @@ public final class WireWriter {
     return Arrays.copyOf(buffer, size);
   }
 
-  /** Returns the bytes and empties the writer. */
-  public byte[] takeBytes() {
-    byte[] bytes = toByteArray();
-    clear();
-    return bytes;
-  }
-
   /** Sends the bytes as one message without copying them, and empties the writer. */
   public void sendTo(StreamObserver<InputStream> sender) {
     DrainableBytes message = new DrainableBytes(buffer, size);

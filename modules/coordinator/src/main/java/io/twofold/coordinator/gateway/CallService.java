@@ -6,6 +6,7 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** A node's {@link TransactionService}, which takes requests as wire bytes. Thread-safe. */
@@ -15,6 +16,9 @@ public interface CallService extends TransactionService {
 
   /** Returns whether a new transaction would only join a long queue, so that it had better wait. */
   boolean isSaturated();
+
+  /** Returns the indexes of the coordinator shards that this node leads, in ascending order. */
+  List<Integer> listLedShardIndexes();
 
   @Override
   default CompletableFuture<Reply> submit(Request request) {

@@ -66,6 +66,16 @@ final class CoordinatorRouter {
     return leader == null ? null : leader.coordinator;
   }
 
+  List<Integer> listLedShardIndexes() {
+    List<Integer> indexes = new ArrayList<>();
+    for (int index = 0; index < localLeaders.length(); index++) {
+      if (localLeaders.get(index) != null) {
+        indexes.add(index);
+      }
+    }
+    return indexes;
+  }
+
   boolean isSaturated() {
     return backlog.isHalfFull();
   }

@@ -95,6 +95,11 @@ public final class Gateway implements CallService {
     return router.isSaturated();
   }
 
+  @Override
+  public List<Integer> listLedShardIndexes() {
+    return router.listLedShardIndexes();
+  }
+
   /** Completes once no coordinator shard accepts work that is bound to an older catalog. */
   public CompletableFuture<Void> requireCatalogVersion(long version) {
     return deliverToAllShards(new CoordinatorRequest.RequireCatalogVersion(version));

@@ -70,7 +70,6 @@ public final class GrpcServer implements AutoCloseable {
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             threadCount, new DefaultThreadFactory("grpc", true), NioIoHandler.newFactory());
-    LeadershipWatcher leadership = new LeadershipWatcher(options.nodeName(), services.cluster());
     ClientConnections connections = new ClientConnections();
     ByteBudget replies = services.budgets().replies();
     ByteBudget uploads = new ByteBudget(UPLOAD_BUDGET_FACTOR * replies.getCapacityBytes());
@@ -97,11 +96,7 @@ public final class GrpcServer implements AutoCloseable {
             .permitKeepAliveTime(1, TimeUnit.SECONDS)
             .permitKeepAliveWithoutCalls(true)
             .addService(
-                new GrpcService(
-                        ioThreads,
-                        leadership,
-                        services.budgets().requests(),
-                        services.transactions()::isSaturated)
+                new GrpcService(ioThreads, services.budgets().requests(), services.transactions())
                     .createDefinition())
             .intercept(new UploadAdmission(services.budgets().requests()))
             .intercept(new SessionInterceptor(services))

@@ -15,35 +15,30 @@ import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.StreamWire;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
+import java.io.InputStream;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   private final EventLoopGroup ioThreads;
-  private final LeadershipWatcher leadership;
   private final ByteBudget requestBudget;
-  private final BooleanSupplier isSaturated;
+  private final CallService service;
   private final Map<EventExecutor, StreamScheduler> schedulers = new ConcurrentHashMap<>();
 
-  GrpcService(
-      EventLoopGroup ioThreads,
-      LeadershipWatcher leadership,
-      ByteBudget requestBudget,
-      BooleanSupplier isSaturated) {
-    this.isSaturated = isSaturated;
+  GrpcService(EventLoopGroup ioThreads, ByteBudget requestBudget, CallService service) {
+    this.service = service;
     this.requestBudget = requestBudget;
     this.ioThreads = ioThreads;
-    this.leadership = leadership;
   }
 
   /** Returns the service with {@code Stream} on raw bytes instead of the generated classes. */
@@ -213,13 +208,12 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         answer -> Proto.BackupMessage.newBuilder().setPayload(ByteString.copyFrom(answer)).build());
   }
 
-  private StreamObserver<byte[]> openStream(StreamObserver<byte[]> observer) {
+  private StreamObserver<InputStream> openStream(StreamObserver<InputStream> observer) {
     return RequestStream.open(
-        (ServerCallStreamObserver<byte[]>) observer,
+        (ServerCallStreamObserver<InputStream>) observer,
         GrpcServer.SESSION.get(),
         schedulers.computeIfAbsent(
-            findCurrentThread(ioThreads), ioThread -> new StreamScheduler(ioThread, isSaturated)),
-        leadership,
+            findCurrentThread(ioThreads), ioThread -> new StreamScheduler(ioThread, service)),
         requestBudget);
   }
 

@@ -14,7 +14,9 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
+import java.io.InputStream;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It reads the next batch only while few requests are unanswered and the client reads its
  * replies, so a slow client slows itself and holds a bounded amount of memory.
  */
-final class RequestStream implements StreamObserver<byte[]> {
+final class RequestStream implements StreamObserver<InputStream> {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
+  private static final int TICK_MS = 50;
 
   /** What a request counts against the node's budget beyond its encoded size. */
   static final int REQUEST_OVERHEAD_BYTES = 256;
@@ -34,14 +37,13 @@ final class RequestStream implements StreamObserver<byte[]> {
   private static final Reply TRANSACTION_REFUSAL = createRefusal(false);
   private static final Reply STEP_REFUSAL = createRefusal(true);
 
-  private final ServerCallStreamObserver<byte[]> sender;
+  private final ServerCallStreamObserver<InputStream> sender;
   final Session session;
-  private final LeadershipWatcher leadership;
   final StreamScheduler scheduler;
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
   private final WireWriter batch = new WireWriter(1024);
-  private Proto.@Nullable Leadership sentLeadership;
+  private @Nullable List<Integer> sentShardIndexes;
   private @Nullable Future<?> ticker;
 
   private int inFlightCount;
@@ -58,44 +60,39 @@ final class RequestStream implements StreamObserver<byte[]> {
   private boolean isClosed;
 
   private RequestStream(
-      ServerCallStreamObserver<byte[]> sender,
+      ServerCallStreamObserver<InputStream> sender,
       Session session,
       StreamScheduler scheduler,
-      LeadershipWatcher leadership,
       ByteBudget requestBudget) {
     this.sender = sender;
     this.session = session;
-    this.leadership = leadership;
     this.scheduler = scheduler;
     requestMemory = requestBudget.openAccount();
   }
 
   static RequestStream open(
-      ServerCallStreamObserver<byte[]> sender,
+      ServerCallStreamObserver<InputStream> sender,
       Session session,
       StreamScheduler scheduler,
-      LeadershipWatcher leadership,
       ByteBudget requestBudget) {
-    RequestStream stream = new RequestStream(sender, session, scheduler, leadership, requestBudget);
+    RequestStream stream = new RequestStream(sender, session, scheduler, requestBudget);
     sender.disableAutoRequest();
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
     stream.ticker =
-        scheduler.ioThread.scheduleWithFixedDelay(
-            stream::tick, 0, LeadershipWatcher.POLL_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        scheduler.ioThread.scheduleWithFixedDelay(stream::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
     return stream;
   }
 
   @Override
-  public void onNext(byte[] requests) {
+  public void onNext(InputStream message) {
     isReading = false;
     batchArrivalNanos = System.nanoTime();
     batchRefusalCount = 0;
-    if (requests.length == 0) {
-      sendBatch();
-    }
     try {
-      StreamWire.visitRequests(requests, this::submit);
+      if (StreamWire.visitRequests(message, scheduler.inputBuffer, this::submit) == 0) {
+        sendBatch(); // An empty batch is a ping.
+      }
     } catch (TwofoldException e) {
       abort(io.grpc.Status.INVALID_ARGUMENT, e.getError().message());
     }
@@ -116,7 +113,6 @@ final class RequestStream implements StreamObserver<byte[]> {
       return;
     }
     inFlightCount++;
-    // A copy, so that a request that waits for a lock does not keep its whole batch in memory.
     byte[] request = Arrays.copyOfRange(requests, offset, offset + length);
     StreamCall call = new StreamCall(this, tag, batchArrivalNanos, request);
     if (startsTransaction) {
@@ -209,13 +205,14 @@ final class RequestStream implements StreamObserver<byte[]> {
 
   private void tick() {
     scheduler.tick();
-    Proto.Leadership current = leadership.getLeadership();
+    List<Integer> shardIndexes = scheduler.service.listLedShardIndexes();
     if (!sender.isReady()) {
       return;
     }
-    if (!current.equals(sentLeadership)) {
-      sentLeadership = current;
-      StreamWire.addLeadership(batch, current);
+    if (!shardIndexes.equals(sentShardIndexes)) {
+      sentShardIndexes = shardIndexes;
+      StreamWire.addLeadership(
+          batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());
       sendBatch();
     } else if (!isReading) {
       // Pings go unread during a pause, and the client must not take that for a failure.
@@ -230,7 +227,7 @@ final class RequestStream implements StreamObserver<byte[]> {
     long framingBytes = Math.max(0, batch.size() - batchResultBytes);
     unreadReplyBytes += batchResultBytes;
     batchResultBytes = 0;
-    sender.onNext(batch.takeBytes());
+    batch.sendTo(sender);
     if (sender.isReady()) {
       releaseSentReplies();
       return;

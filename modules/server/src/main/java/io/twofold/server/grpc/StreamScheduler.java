@@ -2,6 +2,7 @@ package io.twofold.server.grpc;
 
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.api.Batcher;
+import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
@@ -12,7 +13,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 
 /**
  * Schedules the requests and replies of one I/O thread's streams.
@@ -38,13 +38,17 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
               ErrorCode.OVERLOADED, "the node is saturated, so the request did not start"));
 
   final EventExecutor ioThread;
-  private final BooleanSupplier isSaturated;
+
+  /** Holds the batch that one of the streams is reading. */
+  final byte[] inputBuffer = new byte[2 * Batcher.TARGET_MESSAGE_BYTES];
+
+  final CallService service;
   private final Batcher<StreamCall> answeredCalls;
   private final Queue<StreamCall> waitingCalls = new ArrayDeque<>();
 
-  StreamScheduler(EventExecutor ioThread, BooleanSupplier isSaturated) {
+  StreamScheduler(EventExecutor ioThread, CallService service) {
     this.ioThread = ioThread;
-    this.isSaturated = isSaturated;
+    this.service = service;
     answeredCalls = new Batcher<>(ioThread, this);
   }
 
@@ -88,14 +92,14 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
 
   @Override
   public boolean isBehind() {
-    return !waitingCalls.isEmpty() && !isSaturated.getAsBoolean();
+    return !waitingCalls.isEmpty() && !service.isSaturated();
   }
 
   /** Runs the waiting calls that the node has room for, and refuses the late and the abandoned. */
   private void startWaitingCalls() {
     long startNanos = System.nanoTime();
     for (StreamCall call; (call = waitingCalls.peek()) != null; waitingCalls.remove()) {
-      boolean mustWait = isSaturated.getAsBoolean();
+      boolean mustWait = service.isSaturated();
       long waitedNanos = startNanos - call.arrivalNanos;
       if (call.stream.isClosed()
           || waitedNanos > (mustWait ? MAX_SATURATED_WAIT_NANOS : MAX_WAIT_NANOS)) {

@@ -53,7 +53,12 @@ final class ContentionExperiment {
      * One depot of the hot-depot benchmark at 120,000/s, with the latencies of a loaded cluster:
      * 5,000 check-ins a second, 50 reads, and restocks for 98% of the demand.
      */
-    HOT_DEPOT
+    HOT_DEPOT,
+    /**
+     * 1,000 check-ins a second that read the depot for update, which is far more than it serves. So
+     * the commits are as far apart as its lock is held.
+     */
+    EXCLUSIVE
   }
 
   private final SimulatedWorld world;
@@ -92,21 +97,31 @@ final class ContentionExperiment {
             .mapToObj(vehicle -> ROWS.write(vehicle, 0))
             .toArray(Operation[]::new));
     RandomGenerator random = world.random();
+    if (mix == Mix.EXCLUSIVE) {
+      scheduleArrivals("check-in", 1000, () -> runExclusiveCheckIn(1 + random.nextInt(VEHICLE_COUNT)));
+    } else {
+      scheduleOneShots(mix, random);
+    }
+    world.runFor(DURATION_MS + 3 * TIMEOUT_MS);
+    printResults();
+  }
+
+  private void scheduleOneShots(Mix mix, RandomGenerator random) {
     IntFunction<List<Operation>> checkIn =
         vehicle -> List.of(addToRow(vehicle, 1), addToRow(DEPOT, -1), DOCUMENTS.write(vehicle, 1));
-    scheduleArrivals(
+    scheduleOneShotArrivals(
         "check-in",
         mix == Mix.HOT_DEPOT ? 5000 : 1700,
         () -> checkIn.apply(mix == Mix.FLOOD ? 1 : 1 + random.nextInt(VEHICLE_COUNT)));
     if (mix == Mix.HOT_DEPOT) {
       world.network().setLatencyUs(300, 1500);
       world.nodes().forEach(node -> node.setMaxWorkerDelayMs(4));
-      scheduleArrivals("restock", 10, () -> List.of(addToRow(DEPOT, 490)));
+      scheduleOneShotArrivals("restock", 10, () -> List.of(addToRow(DEPOT, 490)));
     }
     if (mix != Mix.CHECK_INS && mix != Mix.FLOOD) {
-      scheduleArrivals(
+      scheduleOneShotArrivals(
           "depot read", mix == Mix.HOT_DEPOT ? 50 : 85, () -> List.of(ROWS.read(DEPOT)));
-      scheduleArrivals(
+      scheduleOneShotArrivals(
           "vehicle read",
           mix == Mix.HOT_DEPOT ? 250 : 85,
           () -> {
@@ -117,23 +132,25 @@ final class ContentionExperiment {
     for (long timeMs = 0; mix == Mix.IDLE_HOLDER && timeMs < DURATION_MS; timeMs += 1000) {
       world.schedule(timeMs, this::startIdleHolder);
     }
-    world.runFor(DURATION_MS + 3 * TIMEOUT_MS);
-    printResults();
   }
 
-  private void scheduleArrivals(String name, double perSecond, Supplier<List<Operation>> work) {
+  private void scheduleOneShotArrivals(String name, double perSecond, Supplier<List<Operation>> work) {
+    scheduleArrivals(name, perSecond, () -> sendRequest(new Request.OneShot(createId(), work.get(), TIMEOUT_MS)));
+  }
+
+  private void scheduleArrivals(String name, double perSecond, Supplier<CompletableFuture<Reply>> transaction) {
     latenciesUs.put(name, new ArrayList<>());
     RandomGenerator random = world.random();
     for (double timeMs = 0;
         timeMs < DURATION_MS;
         timeMs += 1000 / perSecond * random.nextExponential()) {
-      world.schedule((long) timeMs, () -> sendTransaction(name, work.get()));
+      world.schedule((long) timeMs, () -> recordReply(name, transaction.get()));
     }
   }
 
-  private void sendTransaction(String name, List<Operation> operations) {
+  private void recordReply(String name, CompletableFuture<Reply> lastReply) {
     long startUs = world.nowUs();
-    sendRequest(new Request.OneShot(createId(), operations, TIMEOUT_MS))
+    lastReply
         .thenAccept(
             reply -> {
               if (reply.isCommitted() || reply.status() == Status.ABORTED) {
@@ -142,6 +159,23 @@ final class ContentionExperiment {
                 failureCounts.merge(
                     name + " " + requireNonNull(reply.error()).code(), 1, Integer::sum);
               }
+            });
+  }
+
+  private CompletableFuture<Reply> runExclusiveCheckIn(int vehicle) {
+    return sendRequest(new Request.Begin(createId(), 0, null))
+        .thenCompose(
+            begun -> {
+              String handle = requireNonNull(begun.handle());
+              List<Operation> reads = List.of(ROWS.read(DEPOT, true));
+              List<Operation> writes =
+                  List.of(addToRow(vehicle, 1), ROWS.write(DEPOT, 1), DOCUMENTS.write(vehicle, 1));
+              return sendRequest(new Request.Execute(handle, 1, reads, TIMEOUT_MS))
+                  .thenCompose(
+                      read ->
+                          read.status() == Status.ACTIVE
+                              ? sendRequest(new Request.Commit(handle, 2, writes, TIMEOUT_MS))
+                              : CompletableFuture.completedFuture(read));
             });
   }
 

@@ -170,9 +170,16 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
-  public void preload(List<byte[]> keys) {
+  public void announceRead(ByteSlice key) {
     if (!closed) {
-      state.preload(keys);
+      state.announceRead(key);
+    }
+  }
+
+  @Override
+  public void preloadAnnounced() {
+    if (!closed) {
+      state.preloadAnnounced();
     }
   }
 

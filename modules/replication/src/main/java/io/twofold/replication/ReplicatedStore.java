@@ -83,8 +83,11 @@ public interface ReplicatedStore {
   /** Hints that a keyspace's values are rarely read twice, so caching them is wasted work. */
   default void excludeFromCache(byte keyspace) {}
 
-  /** Hints that {@code keys} are about to be read, so that their CPU cache misses overlap. */
-  default void preload(List<byte[]> keys) {}
+  /** Hints that {@code key} is about to be read. */
+  default void announceRead(ByteSlice key) {}
+
+  /** Loads the announced keys into the CPU cache together, so that their misses overlap. */
+  default void preloadAnnounced() {}
 
   /** Returns a cache for the keys of a keyspace that is never read from this store. */
   ValueCache getCache();

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * continues its execution after a wait.
  */
 final class RowBranch extends Branch implements Runnable {
-  private final CommandExecutor executor;
+  private final RowParticipant participant;
 
   /** The handle of its prepare record. */
   long prepareHandle = TransientLog.NO_RECORD;
@@ -35,8 +35,8 @@ final class RowBranch extends Branch implements Runnable {
 
   @Nullable ScanExecution runningScan;
 
-  RowBranch(CommandExecutor executor) {
-    this.executor = executor;
+  RowBranch(RowParticipant participant) {
+    this.participant = participant;
   }
 
   @Nullable RowHold getFirstRowHold() {
@@ -46,8 +46,20 @@ final class RowBranch extends Branch implements Runnable {
   @Override
   public void run() {
     if (isActive()) {
-      executor.runCommands(this);
+      participant.selectExecutor(this).runCommands(this);
     }
+  }
+
+  @Override
+  protected long preload() {
+    long checksum = super.preload() + prepareHandle;
+    RowHold hold = (RowHold) getLastHold();
+    if (hold != null) {
+      Reservation first = hold.firstReservation;
+      checksum += hold.getRow().getKey().length + hold.measureOwnRow();
+      checksum += first == null ? 0 : first.sum;
+    }
+    return checksum;
   }
 
   @Override

@@ -76,6 +76,12 @@ final class RowCommand {
   private int argumentOffset;
   private int endOffset;
 
+  /** Moves {@code view} to the key of {@code command}. */
+  static ByteSlice readKey(ByteSlice command, ByteSlice view) {
+    return new ByteReader(command.array(), command.offset() + 1, command.length() - 1)
+        .readBytes(view);
+  }
+
   RowCommand wrap(byte[] command) {
     return wrap(new ByteSlice().wrap(command));
   }

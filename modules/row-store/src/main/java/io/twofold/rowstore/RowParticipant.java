@@ -1,21 +1,18 @@
 package io.twofold.rowstore;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
-import io.twofold.rowstore.format.RowEditor;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.rowstore.format.TableLayouts;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Invariants;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.Participant;
 import io.twofold.transaction.ParticipantServer;
@@ -23,7 +20,6 @@ import io.twofold.transaction.ParticipantStamp;
 import io.twofold.transaction.ScannedRanges;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.Lock;
-import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockTable;
 import java.util.List;
 import java.util.Set;
@@ -45,13 +41,11 @@ final class RowParticipant implements Participant<RowBranch> {
   private final TableLayouts layouts = new TableLayouts();
   private final ParticipantServer<RowBranch> server;
   private final ScannedRanges scannedRanges;
-  private final CommandExecutor executor;
   private final TransientLog prepareLog;
   private final DurabilityQueue<RowBranch> preparing;
   private final WrittenCatalogVersion writtenCatalogVersion;
-  private final RowEditor editor = new RowEditor();
-  private final ByteSlice keyView = new ByteSlice();
-  private final ByteSlice rowView = new ByteSlice();
+  private final CommandExecutor executor;
+  private final WriteApplier applier;
   private long commitCount;
 
   RowParticipant(ReplicatedStore store, StoreRestrictions restrictions, ClusterContext context) {
@@ -70,6 +64,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.scannedRanges =
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
     this.executor = new CommandExecutor(this, restrictions);
+    this.applier = new WriteApplier(store);
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -102,6 +97,13 @@ final class RowParticipant implements Participant<RowBranch> {
     return commitCount;
   }
 
+  /** A large request gets an executor of its own, whose views would keep its bytes reachable. */
+  CommandExecutor selectExecutor(RowBranch branch) {
+    return branch.getDataBytes() > ByteBudget.SMALL_BUFFER_BYTES
+        ? new CommandExecutor(this, restrictions)
+        : executor;
+  }
+
   @Nullable TableLayout findLayout(int tableId) {
     return layouts.findLayout(catalog.get(), tableId);
   }
@@ -130,7 +132,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public RowBranch createBranch() {
-    return new RowBranch(executor);
+    return new RowBranch(this);
   }
 
   @Override
@@ -147,7 +149,7 @@ final class RowParticipant implements Participant<RowBranch> {
   public void execute(RowBranch branch) {
     TransactionError outage = restrictions.findOutage();
     if (outage == null) {
-      executor.start(branch);
+      selectExecutor(branch).start(branch);
     } else {
       branch.refuse(outage);
     }
@@ -189,36 +191,10 @@ final class RowParticipant implements Participant<RowBranch> {
       return;
     }
     commitCount++;
-    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
-      if (hold.firstReservation != null) {
-        applyAdds(hold, hold.firstReservation);
-      } else if (hold.afterImage != null) {
-        applyAfterImage(hold, hold.afterImage);
-      }
-    }
+    applier.applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
     branch.end();
     branch.acknowledgeCommit();
-  }
-
-  private void applyAdds(RowHold hold, Reservation first) {
-    Invariants.check(hold.getMode().covers(LockMode.ESCROW), "an add is applied under its lock");
-    LockedRow row = hold.getRow();
-    ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor);
-    row.commitAdds(hold, newRow);
-    store.put(keyView.wrap(row.getKey()), rowView.wrap(newRow));
-  }
-
-  private void applyAfterImage(RowHold hold, byte[] afterImage) {
-    Invariants.check(hold.getMode() == LockMode.EXCLUSIVE, "a write is applied under its lock");
-    LockedRow row = hold.getRow();
-    if (afterImage.length == 0) {
-      row.replace(null);
-      store.delete(row.getKey());
-    } else {
-      row.replace(afterImage);
-      store.put(row.getKey(), afterImage);
-    }
   }
 
   @Override
@@ -241,6 +217,16 @@ final class RowParticipant implements Participant<RowBranch> {
   public boolean addsData(ByteSlice command) {
     RowCommand.Type type = new RowCommand().wrap(command).getType();
     return type == RowCommand.Type.WRITE || type == RowCommand.Type.ADD;
+  }
+
+  @Override
+  public void announceCommand(ByteSlice command) {
+    store.announceRead(RowCommand.readKey(command, new ByteSlice()));
+  }
+
+  @Override
+  public void preloadAnnounced() {
+    store.preloadAnnounced();
   }
 
   @Override

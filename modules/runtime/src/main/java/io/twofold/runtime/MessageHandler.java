@@ -4,4 +4,10 @@ package io.twofold.runtime;
 public interface MessageHandler {
   /** Handles one message. {@code reader} and its array are valid only during the call. */
   void onMessage(int senderNodeId, ByteReader reader);
+
+  /**
+   * Shows the messages that will be handled next, so that the handler can load what they need into
+   * the CPU cache. It must change nothing, and may be called for any group or none.
+   */
+  default void preload(MessageGroup messages) {}
 }

@@ -206,6 +206,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   protected abstract boolean isWriting(Hold hold);
 
+  /** Reads what its commit will use, and returns a checksum. See {@link RequestPreloader}. */
+  protected long preload() {
+    return sequence + state + number + dataBytes + getHoldCount();
+  }
+
   /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */
   public final boolean reserveData(long byteCount) {
     return getRunner().memory.reserveData(this, byteCount);

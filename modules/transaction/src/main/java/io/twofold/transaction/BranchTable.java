@@ -93,6 +93,11 @@ final class BranchTable<A extends Branch> {
     return branch != null && branch.isSameAttempt(request) ? branch : find(request);
   }
 
+  /** Returns the attempt that probably has {@code lockToken}, without reading it. */
+  @Nullable A findByLockToken(long lockToken) {
+    return branches.find(lockToken);
+  }
+
   private void indexBranches() {
     firstUnindexedNumber += Math.max(0, branches.getFirstNumber() - firstUnindexedNumber);
     for (; firstUnindexedNumber != branches.getNextNumber(); firstUnindexedNumber++) {

@@ -75,6 +75,12 @@ public interface Participant<A extends Branch> extends LockStore {
     onDurable.run();
   }
 
+  /** Hints that a command is about to run. {@link #preloadAnnounced} follows a group of these. */
+  default void announceCommand(ByteSlice command) {}
+
+  /** Loads into the CPU cache the values that the announced commands will read. */
+  default void preloadAnnounced() {}
+
   /** Returns whether new prepares should be refused because the store lags. */
   boolean isCongested();
 

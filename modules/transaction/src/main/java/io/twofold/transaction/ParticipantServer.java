@@ -8,6 +8,8 @@ import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.RpcServer;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Confirm;
@@ -79,7 +81,20 @@ public final class ParticipantServer<A extends Branch> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(runner.inspector.inspect(branches.getAll()))));
-    loop.register(Endpoint.PARTICIPANT.getAddress(shard), this::onMessage);
+    RequestPreloader<A> preloader = new RequestPreloader<>(participant, branches);
+    loop.register(
+        Endpoint.PARTICIPANT.getAddress(shard),
+        new MessageHandler() {
+          @Override
+          public void onMessage(int senderNodeId, ByteReader reader) {
+            ParticipantServer.this.onMessage(senderNodeId, reader);
+          }
+
+          @Override
+          public void preload(MessageGroup messages) {
+            preloader.preload(messages);
+          }
+        });
     stamp.load(() -> participant.recover(earlyRequests::onRecovered));
   }
 

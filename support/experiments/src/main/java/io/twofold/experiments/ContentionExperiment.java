@@ -98,7 +98,8 @@ final class ContentionExperiment {
             .toArray(Operation[]::new));
     RandomGenerator random = world.random();
     if (mix == Mix.EXCLUSIVE) {
-      scheduleArrivals("check-in", 1000, () -> runExclusiveCheckIn(1 + random.nextInt(VEHICLE_COUNT)));
+      scheduleArrivals(
+          "check-in", 1000, () -> runExclusiveCheckIn(1 + random.nextInt(VEHICLE_COUNT)));
     } else {
       scheduleOneShots(mix, random);
     }
@@ -134,11 +135,16 @@ final class ContentionExperiment {
     }
   }
 
-  private void scheduleOneShotArrivals(String name, double perSecond, Supplier<List<Operation>> work) {
-    scheduleArrivals(name, perSecond, () -> sendRequest(new Request.OneShot(createId(), work.get(), TIMEOUT_MS)));
+  private void scheduleOneShotArrivals(
+      String name, double perSecond, Supplier<List<Operation>> work) {
+    scheduleArrivals(
+        name,
+        perSecond,
+        () -> sendRequest(new Request.OneShot(createId(), work.get(), TIMEOUT_MS)));
   }
 
-  private void scheduleArrivals(String name, double perSecond, Supplier<CompletableFuture<Reply>> transaction) {
+  private void scheduleArrivals(
+      String name, double perSecond, Supplier<CompletableFuture<Reply>> transaction) {
     latenciesUs.put(name, new ArrayList<>());
     RandomGenerator random = world.random();
     for (double timeMs = 0;
@@ -150,16 +156,14 @@ final class ContentionExperiment {
 
   private void recordReply(String name, CompletableFuture<Reply> lastReply) {
     long startUs = world.nowUs();
-    lastReply
-        .thenAccept(
-            reply -> {
-              if (reply.isCommitted() || reply.status() == Status.ABORTED) {
-                requireNonNull(latenciesUs.get(name)).add(world.nowUs() - startUs);
-              } else {
-                failureCounts.merge(
-                    name + " " + requireNonNull(reply.error()).code(), 1, Integer::sum);
-              }
-            });
+    lastReply.thenAccept(
+        reply -> {
+          if (reply.isCommitted() || reply.status() == Status.ABORTED) {
+            requireNonNull(latenciesUs.get(name)).add(world.nowUs() - startUs);
+          } else {
+            failureCounts.merge(name + " " + requireNonNull(reply.error()).code(), 1, Integer::sum);
+          }
+        });
   }
 
   private CompletableFuture<Reply> runExclusiveCheckIn(int vehicle) {

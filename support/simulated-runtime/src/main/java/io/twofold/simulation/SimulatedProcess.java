@@ -3,13 +3,13 @@ package io.twofold.simulation;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Disk;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
+import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.PeerIdentity;
@@ -208,9 +208,12 @@ final class SimulatedProcess implements NodeRuntime {
       // Reusing one buffer, at an offset, exposes a handler that keeps or misreads the array.
       byte[] payload = envelope.payload();
       receiveBuffer.truncate(0);
-      receiveBuffer.writeByte(0xFF).writeRaw(payload);
+      receiveBuffer.writeInt(payload.length).writeRaw(payload);
+      MessageGroup group = new MessageGroup();
+      registration.handler.preload(group.wrap(receiveBuffer.array(), 0, receiveBuffer.size()));
       registration.handler.onMessage(
-          envelope.senderNodeId(), new ByteReader(receiveBuffer.array(), 1, payload.length));
+          envelope.senderNodeId(),
+          group.wrap(receiveBuffer.array(), 0, receiveBuffer.size()).readNext());
     }
   }
 

@@ -4,6 +4,7 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.function.Consumer;
@@ -78,8 +79,13 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
-  public void preload(List<byte[]> keys) {
-    delegate.preload(keys);
+  public void announceRead(ByteSlice key) {
+    delegate.announceRead(key);
+  }
+
+  @Override
+  public void preloadAnnounced() {
+    delegate.preloadAnnounced();
   }
 
   @Override

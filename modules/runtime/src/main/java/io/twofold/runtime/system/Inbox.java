@@ -2,6 +2,7 @@ package io.twofold.runtime.system;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
@@ -9,11 +10,14 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
+  private static final int MIN_PRELOADED_COUNT = 4;
   private static final int MESSAGES_PER_CLOCK_READ = 64;
 
   /** Receives the messages of a drain. */
   interface Receiver {
     void onMessage(int senderNodeId, int address, ByteReader payload);
+
+    default void preload(int address, MessageGroup messages) {}
   }
 
   private record LargeMessage(int senderNodeId, int address, ByteReader payload) {}
@@ -33,6 +37,11 @@ final class Inbox {
 
   private int runAddress;
   private int runEnd;
+
+  /** The part of the run that the receiver has preloaded. */
+  private final MessageGroup group = new MessageGroup();
+
+  private int groupEnd;
 
   private @Nullable LargeMessage drainingLarge;
 
@@ -83,6 +92,10 @@ final class Inbox {
         runAddress = batch.readInt();
         int runLength = batch.readInt();
         runEnd = batch.position() + runLength;
+        groupEnd = batch.position();
+      }
+      if (batch.position() == groupEnd) {
+        preloadGroup(receiver);
       }
       int length = batch.readInt();
       receiver.onMessage(
@@ -95,6 +108,18 @@ final class Inbox {
     if (large != null) {
       drainingLarge = null;
       receiver.onMessage(large.senderNodeId, large.address, large.payload);
+    }
+  }
+
+  private void preloadGroup(Receiver receiver) {
+    group.wrap(batch.array(), groupEnd, runEnd - groupEnd);
+    int count = 0;
+    for (; group.hasNext() && count < MessageGroup.MAX_SIZE; count++) {
+      groupEnd += Integer.BYTES + group.readNext().remaining();
+    }
+    if (count >= MIN_PRELOADED_COUNT) {
+      int start = batch.position();
+      receiver.preload(runAddress, group.wrap(batch.array(), start, groupEnd - start));
     }
   }
 

@@ -8,6 +8,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.UrgentHandler;
 import java.security.SecureRandom;
@@ -44,7 +45,7 @@ final class SystemEventLoop implements EventLoop {
   private final Timer longIterationTimer;
   private final Inbox urgentInbox = new Inbox();
   private final Inbox inbox = new Inbox();
-  private final Inbox.Receiver receiver = this::deliver;
+  private final Inbox.Receiver receiver = new Dispatcher();
   // Each producer bounds its own tasks by admission control; refusing one would lose a callback.
   private final Queue<Runnable> tasks = new MpscUnboundedArrayQueue<>(1024);
   private final ArrayDeque<Runnable> iterationEndTasks = new ArrayDeque<>();
@@ -228,12 +229,29 @@ final class SystemEventLoop implements EventLoop {
     }
   }
 
-  private void deliver(int senderNodeId, int address, ByteReader payload) {
-    AddressTable.Route route = addresses.findRoute(address);
-    if (route != null && route.loop.equals(this)) {
-      messageCount++;
-      route.handler.onMessage(senderNodeId, payload);
+  /** Passes messages to the handlers that are still registered on this loop. */
+  private final class Dispatcher implements Inbox.Receiver {
+    @Override
+    public void onMessage(int senderNodeId, int address, ByteReader payload) {
+      MessageHandler handler = findHandler(address);
+      if (handler != null) {
+        messageCount++;
+        handler.onMessage(senderNodeId, payload);
+      }
     }
+
+    @Override
+    public void preload(int address, MessageGroup messages) {
+      MessageHandler handler = findHandler(address);
+      if (handler != null) {
+        handler.preload(messages);
+      }
+    }
+  }
+
+  private @Nullable MessageHandler findHandler(int address) {
+    AddressTable.Route route = addresses.findRoute(address);
+    return route != null && route.loop.equals(this) ? route.handler : null;
   }
 
   private boolean isOnLoop() {

@@ -41,7 +41,6 @@ public final class ReadCache {
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
   private final Preloader preloader = new Preloader(PRELOAD_COUNT);
-  private final Key preloadedKey = new Key();
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
@@ -79,15 +78,17 @@ public final class ReadCache {
     return keys.preload(table);
   }
 
-  /** Loads the slots and records of {@code keys} into the CPU cache. */
-  public void preload(List<byte[]> keys) {
-    for (int start = 0; start < keys.size(); start += PRELOAD_COUNT) {
-      for (int i = start; i < Math.min(keys.size(), start + PRELOAD_COUNT); i++) {
-        preloader.add(preloadedKey.wrap(keys.get(i), 0, keys.get(i).length));
-      }
-      preloadChecksum += preloader.preload(table);
-      preloader.clear();
+  public void announceRead(Key key) {
+    preloader.add(key);
+    if (preloader.size() == PRELOAD_COUNT) {
+      preloadAnnounced();
     }
+  }
+
+  /** Loads the slots and records of the announced keys into the CPU cache. */
+  public void preloadAnnounced() {
+    preloadChecksum += preloader.preload(table);
+    preloader.clear();
   }
 
   /** Appends a key's value to {@code output} if it is cached. */

@@ -99,9 +99,12 @@ public final class LeaderState {
     cache.excludeKeyspace(keyspace);
   }
 
-  /** Loads into the CPU cache what reads of {@code keys} will need first. */
-  public void preload(List<byte[]> keys) {
-    cache.preload(keys);
+  public void announceRead(ByteSlice keyBytes) {
+    cache.announceRead(key.wrap(keyBytes));
+  }
+
+  public void preloadAnnounced() {
+    cache.preloadAnnounced();
   }
 
   /** Appends a value to {@code output} if that needs no disk read. */

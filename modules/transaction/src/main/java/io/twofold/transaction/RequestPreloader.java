@@ -1,0 +1,51 @@
+package io.twofold.transaction;
+
+import io.twofold.runtime.MessageGroup;
+import io.twofold.transaction.ParticipantRequest.Commit;
+import io.twofold.transaction.ParticipantRequest.Execute;
+
+/**
+ * Loads into the CPU cache what the next requests will read: the stored values of Executes, and the
+ * branches of Commits. Requests that are handled one by one take their misses one by one, while a
+ * short loop of reads overlaps them (journal/flat-row.md).
+ */
+final class RequestPreloader<A extends Branch> {
+  private static final int MAX_COMMAND_COUNT = 4;
+
+  private final Participant<A> participant;
+  private final BranchTable<A> branches;
+  private final ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
+  private final CommandCursor commands = new CommandCursor();
+  private final long[] lockTokens = new long[MessageGroup.MAX_SIZE];
+
+  /** Keeps the compiler from removing the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private long checksum;
+
+  RequestPreloader(Participant<A> participant, BranchTable<A> branches) {
+    this.participant = participant;
+    this.branches = branches;
+  }
+
+  void preload(MessageGroup messages) {
+    int commitCount = 0;
+    while (messages.hasNext()) {
+      ParticipantRequest request = decoder.decode(messages.readNext());
+      if (request instanceof Commit commit) {
+        lockTokens[commitCount++] = commit.lockToken();
+      } else if (request instanceof Execute execute) {
+        commands.wrap(execute.commands());
+        for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
+          participant.announceCommand(commands.bytes());
+        }
+      }
+    }
+    participant.preloadAnnounced();
+    long sum = 0;
+    for (int index = 0; index < commitCount; index++) {
+      A branch = branches.findByLockToken(lockTokens[index]);
+      sum += branch == null ? 0 : branch.preload();
+    }
+    checksum = sum;
+  }
+}

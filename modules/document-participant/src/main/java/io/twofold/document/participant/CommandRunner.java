@@ -1,4 +1,5 @@
 package io.twofold.document.participant;
+import io.twofold.runtime.ByteWriter;
 
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 
@@ -31,13 +32,21 @@ final class CommandRunner {
   private static final InternalLimit MAX_RETAINED_BYTES =
       new InternalLimit("retained_body_bytes", 16 << 10, 1);
 
+  /**
+   * A view is replaced after this much. So it keeps no large request alive, and stays in the young
+   * generation, where storing a reference needs no memory fence.
+   */
+  private static final int MAX_VIEWED_BYTES = 64 << 10;
+
   private final DocumentParticipant participant;
   private final DocumentAccess access;
 
   /**
    * Valid only until the next call of the lock table or the store, which may run other requests.
    */
-  private final CommandView command = new CommandView();
+  private CommandView command = new CommandView();
+
+  private final ByteWriter buffer = new ByteWriter();
 
   CommandRunner(DocumentParticipant participant, DocumentAccess access) {
     this.participant = participant;
@@ -70,7 +79,9 @@ final class CommandRunner {
       }
     }
     branch.isRunning = false;
-    command.clear();
+    if (command.getViewedBytes() > MAX_VIEWED_BYTES) {
+      command = new CommandView();
+    }
   }
 
   private void startCommand(DocumentBranch branch, ByteSlice bytes) {
@@ -132,7 +143,7 @@ final class CommandRunner {
     }
     boolean isApplied;
     try {
-      isApplied = draft.tryApply(command.getEdit());
+      isApplied = hold.tryApply(command.getEdit(), buffer);
     } catch (EditException e) {
       reject(branch, e.getCode(), hold.key, "cannot be changed: " + e.getMessage());
       return;

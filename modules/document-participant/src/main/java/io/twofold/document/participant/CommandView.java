@@ -15,19 +15,19 @@ final class CommandView {
   private final ByteSlice key = new ByteSlice();
   private final EditCursor edit = new EditCursor();
   private boolean isWrite;
+  private long viewedBytes;
 
   CommandView wrap(ByteSlice command) {
     reader.wrap(command.array(), command.offset(), command.length());
     isWrite = reader.readByte() == DocumentCommand.WRITE;
     reader.readBytes(key);
+    viewedBytes += command.length();
     return this;
   }
 
-  /** Lets go of the command's array, which may be large. */
-  void clear() {
-    reader.wrap(Patch.EMPTY.bytes(), 0, 0);
-    key.wrap(Patch.EMPTY.bytes());
-    edit.wrap(Patch.EMPTY);
+  /** Returns the total size of the commands that it has viewed. */
+  long getViewedBytes() {
+    return viewedBytes;
   }
 
   boolean isWrite() {

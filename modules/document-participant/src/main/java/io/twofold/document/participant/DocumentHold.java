@@ -1,4 +1,6 @@
 package io.twofold.document.participant;
+import io.twofold.document.json.EditCursor;
+import io.twofold.runtime.ByteWriter;
 
 import static java.util.Objects.requireNonNull;
 
@@ -70,6 +72,22 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
 
   Draft getDraft() {
     return requireNonNull(draft);
+  }
+
+  /**
+   * As {@link Draft#tryApply(EditCursor, ByteWriter)}. A first edit is put behind its intent's header,
+   * so that the intent of most writes needs no further copy.
+   */
+  boolean tryApply(EditCursor edit, ByteWriter buffer) {
+    buffer.truncate(0);
+    return getDraft().tryApply(edit, Intent.encodeHeader(branch, version, 1, buffer));
+  }
+
+  /** Returns the attachment that prepares {@link #intentPatch} on {@link #version}. */
+  byte[] encodeIntent() {
+    return intentPatch.editCount() == 1
+        ? intentPatch.bytes()
+        : Intent.encode(branch, version, intentPatch);
   }
 
   @Override

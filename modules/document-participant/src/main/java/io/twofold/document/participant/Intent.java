@@ -1,4 +1,5 @@
 package io.twofold.document.participant;
+import java.util.Arrays;
 
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Versions;
@@ -28,10 +29,18 @@ public record Intent(AttemptId attempt, long baseVersion, Patch patch) {
     return new Intent(AttemptId.decode(reader), Versions.decode(reader), Patch.wrapRest(reader));
   }
 
-  /** Returns the attachment for an intent. {@code buffer} is overwritten. */
-  static byte[] encode(AttemptRef attempt, long baseVersion, Patch patch, ByteWriter buffer) {
-    buffer.truncate(0);
-    Versions.encode(baseVersion, attempt.encodeAttempt(buffer.writeByte(FORMAT_VERSION)));
-    return patch.encodeAfter(buffer);
+  /** Writes all that precedes the edits. */
+  static ByteWriter encodeHeader(
+      AttemptRef attempt, long baseVersion, int editCount, ByteWriter writer) {
+    return Versions.encode(baseVersion, attempt.encodeAttempt(writer.writeByte(FORMAT_VERSION)))
+        .writeVarint(editCount);
+  }
+
+  /** Returns the attachment for an intent. */
+  static byte[] encode(AttemptRef attempt, long baseVersion, Patch patch) {
+    ByteWriter header = encodeHeader(attempt, baseVersion, patch.editCount(), new ByteWriter());
+    byte[] attachment = Arrays.copyOf(header.array(), header.size() + patch.size());
+    System.arraycopy(patch.bytes(), patch.start(), attachment, header.size(), patch.size());
+    return attachment;
   }
 }

@@ -52,18 +52,16 @@ final class IntentProtocol {
   }
 
   private void writeIntent(DocumentHold hold) {
-    Patch patch = hold.getDraft().getPatch();
-    hold.intentPatch = patch;
+    hold.intentPatch = hold.getDraft().getPatch();
     InheritedIntent earlier = hold.branch.getInheritedIntents().get(hold.key);
     if (earlier != null && earlier.version() == hold.version) {
       // A repeated prepare has read the first one's intent, and rewrites nothing (R6).
       verifyIntent(hold, earlier.baseVersion());
-    } else if (worker.isInline(hold.branch.writtenBytes)) {
-      attachIntent(hold, Intent.encode(hold.branch, hold.version, patch, buffer));
+    } else if (hold.intentPatch.editCount() == 1 || worker.isInline(hold.intentPatch.size())) {
+      attachIntent(hold, hold.encodeIntent());
     } else {
       worker.run(
-          patch.size(),
-          () -> Intent.encode(hold.branch, hold.version, patch, new ByteWriter()),
+          hold.intentPatch.size(), hold::encodeIntent,
           intent -> attachIntent(hold, intent));
     }
   }
@@ -90,7 +88,7 @@ final class IntentProtocol {
         null,
         LINEARIZABLE,
         document -> {
-          byte[] intent = Intent.encode(hold.branch, baseVersion, hold.intentPatch, buffer);
+          byte[] intent = Intent.encode(hold.branch, baseVersion, hold.intentPatch);
           if (Arrays.equals(document.attachment(), intent)) {
             onIntentWritten(hold, document.version());
           } else {

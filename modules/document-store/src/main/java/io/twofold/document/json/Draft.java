@@ -1,4 +1,5 @@
 package io.twofold.document.json;
+import io.twofold.runtime.ByteWriter;
 
 import static java.util.Objects.requireNonNull;
 
@@ -103,11 +104,18 @@ public final class Draft {
    * Applies the edit at a cursor and copies it, or throws {@link EditException}, after which the
    * draft must be discarded.
    *
+   * @param prefix if the edit becomes the only one, the patch's array is exactly this and the edit
    * @return false, with nothing changed, if the edit needs {@link #loadBody} first
    */
-  public boolean tryApply(EditCursor edit) {
+  public boolean tryApply(EditCursor edit, ByteWriter prefix) {
     if (!tryChangeBody(edit)) {
       return false;
+    }
+    if (!hasEdits()) {
+      patchStart = prefix.size();
+      patchEnd = patchStart;
+      patchBytes = new byte[patchStart + edit.getSize()];
+      System.arraycopy(prefix.array(), 0, patchBytes, 0, patchStart);
     }
     int newEnd = patchEnd + edit.getSize();
     if (newEnd > patchBytes.length) {
@@ -119,11 +127,11 @@ public final class Draft {
     return true;
   }
 
-  /** As {@link #tryApply(EditCursor)}. */
+  /** As {@link #tryApply(EditCursor, ByteWriter)}. */
   public boolean tryApply(Edit edit) {
     EditCursor cursor = new EditCursor().wrap(Patch.of(List.of(edit)));
     cursor.advance();
-    return tryApply(cursor);
+    return tryApply(cursor, new ByteWriter(0));
   }
 
   /**

@@ -34,15 +34,6 @@ public record Patch(byte[] bytes, int start, int end, int editCount) implements 
     writer.writeVarint(editCount).writeRaw(bytes, start, size());
   }
 
-  /** Returns what {@code prefix} holds and then this patch, which it copies only once. */
-  public byte[] encodeAfter(ByteWriter prefix) {
-    int offset = prefix.writeVarint(editCount).size();
-    byte[] encoded = new byte[offset + size()];
-    System.arraycopy(prefix.array(), 0, encoded, 0, offset);
-    System.arraycopy(bytes, start, encoded, offset, size());
-    return encoded;
-  }
-
   /** Returns the same patch in an array of its own. */
   public Patch copy() {
     return isEmpty()

@@ -5,28 +5,20 @@ import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reports written versions once they are durable, with one callback for each Raft entry. */
+/** Reports written versions once they are durable, with one callback for several of a Raft entry. */
 final class DurableVersions {
+  private static final int BATCH_CAPACITY = 16;
+
   private final ReplicatedStore records;
-  private final Runnable batchCloser = this::closeBatch;
   private @Nullable Batch openBatch;
-  private int lastBatchSize;
+  private final Runnable batchCloser = () -> openBatch = null;
 
   private static final class Batch implements Runnable {
-    LongConsumer[] callbacks;
-    long[] versions;
+    final LongConsumer[] callbacks = new LongConsumer[BATCH_CAPACITY];
+    final long[] versions = new long[BATCH_CAPACITY];
     int size;
 
-    Batch(int capacity) {
-      callbacks = new LongConsumer[capacity];
-      versions = new long[capacity];
-    }
-
     void add(LongConsumer callback, long version) {
-      if (size == versions.length) {
-        callbacks = Arrays.copyOf(callbacks, 2 * size);
-        versions = Arrays.copyOf(versions, 2 * size);
-      }
       callbacks[size] = callback;
       versions[size++] = version;
     }
@@ -45,19 +37,14 @@ final class DurableVersions {
 
   /** Adds a version whose records the caller has just written. */
   void add(LongConsumer callback, long version) {
-    if (openBatch != null) {
+    if (openBatch != null && openBatch.size < BATCH_CAPACITY) {
       openBatch.add(callback, version);
       return;
     }
-    Batch batch = new Batch(lastBatchSize + 4);
+    Batch batch = new Batch();
     batch.add(callback, version);
     openBatch = batch;
     records.writeAtBatchEnd(batchCloser);
     records.whenDurable(batch);
-  }
-
-  private void closeBatch() {
-    lastBatchSize = openBatch == null ? 0 : openBatch.size;
-    openBatch = null;
   }
 }

@@ -23,8 +23,6 @@ final class PatchResult {
   /** Below this patch cost, an append never reads the body only to rewrite its record. */
   private static final int MIN_FORCED_REWRITE_COST = 1 << 20;
 
-  private static final int MAX_RETAINED_BYTES = 16 << 10;
-
   enum Kind {
     NOT_COMPUTED,
     /** The patch does not apply. */
@@ -60,12 +58,6 @@ final class PatchResult {
     this.maxUnstagedBytes = maxUnstagedBytes;
   }
 
-  void clear() {
-    kind = Kind.NOT_COMPUTED;
-    largeRecord = null;
-    bodyBytes = bodyBytes.size() > MAX_RETAINED_BYTES ? new ByteWriter() : bodyBytes;
-  }
-
   /**
    * Computes the records of {@code version} from those of the version before.
    *
@@ -88,8 +80,8 @@ final class PatchResult {
       largeRecord = bodyBytes.toByteArray();
       bodyBytes = new ByteWriter();
     }
+    // Releases the body.
     draft.reset(0, null);
-    draft.viewEdits(cursor);
     return this;
   }
 

@@ -31,6 +31,12 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private static final InternalLimit SCAN_PAGE_BYTES =
       new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
+  /**
+   * An {@link Update} is replaced after this much. So it keeps no large value alive, and stays in the
+   * young generation, where storing a reference needs no memory fence.
+   */
+  private static final int MAX_HANDLED_BYTES = 64 << 10;
+
   private final ReplicatedStore records;
   private final BodyWorker worker;
   private final RecordReader reader;
@@ -62,6 +68,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     byte[] attachment = NO_ATTACHMENT;
     LongConsumer callback = _ -> {};
     StagedWrites.@Nullable Write staged;
+    long handledBytes;
 
     Update(int maxUnstagedBytes) {
       result = new PatchResult(maxUnstagedBytes);
@@ -144,9 +151,9 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     update.attachment = attachment;
     update.callback = callback;
     unwrittenUpdateCount++;
-    if (compareAndApply(update)) {
-      update.patch = Patch.EMPTY;
-      update.result.clear();
+    update.handledBytes += key.bytes().length + patch.size() + attachment.length;
+    if (compareAndApply(update) && update.handledBytes + update.result.bodyBytes.size() <= MAX_HANDLED_BYTES) {
+      update.result.kind = Kind.NOT_COMPUTED;
       idleUpdate = update;
     }
   }

@@ -1,5 +1,4 @@
 package io.twofold.document.participant;
-import io.twofold.runtime.ByteWriter;
 
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 
@@ -16,6 +15,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;

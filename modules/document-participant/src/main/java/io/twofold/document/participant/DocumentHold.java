@@ -1,13 +1,13 @@
 package io.twofold.document.participant;
-import io.twofold.document.json.EditCursor;
-import io.twofold.runtime.ByteWriter;
 
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Draft;
+import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Document;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -75,8 +75,8 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
   }
 
   /**
-   * As {@link Draft#tryApply(EditCursor, ByteWriter)}. A first edit is put behind its intent's header,
-   * so that the intent of most writes needs no further copy.
+   * As {@link Draft#tryApply(EditCursor, ByteWriter)}. A first edit is put behind its intent's
+   * header, so that the intent of most writes needs no further copy.
    */
   boolean tryApply(EditCursor edit, ByteWriter buffer) {
     buffer.truncate(0);

@@ -1,5 +1,4 @@
 package io.twofold.document.participant;
-import java.util.Arrays;
 
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Versions;
@@ -8,6 +7,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
+import java.util.Arrays;
 
 /**
  * A prepared write, stored as its document's attachment.

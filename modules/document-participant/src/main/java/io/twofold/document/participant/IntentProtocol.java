@@ -60,9 +60,7 @@ final class IntentProtocol {
     } else if (hold.intentPatch.editCount() == 1 || worker.isInline(hold.intentPatch.size())) {
       attachIntent(hold, hold.encodeIntent());
     } else {
-      worker.run(
-          hold.intentPatch.size(), hold::encodeIntent,
-          intent -> attachIntent(hold, intent));
+      worker.run(hold.intentPatch.size(), hold::encodeIntent, intent -> attachIntent(hold, intent));
     }
   }
 

@@ -43,6 +43,15 @@ final class IntentRecoveryTest extends ParticipantFixture {
   }
 
   @Test
+  void intentsOfOneEditAndOfSeveralHaveTheStoredFormat() {
+    prepare(append("a", "1"), append("b", "2"), append("b", "3"), append("c", "4"), put("c", "5"));
+    // Format 1, the attempt (0, 1, 0), base version (0, 0), the number of edits, the edits.
+    assertThat(readIntent("a")).containsExactly(1, 0, 1, 0, 0, 0, 1, 3, 0, 1, '1');
+    assertThat(readIntent("b")).containsExactly(1, 0, 1, 0, 0, 0, 2, 3, 0, 1, '2', 3, 0, 1, '3');
+    assertThat(readIntent("c")).containsExactly(1, 0, 1, 0, 0, 0, 1, 0, 1, '5');
+  }
+
+  @Test
   void repeatedVoteDoesNotRestOnAStaleIntent() {
     Execute request = createRequest(Mode.PREPARE, append("a", "1"));
     call(request, Executed.class);

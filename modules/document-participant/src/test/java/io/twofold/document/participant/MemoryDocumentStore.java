@@ -58,6 +58,10 @@ final class MemoryDocumentStore implements DocumentStore {
     return body == null ? null : new String(body, UTF_8);
   }
 
+  byte[] readAttachment(ByteKey key) {
+    return documents.getOrDefault(key, NEVER_WRITTEN).attachment;
+  }
+
   long countIntents() {
     return documents.values().stream().filter(stored -> stored.attachment.length > 0).count();
   }

@@ -172,6 +172,10 @@ abstract class ParticipantFixture {
     return store.readBody(DocumentKeys.encode(1, key));
   }
 
+  final byte[] readIntent(String key) {
+    return store.readAttachment(DocumentKeys.encode(1, key));
+  }
+
   static Operation.DocumentOperation get(String key, String path) {
     return new Operation.DocumentGet(TRIPS, key, path, false);
   }

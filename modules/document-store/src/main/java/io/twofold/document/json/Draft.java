@@ -1,11 +1,11 @@
 package io.twofold.document.json;
-import io.twofold.runtime.ByteWriter;
 
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Outline.KnownArray;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.runtime.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

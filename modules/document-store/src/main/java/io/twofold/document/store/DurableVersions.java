@@ -1,11 +1,12 @@
 package io.twofold.document.store;
 
 import io.twofold.replication.ReplicatedStore;
-import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Reports written versions once they are durable, with one callback for several of a Raft entry. */
+/**
+ * Reports written versions once they are durable, with one callback for several of a Raft entry.
+ */
 final class DurableVersions {
   private static final int BATCH_CAPACITY = 16;
 

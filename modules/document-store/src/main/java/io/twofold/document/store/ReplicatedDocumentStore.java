@@ -32,8 +32,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       new InternalLimit("key_scan_page_bytes", 4 << 20, 16);
 
   /**
-   * An {@link Update} is replaced after this much. So it keeps no large value alive, and stays in the
-   * young generation, where storing a reference needs no memory fence.
+   * An {@link Update} is replaced after this much. So it keeps no large value alive, and stays in
+   * the young generation, where storing a reference needs no memory fence.
    */
   private static final int MAX_HANDLED_BYTES = 64 << 10;
 
@@ -124,17 +124,18 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       reader.processBody(
           key,
           head -> {
-            Document document = toDocument(key, head);
+            Document document = toDocument(key, head, attachments.find(key));
             return body -> document.withValue(body.read(projection));
           },
           deliver);
       return;
     }
-    Head head = reader.findHead(key);
+    Attached attached = attachments.find(key);
+    Head head = findHead(key, attached);
     if (head != null) {
-      deliver.accept(toDocument(key, head));
+      deliver.accept(toDocument(key, head, attached));
     } else {
-      reader.readHead(key, read -> deliver.accept(toDocument(key, read)));
+      reader.readHead(key, read -> deliver.accept(toDocument(key, read, attachments.find(key))));
     }
   }
 
@@ -152,7 +153,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     update.callback = callback;
     unwrittenUpdateCount++;
     update.handledBytes += key.bytes().length + patch.size() + attachment.length;
-    if (compareAndApply(update) && update.handledBytes + update.result.bodyBytes.size() <= MAX_HANDLED_BYTES) {
+    if (compareAndApply(update)
+        && update.handledBytes + update.result.bodyBytes.size() <= MAX_HANDLED_BYTES) {
       update.result.kind = Kind.NOT_COMPUTED;
       idleUpdate = update;
     }
@@ -169,7 +171,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
    */
   private boolean compareAndApply(Update update) {
     Attached attached = attachments.find(update.key);
-    Head head = attached != null && attached.hasHead ? attached : reader.findHead(update.key);
+    Head head = findHead(update.key, attached);
     if (head == null) {
       reader.readHead(update.key, _ -> compareAndApply(update));
       return false;
@@ -338,8 +340,11 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     return records.isCongested();
   }
 
-  private Document toDocument(ByteKey key, Head head) {
-    Attached attached = attachments.find(key);
+  private @Nullable Head findHead(ByteKey key, @Nullable Attached attached) {
+    return attached != null && attached.hasHead ? attached : reader.findHead(key);
+  }
+
+  private Document toDocument(ByteKey key, Head head, @Nullable Attached attached) {
     return new Document(
         getVersion(key, head, attached),
         attached == null ? NO_ATTACHMENT : attached.bytes,

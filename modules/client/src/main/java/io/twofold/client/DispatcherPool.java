@@ -23,7 +23,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * calls in flight. That count also rises when a thread of either side cannot keep up.
  */
 final class DispatcherPool {
-  private static final int PERMITS_PER_DISPATCHER = 1536;
+  private static final int PERMITS_PER_DISPATCHER = 3072;
 
   private final ClientOptions options;
   private final List<Dispatcher> dispatchers = new ArrayList<>();

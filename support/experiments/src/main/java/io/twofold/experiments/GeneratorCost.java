@@ -8,8 +8,6 @@ import io.twofold.bench.load.Measurement;
 import io.twofold.bench.load.Phase;
 import io.twofold.bench.load.Traffic;
 import io.twofold.client.TwofoldClient;
-import java.io.OutputStream;
-import java.io.PrintStream;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +40,7 @@ public final class GeneratorCost {
       List<Traffic> traffic = List.of(new Traffic(1, transactions::sendCheckIn));
       Measurement measurement =
           new LoadGenerator(
-                  1, fleet.getDepotCount(), new PrintStream(OutputStream.nullOutputStream()))
+                  1, fleet.getDepotCount(), System.out)
               .run(
                   new Phase(rate, WARM_UP_SECONDS, seconds + 1, traffic),
                   (second, _) -> {

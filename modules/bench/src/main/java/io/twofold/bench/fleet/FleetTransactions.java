@@ -30,15 +30,10 @@ public final class FleetTransactions {
   private static final Value ONE = Value.of(1);
   private static final Map<String, Value> TAKE_ONE = Map.of(STOCK, Value.of(-1));
 
-  /** Every possible change of a billing row, by cents, and of a shift row, by meters. */
+  /** Every possible change of a billing row, by cents. */
   private static final List<Map<String, Value>> CHARGES =
       IntStream.rangeClosed(0, Reading.MAX_CHARGE_CENTS)
           .mapToObj(cents -> Map.of(AMOUNT, Value.of(cents), READING_COUNT, ONE))
-          .toList();
-
-  private static final List<Map<String, Value>> DISTANCES =
-      IntStream.rangeClosed(0, Reading.MAX_METERS)
-          .mapToObj(meters -> Map.of(DISTANCE, Value.of(meters)))
           .toList();
 
   private final Fleet fleet;
@@ -219,7 +214,7 @@ public final class FleetTransactions {
         new Operation.RowAdd(
             schema.billing(), fleet.getBillingKey(vehicle), CHARGES.get(reading.getChargeCents())),
         new Operation.RowAdd(
-            schema.shifts(), fleet.getShiftKey(vehicle), DISTANCES.get(reading.getMeters())),
+            schema.shifts(), fleet.getShiftKey(vehicle), Map.of(DISTANCE, Value.of(reading.getMeters()))),
         depotWrite,
         new Operation.DocumentAppend(
             schema.trips(),

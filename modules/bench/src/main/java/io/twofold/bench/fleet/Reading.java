@@ -9,7 +9,6 @@ package io.twofold.bench.fleet;
  */
 public record Reading(String id, int sequence, long bits) {
   static final int MAX_CHARGE_CENTS = 99;
-  static final int MAX_METERS = 999;
 
   int getTrip() {
     return sequence / Fleet.READINGS_PER_TRIP;
@@ -24,7 +23,7 @@ public record Reading(String id, int sequence, long bits) {
   }
 
   int getMeters() {
-    return 1 + (int) ((bits >> 8) % MAX_METERS);
+    return 1 + (int) ((bits >> 8) % 999);
   }
 
   /** Returns about 100 bytes of JSON. */

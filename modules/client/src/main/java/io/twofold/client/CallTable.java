@@ -33,17 +33,15 @@ final class CallTable {
     return tag;
   }
 
+  /** Returns the call of a reply, unless {@link #removeIf} has taken it. */
   @Nullable Call get(int tag) {
     return calls[tag];
   }
 
-  /** Frees the tag of a reply, and returns its call unless {@link #removeIf} has taken that. */
-  @Nullable Call takeAnswered(int tag) {
-    Call call = calls[tag];
+  void freeTag(int tag) {
+    callCount -= calls[tag] == null ? 0 : 1;
     calls[tag] = null;
-    callCount -= call == null ? 0 : 1;
     freeTags[freeTagCount++] = tag;
-    return call;
   }
 
   /** Removes and returns the matching calls. Their tags stay reserved. */

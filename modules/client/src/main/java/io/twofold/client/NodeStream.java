@@ -14,6 +14,7 @@ import io.grpc.stub.ClientResponseObserver;
 import io.twofold.api.Batcher;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.Proto;
+import io.twofold.api.wire.ReplyBatchView;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
@@ -28,7 +29,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One connection to one node, from its first ping until it fails. Confined to its dispatcher's
@@ -227,9 +227,12 @@ final class NodeStream {
     new WireWriter(0).sendTo(sender);
   }
 
-  private final class Receiver
-      implements ClientResponseObserver<InputStream, byte[]>, StreamWire.ReplyVisitor {
-    private long batchArrivalNanos;
+  private final class Receiver implements ClientResponseObserver<InputStream, byte[]> {
+    private final ReplyBatchView replies = new ReplyBatchView();
+
+    /** Keeps the compiler from removing the reads of {@link #preloadCalls}. */
+    @SuppressWarnings("UnusedVariable")
+    private int preloadedSum;
 
     @Override
     public void beforeStart(ClientCallStreamObserver<InputStream> requests) {
@@ -237,41 +240,52 @@ final class NodeStream {
     }
 
     @Override
-    public void onNext(byte[] replies) {
-      if (loop.inEventLoop()) {
-        // The answer to a ping has no bytes, so the progress tracer does not see it.
-        silentTicks = 0;
-        batchArrivalNanos = System.nanoTime();
-        try {
-          StreamWire.visitReplies(replies, this);
-        } finally {
-          listener.onReplyBatchEnd();
+    public void onNext(byte[] batch) {
+      if (!loop.inEventLoop()) {
+        loop.execute(() -> onNext(batch));
+        return;
+      }
+      // The answer to a ping has no bytes, so the progress tracer does not see it.
+      silentTicks = 0;
+      long nowNanos = System.nanoTime();
+      try {
+        replies.wrap(batch);
+        Proto.Leadership leadership = replies.getLeadership();
+        if (leadership != null) {
+          updateClaims(leadership.getCoordinatorShardsList(), nowNanos);
         }
-      } else {
-        loop.execute(() -> onNext(replies));
+        preloadCalls();
+        for (int i = 0; i < replies.getReplyCount(); i++) {
+          deliverReply(i, nowNanos);
+        }
+      } finally {
+        replies.clear();
+        listener.onReplyBatchEnd();
       }
     }
 
-    @Override
-    public @Nullable String findRequestId(long tag) {
-      Call call = calls.get(Math.toIntExact(tag));
-      return call == null ? null : call.id;
+    /** Lets the cache misses on the calls and their callbacks overlap (journal/flat-client.md). */
+    private void preloadCalls() {
+      for (int i = 0; i < replies.getReplyCount(); i++) {
+        Call call = calls.get(replies.getTag(i));
+        preloadedSum += call == null ? 0 : call.sendCount + call.getNumberOfDependents();
+      }
     }
 
-    @Override
-    public void onReply(long tag, Reply reply) {
-      Call call = calls.takeAnswered(Math.toIntExact(tag));
+    private void deliverReply(int index, long nowNanos) {
+      Call call = calls.get(replies.getTag(index));
+      // If decoding throws, the call stays in the table, and fails with the stream.
+      Reply reply = call == null ? null : replies.decodeReply(index, call.id);
+      calls.freeTag(replies.getTag(index));
       if (call != null) {
-        listener.onReply(call, reply, batchArrivalNanos);
+        listener.onReply(call, requireNonNull(reply), nowNanos);
       }
     }
 
-    @Override
-    public void onLeadership(Proto.Leadership leadership) {
+    private void updateClaims(List<Integer> ledShards, long nowNanos) {
       isReady = true;
-      List<Integer> ledShards = leadership.getCoordinatorShardsList();
       claimNanosByShard.keySet().retainAll(ledShards);
-      ledShards.forEach(shardIndex -> claimNanosByShard.putIfAbsent(shardIndex, batchArrivalNanos));
+      ledShards.forEach(shardIndex -> claimNanosByShard.putIfAbsent(shardIndex, nowNanos));
       listener.onRoutingChange();
     }
 

@@ -8,8 +8,10 @@ import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.api.Requests;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Handle;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
@@ -29,6 +31,8 @@ import org.junit.jupiter.api.Timeout;
 class TwofoldClientTest {
   private static final Operation WRITE = Operations.putDocument("c", "k", "1");
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
+
+  private static final String HANDLE = new Handle(0, 1, 1, "id").format();
 
   private FakeNode node;
 
@@ -157,6 +161,56 @@ class TwofoldClientTest {
       answer.complete(FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE).join());
       waitUntil(() -> node.received.size() > 6);
       assertThat(node.received).map(Requests::getId).containsOnlyOnce("cancelled");
+    }
+  }
+
+  @Test
+  void stepPassesABacklogWhoseLateCallsAreNeverSent() {
+    CompletableFuture<Void> nodeResumed = new CompletableFuture<>();
+    node.script =
+        request -> {
+          nodeResumed.join();
+          return FakeNode.succeed(request);
+        };
+    Operation largeWrite = Operations.putDocument("c", "k", "1".repeat(100_000));
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      List<CompletableFuture<Reply>> replies = new ArrayList<>();
+      for (int i = 0; i < 200; i++) {
+        replies.add(client.transactAsync("backlog-" + i, largeWrite));
+      }
+      waitUntil(() -> !node.received.isEmpty());
+      Reply lateReply = client.call(new Request.OneShot("late", List.of(WRITE), 1));
+      replies.add(client.submit(new Request.Commit(HANDLE, 1, List.of(), 0)));
+      nodeResumed.complete(null);
+
+      assertThat(lateReply.status()).isEqualTo(Status.RETRY);
+      assertThat(replies).allMatch(reply -> reply.join().isCommitted());
+      assertThat(node.received).map(Requests::getId).doesNotContain("late");
+      assertThat(node.listReceivedKinds().indexOf("Commit")).isBetween(0, 199);
+    }
+  }
+
+  @Test
+  void lateStepIsSentSoThatItsLocksAreFreed() {
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      CompletableFuture<Reply> answer = new CompletableFuture<>();
+      node.script = request -> answer;
+      CompletableFuture<?> callback =
+          client
+              .transactAsync("id", WRITE)
+              .thenRun(
+                  () -> {
+                    client.submit(new Request.OneShot("late", List.of(WRITE), 1));
+                    client.submit(new Request.Commit(HANDLE, 1, List.of(), 1));
+                    // Both timeouts pass while this callback occupies the I/O thread.
+                    long endNanos = System.nanoTime() + 2_000_000;
+                    waitUntil(() -> System.nanoTime() - endNanos > 0);
+                  });
+      answer.complete(FakeNode.succeed(new Request.Resolve("id")).join());
+      callback.join();
+
+      client.resolve("last");
+      assertThat(node.listReceivedKinds()).containsExactly("OneShot", "Commit", "Resolve");
     }
   }
 

@@ -39,8 +39,7 @@ public final class GeneratorCost {
       FleetTransactions transactions = new FleetTransactions(fleet, new Ledger(fleet), client);
       List<Traffic> traffic = List.of(new Traffic(1, transactions::sendCheckIn));
       Measurement measurement =
-          new LoadGenerator(
-                  1, fleet.getDepotCount(), System.out)
+          new LoadGenerator(1, fleet.getDepotCount(), System.out)
               .run(
                   new Phase(rate, WARM_UP_SECONDS, seconds + 1, traffic),
                   (second, _) -> {

@@ -1,7 +1,5 @@
 package io.twofold.api.wire;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.CodedOutputStream;
 import io.grpc.KnownLength;
 import io.grpc.MethodDescriptor;
@@ -28,23 +26,13 @@ public final class StreamWire {
   public static final MethodDescriptor<InputStream, byte[]> CLIENT_METHOD =
       METHOD.toBuilder(new StreamMarshaller(), new BytesMarshaller()).build();
 
-  private static final int ENTRIES = 1;
-  private static final int TAG = 1;
-  private static final int PAYLOAD = 2;
+  static final int ENTRIES = 1;
+  static final int TAG = 1;
+  static final int PAYLOAD = 2;
 
   /** Receives each request of a batch undecoded, so that each can be INVALID by itself. */
   public interface RequestVisitor {
     void onRequest(long tag, byte[] batch, int offset, int length);
-  }
-
-  /** Receives the contents of a batch of replies. */
-  public interface ReplyVisitor {
-    /** Returns the id that the reply to {@code tag} will repeat, if known, to save decoding it. */
-    @Nullable String findRequestId(long tag);
-
-    void onReply(long tag, Reply reply);
-
-    void onLeadership(Proto.Leadership leadership);
   }
 
   private StreamWire() {}
@@ -108,22 +96,6 @@ public final class StreamWire {
         });
   }
 
-  public static void visitReplies(byte[] batch, ReplyVisitor visitor) {
-    WireReader.decode(
-        batch,
-        reader -> {
-          for (int field; (field = reader.nextField()) != 0; ) {
-            switch (field) {
-              case ENTRIES -> visitReply(reader, visitor);
-              case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
-                  visitor.onLeadership(Proto.Leadership.parseFrom(reader.readBytes()));
-              default -> reader.skipField();
-            }
-          }
-          return visitor;
-        });
-  }
-
   private static void visitRequest(WireReader reader, byte[] batch, RequestVisitor visitor)
       throws IOException {
     long tag = 0;
@@ -142,29 +114,6 @@ public final class StreamWire {
     }
     reader.endMessage(limit);
     visitor.onRequest(tag, batch, offset, length);
-  }
-
-  private static void visitReply(WireReader reader, ReplyVisitor visitor) throws IOException {
-    long tag = 0;
-    String requestId = null;
-    Reply reply = null;
-    int limit = reader.beginMessage();
-    for (int field; (field = reader.nextField()) != 0; ) {
-      switch (field) {
-        case TAG -> {
-          tag = reader.readLong();
-          requestId = visitor.findRequestId(tag);
-        }
-        case PAYLOAD -> {
-          int replyLimit = reader.beginMessage();
-          reply = ReplyWire.read(reader, requestId);
-          reader.endMessage(replyLimit);
-        }
-        default -> reader.skipField();
-      }
-    }
-    reader.endMessage(limit);
-    visitor.onReply(tag, requireNonNull(reply, "TaggedReply has no reply"));
   }
 
   /** Returns a part of {@code buffer}, or a whole new array if the message does not fit that. */

@@ -214,7 +214,9 @@ public final class FleetTransactions {
         new Operation.RowAdd(
             schema.billing(), fleet.getBillingKey(vehicle), CHARGES.get(reading.getChargeCents())),
         new Operation.RowAdd(
-            schema.shifts(), fleet.getShiftKey(vehicle), Map.of(DISTANCE, Value.of(reading.getMeters()))),
+            schema.shifts(),
+            fleet.getShiftKey(vehicle),
+            Map.of(DISTANCE, Value.of(reading.getMeters()))),
         depotWrite,
         new Operation.DocumentAppend(
             schema.trips(),

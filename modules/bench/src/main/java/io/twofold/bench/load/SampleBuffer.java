@@ -5,7 +5,7 @@ package io.twofold.bench.load;
  * which all threads share do not move between cores for each one.
  */
 final class SampleBuffer {
-  private static final int CAPACITY = 1024;
+  private static final int CAPACITY = 4096;
 
   private final Object sinkLock;
   private final Measurement.CheckInListener sink;

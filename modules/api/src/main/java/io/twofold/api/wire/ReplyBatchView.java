@@ -1,0 +1,104 @@
+package io.twofold.api.wire;
+
+import static io.twofold.api.wire.StreamWire.ENTRIES;
+import static io.twofold.api.wire.StreamWire.PAYLOAD;
+import static io.twofold.api.wire.StreamWire.TAG;
+
+import io.twofold.api.v1.Proto;
+import io.twofold.model.Reply;
+import io.twofold.model.TwofoldException;
+import java.io.IOException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A reusable view of the message {@code ReplyBatch}, which lists its tags before it decodes any
+ * reply. Malformed bytes throw an INVALID {@link TwofoldException}.
+ */
+public final class ReplyBatchView {
+  private static final byte[] NO_BYTES = {};
+  private static final int INTS_PER_REPLY = 3;
+
+  private final WireReader reader = new WireReader();
+  private byte[] bytes = NO_BYTES;
+
+  /** The tag, offset and length of each reply. */
+  private int[] entries = new int[16 * INTS_PER_REPLY];
+
+  private int replyCount;
+  private Proto.@Nullable Leadership leadership;
+
+  public void wrap(byte[] batch) {
+    bytes = batch;
+    replyCount = 0;
+    leadership = null;
+    reader.wrap(batch, 0, batch.length);
+    try {
+      for (int field; (field = reader.nextField()) != 0; ) {
+        switch (field) {
+          case ENTRIES -> readEntry();
+          case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
+              leadership = Proto.Leadership.parseFrom(reader.readBytes());
+          default -> reader.skipField();
+        }
+      }
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    }
+  }
+
+  /** Releases the batch, which may be large. */
+  public void clear() {
+    wrap(NO_BYTES);
+  }
+
+  public Proto.@Nullable Leadership getLeadership() {
+    return leadership;
+  }
+
+  public int getReplyCount() {
+    return replyCount;
+  }
+
+  public int getTag(int index) {
+    return entries[index * INTS_PER_REPLY];
+  }
+
+  /** Decodes a reply. It repeats its request's id, so a known {@code requestId} saves a string. */
+  public Reply decodeReply(int index, @Nullable String requestId) {
+    int entry = index * INTS_PER_REPLY;
+    try {
+      return ReplyWire.read(reader.wrap(bytes, entries[entry + 1], entries[entry + 2]), requestId);
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    }
+  }
+
+  private void readEntry() throws IOException {
+    int tag = 0;
+    int offset = -1;
+    int length = 0;
+    int limit = reader.beginMessage();
+    for (int field; (field = reader.nextField()) != 0; ) {
+      switch (field) {
+        case TAG -> tag = Math.toIntExact(reader.readLong());
+        case PAYLOAD -> {
+          length = reader.skipMessage();
+          offset = reader.getPosition() - length;
+        }
+        default -> reader.skipField();
+      }
+    }
+    reader.endMessage(limit);
+    if (offset < 0) {
+      throw new IOException("TaggedReply has no reply");
+    }
+    int entry = replyCount++ * INTS_PER_REPLY;
+    if (entry == entries.length) {
+      entries = Arrays.copyOf(entries, 2 * entry);
+    }
+    entries[entry] = tag;
+    entries[entry + 1] = offset;
+    entries[entry + 2] = length;
+  }
+}

@@ -27,7 +27,10 @@ public final class ByteReader {
 
   /** Reuses this reader for other bytes. */
   public ByteReader wrap(byte[] newBuffer, int offset, int length) {
-    buffer = newBuffer;
+    // Storing a reference into an old object costs a memory fence.
+    if (buffer != newBuffer) {
+      buffer = newBuffer;
+    }
     position = offset;
     limit = offset + length;
     return this;

@@ -18,7 +18,10 @@ public final class ByteSlice {
   }
 
   public ByteSlice wrap(byte[] newArray, int newOffset, int newLength) {
-    array = newArray;
+    // Storing a reference into an old object costs a memory fence.
+    if (array != newArray) {
+      array = newArray;
+    }
     offset = newOffset;
     length = newLength;
     return this;

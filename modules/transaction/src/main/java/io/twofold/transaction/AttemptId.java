@@ -27,11 +27,9 @@ public record AttemptId(int coordinatorShard, long term, long sequence)
     return other instanceof AttemptId id && isSameAttempt(id);
   }
 
-  /** Mixes the fields, because the sequences of different shards advance together. */
   @Override
   public int hashCode() {
-    return Long.hashCode(
-        (sequence ^ (long) coordinatorShard << 40 ^ term << 52) * 0x9E3779B97F4A7C15L);
+    return hashAttempt();
   }
 
   @Override

@@ -27,6 +27,12 @@ public interface AttemptRef {
         && term() == other.term();
   }
 
+  /** Mixes the fields, because the sequences of different shards advance together. */
+  default int hashAttempt() {
+    return Long.hashCode(
+        (sequence() ^ (long) coordinatorShard() << 40 ^ term() << 52) * 0x9E3779B97F4A7C15L);
+  }
+
   /** Writes what {@link AttemptId#decode} reads. */
   default ByteWriter encodeAttempt(ByteWriter writer) {
     return writer.writeVarint(coordinatorShard()).writeVarint(term()).writeVarint(sequence());

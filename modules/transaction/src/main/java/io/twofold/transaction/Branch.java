@@ -7,7 +7,6 @@ import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +46,8 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isPreemptible;
   boolean isDistributed = true;
 
-  /** Whether the {@link BranchTable} has it by id. */
-  boolean isIndexed;
+  /** Whether the {@link BranchIndex} has it in its map. */
+  boolean isMapped;
 
   /** Whether the latest Execute ends with a prepare. */
   boolean isPrepareRequested;
@@ -62,7 +61,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   long nextInquiryTimeMs;
   long lockToken;
 
-  /** Its number in the {@link BranchTable}. */
+  /** Its number in the {@link BranchIndex}. */
   long number;
 
   /** The number of the latest request, or -1 before the first. */
@@ -139,10 +138,6 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   public final long sequence() {
     return sequence;
-  }
-
-  public final AttemptId getId() {
-    return attempt();
   }
 
   public final int getRequestNumber() {
@@ -279,24 +274,6 @@ public abstract class Branch extends LockOwner implements AttemptRef {
    */
   public final void reject(TransactionError rejection) {
     getRunner().onExecuted(this, rejection);
-  }
-
-  /** Returns copies of all commands of the running request. */
-  public final List<Command> listCommands() {
-    List<Command> commands = new ArrayList<>();
-    CommandCursor cursor = new CommandCursor().moveTo(getCommands());
-    for (cursor.rewind(); cursor.hasCommand(); cursor.advance()) {
-      commands.add(new Command(cursor.operationIndex(), cursor.bytes().toByteArray()));
-    }
-    return commands;
-  }
-
-  /** Completes all commands of the running request at once. */
-  public final void complete(Participant.Execution execution) {
-    if (isActive()) {
-      execution.results().forEach(this::completeCommand);
-      getRunner().onExecuted(this, execution.rejection());
-    }
   }
 
   /** Ends {@link Participant#confirm}. */

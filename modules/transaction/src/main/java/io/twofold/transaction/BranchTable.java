@@ -8,13 +8,10 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.Invariants;
-import io.twofold.runtime.SequenceRing;
+import io.twofold.runtime.InternalLimit;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,23 +21,16 @@ import org.jspecify.annotations.Nullable;
 final class BranchTable<A extends Branch> {
   private static final long SWEEP_INTERVAL_MS = 25;
   private static final long INQUIRY_INTERVAL_MS = 250;
+  private static final InternalLimit RECENT_BRANCH_COUNT =
+      new InternalLimit("recent_branch_count", 1024, 2);
 
   final TransactionError lockLostError;
   private final EventLoop loop;
   private final ShardRouter router;
   private final Inquirer inquirer;
 
-  /** In the order of their next inquiries. An attempt's first number is its lock token. */
-  private final SequenceRing<A> branches;
-
-  /**
-   * The attempts with numbers below {@link #firstUnindexedNumber}, and those whose number is no
-   * longer their lock token. Most requests name a new attempt or carry its lock token, so most
-   * attempts end before anything looks for an id.
-   */
-  private final Map<AttemptId, A> branchesById = new HashMap<>();
-
-  private long firstUnindexedNumber;
+  /** In the order of their next inquiries. */
+  private final BranchIndex<A> branches;
 
   /**
    * For each coordinator shard, the highest sequence number that was added of its highest known
@@ -63,23 +53,15 @@ final class BranchTable<A extends Branch> {
     this.inquirer = new Inquirer(loop, shard, context);
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
     this.highestSequences = new long[coordinatorTerms.length];
-    this.firstUnindexedNumber = LockToken.getFirst(hostTerm);
-    this.branches = new SequenceRing<>(firstUnindexedNumber);
+    this.branches =
+        new BranchIndex<>(LockToken.getFirst(hostTerm), loop.getLimit(RECENT_BRANCH_COUNT));
   }
 
   @Nullable A find(AttemptRef id) {
     int coordinator = id.coordinatorShard();
-    if (id.term() == coordinatorTerms[coordinator]
-        && id.sequence() > highestSequences[coordinator]) {
-      return null;
-    }
-    AttemptId key = id.attempt();
-    A branch = branchesById.get(key);
-    if (branch != null) {
-      return branch;
-    }
-    indexBranches();
-    return branchesById.get(key);
+    boolean isNew =
+        id.term() == coordinatorTerms[coordinator] && id.sequence() > highestSequences[coordinator];
+    return isNew ? null : branches.findById(id);
   }
 
   /** Takes note of a request's term and finds its attempt, faster if that has {@code lockToken}. */
@@ -89,31 +71,13 @@ final class BranchTable<A extends Branch> {
       observeAnnouncedTerms();
     }
     observeTerm(request.coordinatorShard(), request.term());
-    A branch = branches.find(lockToken);
-    return branch != null && branch.isSameAttempt(request) ? branch : find(request);
+    A branch = branches.findByNumber(request, lockToken);
+    return branch != null ? branch : find(request);
   }
 
   /** Returns the attempt that probably has {@code lockToken}, without reading it. */
   @Nullable A findByLockToken(long lockToken) {
-    return branches.find(lockToken);
-  }
-
-  private void indexBranches() {
-    firstUnindexedNumber += Math.max(0, branches.getFirstNumber() - firstUnindexedNumber);
-    for (; firstUnindexedNumber != branches.getNextNumber(); firstUnindexedNumber++) {
-      A branch = branches.find(firstUnindexedNumber);
-      if (branch != null) {
-        indexBranch(branch);
-      }
-    }
-  }
-
-  private void indexBranch(A branch) {
-    if (!branch.isIndexed) {
-      branch.isIndexed = true;
-      Invariants.check(
-          branchesById.put(branch.attempt(), branch) == null, "an attempt is added once");
-    }
+    return branches.findByNumber(lockToken);
   }
 
   int size() {
@@ -121,7 +85,7 @@ final class BranchTable<A extends Branch> {
   }
 
   Collection<A> getAll() {
-    return branches.asCollection();
+    return branches.getAll();
   }
 
   /** Adds an attempt and gives it its lock token. */
@@ -129,23 +93,18 @@ final class BranchTable<A extends Branch> {
     branch.arrivalTimeMs = loop.nowMs();
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
     observeSequence(branch);
-    branch.number = branches.add(branch);
+    branches.add(branch);
     branch.lockToken = branch.number;
     scheduleSweep();
   }
 
   void remove(Branch branch) {
-    Invariants.check(branch.equals(branches.remove(branch.number)), "an attempt is removed once");
-    if (branch.isIndexed) {
-      branchesById.remove(branch.attempt());
-    }
+    branches.remove(branch);
   }
 
   void postponeInquiry(A branch) {
     branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    branches.remove(branch.number);
-    branch.number = branches.add(branch);
-    indexBranch(branch);
+    branches.renumber(branch);
   }
 
   /** Asks at once about an attempt that another instance prepared. */
@@ -207,11 +166,13 @@ final class BranchTable<A extends Branch> {
       fenceBranches();
     }
     List<A> lingeringAttempts = new ArrayList<>();
-    while (!branches.isEmpty() && branches.getFirst().nextInquiryTimeMs <= loop.nowMs()) {
-      onLingering(branches.getFirst(), lingeringAttempts);
+    for (A first = branches.findFirst();
+        first != null && first.nextInquiryTimeMs <= loop.nowMs();
+        first = branches.findFirst()) {
+      onLingering(first, lingeringAttempts);
     }
     inquirer.onSweep(lingeringAttempts);
-    if (!branches.isEmpty()) {
+    if (branches.size() > 0) {
       scheduleSweep();
     }
   }

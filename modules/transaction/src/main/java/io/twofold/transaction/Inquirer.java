@@ -69,7 +69,7 @@ final class Inquirer {
 
   void inquire(Branch branch) {
     inquiryCounter.increment();
-    AttemptId id = branch.getId();
+    AttemptId id = branch.attempt();
     router.send(
         loop,
         Endpoint.COORDINATOR,

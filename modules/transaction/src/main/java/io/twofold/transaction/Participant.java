@@ -1,11 +1,8 @@
 package io.twofold.transaction;
 
-import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.LockStore;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A store's side of two-phase commit. A {@link ParticipantServer} calls it, and has already dealt
@@ -20,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param <A> the store's state for one attempt
  */
 public interface Participant<A extends Branch> extends LockStore {
-  /** The outcome of a request's commands, for {@link Branch#complete}. */
-  record Execution(List<byte[]> results, @Nullable TransactionError rejection) {}
-
   /**
    * Restores prepared attempts and their locks with {@link ParticipantServer#adoptPrepared} (R11).
    * No request is served before {@code onRecovered}.

@@ -58,7 +58,9 @@ final class ParticipantInspector {
             .map(
                 branch ->
                     new Inspection.InDoubtAttempt(
-                        branch.getId().toString(), shardName, loop.nowMs() - branch.arrivalTimeMs))
+                        branch.attempt().toString(),
+                        shardName,
+                        loop.nowMs() - branch.arrivalTimeMs))
             .toList();
     return new Inspection(
         List.of(), inDoubt, listLocks(branches), listHotKeys(), List.of(), List.of(), List.of());

@@ -23,8 +23,6 @@ public class Hold {
   /** The next hold of the owner. */
   @Nullable Hold next;
 
-  private @Nullable Object storeState;
-
   public final Lock getLock() {
     return lock;
   }
@@ -36,14 +34,5 @@ public class Hold {
 
   public final LockMode getMode() {
     return lock.mode;
-  }
-
-  /** Returns the participant's state for this owner and key, such as a pending write. */
-  public @Nullable Object getStoreState() {
-    return storeState;
-  }
-
-  public void setStoreState(@Nullable Object storeState) {
-    this.storeState = storeState;
   }
 }

@@ -14,8 +14,11 @@ public class Lock {
 
   byte[] key = NO_KEY;
   int hash;
+  boolean isIndexed;
 
-  /** The next lock in the same bucket of the {@link LockIndex}. */
+  /** The neighbours in its bucket of the {@link LockIndex}. */
+  @Nullable Lock previousInBucket;
+
   @Nullable Lock nextInBucket;
 
   /** The mode of every holder. It has no meaning while there is none. */
@@ -28,20 +31,10 @@ public class Lock {
   @Nullable WaitQueue queue;
 
   private @Nullable Hold newestHold;
-  private @Nullable Object storeState;
 
   /** Returns the key, which must not be modified. */
   public final byte[] getKey() {
     return key;
-  }
-
-  /** Returns the participant's state for this key, which all holders and waiters share. */
-  public @Nullable Object getStoreState() {
-    return storeState;
-  }
-
-  public void setStoreState(@Nullable Object storeState) {
-    this.storeState = storeState;
   }
 
   public final boolean hasWaiters() {

@@ -1,7 +1,6 @@
 package io.twofold.transaction.lock;
 
-import static java.util.Objects.requireNonNull;
-
+import io.twofold.runtime.Invariants;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -11,15 +10,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The locks of a table by key. Unlike a library's map, it chains the locks themselves, is probed
  * with a key's bytes wherever they lie, and shrinks after a burst.
+ *
+ * <p>The buckets have usually left the CPU cache, but their bitmap is 32 times smaller. So a key
+ * that is alone in its bucket is added and removed without a read of the buckets.
  */
 final class LockIndex {
-  private static final int MIN_BUCKET_COUNT = 256;
+  private static final int MIN_BUCKET_COUNT = 1024;
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private @Nullable Lock[] buckets = new Lock[MIN_BUCKET_COUNT];
+  private long[] usedBuckets = new long[MIN_BUCKET_COUNT / Long.SIZE];
   private int size;
+  private int additionCount;
 
   static int hashKey(byte[] array, int offset, int length) {
     long hash = length;
@@ -45,7 +49,7 @@ final class LockIndex {
   }
 
   @Nullable Lock find(int hash, byte[] array, int offset, int length) {
-    Lock lock = buckets[getIndex(hash)];
+    Lock lock = findFirst(getIndex(hash));
     while (lock != null
         && !(lock.hash == hash
             && Arrays.equals(lock.key, 0, lock.key.length, array, offset, offset + length))) {
@@ -56,9 +60,12 @@ final class LockIndex {
 
   /** Adds a blank lock for a key that has none, and returns it. */
   Lock add(Lock lock, int hash, byte[] key) {
-    // A collision reads another lock, which has usually left the CPU cache.
-    if (++size > buckets.length / 4) {
+    // A collision reads another lock, which has usually left the CPU cache too.
+    if (++size > buckets.length / 8) {
       resize(2 * buckets.length);
+    } else if ((++additionCount & (2 * buckets.length - 1)) == 0) {
+      // The collector needs no memory fence after a store into a young array.
+      buckets = buckets.clone();
     }
     lock.hash = hash;
     lock.key = key;
@@ -67,25 +74,37 @@ final class LockIndex {
   }
 
   void remove(Lock lock) {
-    int index = getIndex(lock.hash);
-    Lock previous = buckets[index];
-    if (previous == lock) {
-      buckets[index] = lock.nextInBucket;
+    Lock previous = lock.previousInBucket;
+    Lock next = lock.nextInBucket;
+    if (previous != null) {
+      previous.nextInBucket = next;
     } else {
-      while (requireNonNull(previous, "a lock is removed once").nextInBucket != lock) {
-        previous = previous.nextInBucket;
+      int index = getIndex(lock.hash);
+      Invariants.check(lock.isIndexed, "a lock is removed once");
+      buckets[index] = next;
+      if (next == null) {
+        usedBuckets[index >>> 6] &= ~(1L << index);
       }
-      previous.nextInBucket = lock.nextInBucket;
     }
+    if (next != null) {
+      next.previousInBucket = previous;
+    }
+    lock.previousInBucket = null;
     lock.nextInBucket = null;
-    if (--size < buckets.length / 128 && buckets.length > MIN_BUCKET_COUNT) {
+    lock.isIndexed = false;
+    if (--size < buckets.length / 256 && buckets.length > MIN_BUCKET_COUNT) {
       resize(buckets.length / 2);
     }
+  }
+
+  private @Nullable Lock findFirst(int index) {
+    return (usedBuckets[index >>> 6] & 1L << index) == 0 ? null : buckets[index];
   }
 
   private void resize(int bucketCount) {
     @Nullable Lock[] old = buckets;
     buckets = new Lock[bucketCount];
+    usedBuckets = new long[bucketCount / Long.SIZE];
     for (Lock first : old) {
       for (Lock lock = first; lock != null; ) {
         Lock next = lock.nextInBucket;
@@ -97,8 +116,15 @@ final class LockIndex {
 
   private void link(Lock lock) {
     int index = getIndex(lock.hash);
-    lock.nextInBucket = buckets[index];
+    Lock next = findFirst(index);
+    if (next != null) {
+      next.previousInBucket = lock;
+    }
+    lock.previousInBucket = null;
+    lock.nextInBucket = next;
+    lock.isIndexed = true;
     buckets[index] = lock;
+    usedBuckets[index >>> 6] |= 1L << index;
   }
 
   private int getIndex(int hash) {

@@ -3,9 +3,7 @@ package io.twofold.transaction.lock;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TransactionError;
-import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -49,15 +47,6 @@ public abstract class LockOwner {
 
   public final int getHoldCount() {
     return holdCount;
-  }
-
-  /** Returns a new list of the holds in grant order. */
-  public final List<Hold> getHolds() {
-    List<Hold> holds = new ArrayList<>(holdCount);
-    for (Hold hold = firstHold; hold != null; hold = hold.next) {
-      holds.add(hold);
-    }
-    return holds;
   }
 
   /** Returns whether the owner has a request in a queue. */

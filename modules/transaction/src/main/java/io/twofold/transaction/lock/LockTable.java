@@ -91,8 +91,8 @@ public final class LockTable {
 
   /**
    * Waits until {@code condition}, which depends on the other holders of a key, is true. It is
-   * evaluated after releases of that key and must be true when no other holder remains. The lock's
-   * store state survives the wait, even if the caller releases {@code hold} meanwhile.
+   * evaluated after releases of that key and must be true when no other holder remains. The lock
+   * survives the wait, even if the caller releases {@code hold} meanwhile.
    *
    * @return whether the request was queued rather than refused
    */

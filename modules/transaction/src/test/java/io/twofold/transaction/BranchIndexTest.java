@@ -1,0 +1,48 @@
+package io.twofold.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.transaction.lock.Hold;
+import java.util.LinkedHashMap;
+import java.util.Random;
+import java.util.SequencedMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BranchIndexTest {
+  private static final class EmptyBranch extends Branch {
+    @Override
+    protected boolean isWriting(Hold hold) {
+      return false;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 16, 1024})
+  void agreesWithAnOrderedMap(int recentCount) {
+    Random random = new Random(recentCount);
+    BranchIndex<EmptyBranch> index = new BranchIndex<>(LockToken.getFirst(3), recentCount);
+    SequencedMap<AttemptId, EmptyBranch> expected = new LinkedHashMap<>();
+    for (int step = 0; step < 20_000; step++) {
+      AttemptId id = new AttemptId(random.nextInt(2), random.nextInt(2), random.nextInt(30));
+      EmptyBranch branch = expected.get(id);
+      if (random.nextInt(8) == 0) {
+        assertThat(index.findById(id)).isSameAs(branch);
+        assertThat(index.getAll()).containsExactlyElementsOf(expected.values());
+      } else if (branch == null) {
+        branch = new EmptyBranch();
+        branch.attach(null, id);
+        index.add(branch);
+        expected.put(id, branch);
+        assertThat(index.findByNumber(id, branch.number)).isSameAs(branch);
+        assertThat(index.findByNumber(id, branch.number - 1)).isNull();
+      } else if (random.nextInt(4) == 0) {
+        index.renumber(branch);
+        expected.putLast(id, branch);
+      } else {
+        index.remove(branch);
+        expected.remove(id);
+      }
+    }
+  }
+}

@@ -84,8 +84,9 @@ final class DecisionLog {
 
   /** Logs the votes of a commit in the same loop callback as its outcome, and returns a handle. */
   long logVotes(Attempt attempt, long stamp) {
-    return commitRecords.add(
-        attempt::encodeAttempt, writer -> CommitRecord.encode(attempt.participants, stamp, writer));
+    attempt.encodeAttempt(commitRecords.beginKey());
+    CommitRecord.encode(attempt.participants, stamp, commitRecords.beginValue());
+    return commitRecords.endRecord();
   }
 
   void logOutcome(byte[] key, Outcome outcome, Runnable onDurable) {

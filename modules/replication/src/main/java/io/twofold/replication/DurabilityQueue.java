@@ -1,14 +1,10 @@
 package io.twofold.replication;
 
-import io.twofold.runtime.Preloading;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/**
- * Items that wait for their writes to be durable. Those of one Raft entry are handled together, so
- * that the handler can {@linkplain Preloading preload} them.
- */
+/** Items that wait for their writes to be durable. Those of one Raft entry are handled together. */
 public final class DurabilityQueue<T> {
   private final ReplicatedStore store;
   private final Consumer<List<T>> handler;

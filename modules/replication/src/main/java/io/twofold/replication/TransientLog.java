@@ -52,6 +52,9 @@ public final class TransientLog {
   /** The newest of {@link #segments}, while the store's batch is open. */
   private @Nullable TransientSegment openSegment;
 
+  /** Where the key ends in {@link #buffer}. */
+  private int keyEnd;
+
   private long lastSingleHandle;
 
   public TransientLog(ReplicatedStore store, byte keyspace) {
@@ -94,10 +97,23 @@ public final class TransientLog {
    * @param key starts with a varint, and differs from the key of every present record
    */
   public long add(Message key, Message value) {
+    key.encode(beginKey());
+    value.encode(beginValue());
+    return endRecord();
+  }
+
+  /** The first of three steps that do what {@link #add} does, for a caller without messages. */
+  public ByteWriter beginKey() {
     buffer.truncate(0);
-    key.encode(buffer.writeByte(keyspace));
-    int keyEnd = buffer.size();
-    value.encode(buffer);
+    return buffer.writeByte(keyspace);
+  }
+
+  public ByteWriter beginValue() {
+    keyEnd = buffer.size();
+    return buffer;
+  }
+
+  public long endRecord() {
     byte[] bytes = buffer.array();
     int valueEnd = buffer.size();
     if (valueEnd > store.loop().getLimit(MAX_SHARED_RECORD_BYTES)) {

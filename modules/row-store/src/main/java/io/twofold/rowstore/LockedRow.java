@@ -34,6 +34,13 @@ final class LockedRow extends Lock {
     return value;
   }
 
+  /** Reads what a commit uses, and returns a checksum. */
+  int preload() {
+    return getKey().length
+        + (value == null ? 0 : value.length)
+        + (firstEscrowColumn == null ? 0 : firstEscrowColumn.index);
+  }
+
   /** Accepts the result of a read, unless an earlier read or a commit has supplied the row. */
   void load(byte @Nullable [] storedRow) {
     if (!isLoaded) {

@@ -56,7 +56,7 @@ final class RowBranch extends Branch implements Runnable {
     RowHold hold = (RowHold) getLastHold();
     if (hold != null) {
       Reservation first = hold.firstReservation;
-      checksum += hold.getRow().getKey().length + hold.measureOwnRow();
+      checksum += hold.getRow().preload();
       checksum += first == null ? 0 : first.sum;
     }
     return checksum;

@@ -76,6 +76,10 @@ final class RowCommand {
   private int argumentOffset;
   private int endOffset;
 
+  static Type readType(ByteSlice command) {
+    return TYPES[command.array()[command.offset()]];
+  }
+
   /** Moves {@code view} to the key of {@code command}. */
   static ByteSlice readKey(ByteSlice command, ByteSlice view) {
     return new ByteReader(command.array(), command.offset() + 1, command.length() - 1)

@@ -171,8 +171,9 @@ final class RowParticipant implements Participant<RowBranch> {
   @Override
   public void prepare(RowBranch branch) {
     branch.voteToken = branch.getLockToken();
-    branch.prepareHandle =
-        prepareLog.add(branch::encodeAttempt, writer -> PrepareRecord.encodeValue(branch, writer));
+    branch.encodeAttempt(prepareLog.beginKey());
+    PrepareRecord.encodeValue(branch, prepareLog.beginValue());
+    branch.prepareHandle = prepareLog.endRecord();
     preparing.add(branch);
   }
 
@@ -215,7 +216,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public boolean addsData(ByteSlice command) {
-    RowCommand.Type type = new RowCommand().wrap(command).getType();
+    RowCommand.Type type = RowCommand.readType(command);
     return type == RowCommand.Type.WRITE || type == RowCommand.Type.ADD;
   }
 

@@ -15,7 +15,6 @@ import io.twofold.model.Operation;
 import io.twofold.model.Result;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.RowShardFixture.Transaction;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
@@ -167,12 +166,7 @@ class EscrowTest {
   @Test
   void snapshotSettlesAPreparedAddOnARowThatChangedOutside() {
     shard.begin().prepare(addToDepot(1, "stock", -4, "total", 4));
-    List<Entry> stored =
-        shard.durableData.entrySet().stream()
-            .filter(entry -> entry.getKey().bytes()[0] == RowKeys.PREPARE_KEYSPACE)
-            .map(entry -> new Entry(entry.getKey().bytes(), entry.getValue()))
-            .toList();
-    Entry record = TransientLog.decodeRecords(RowKeys.PREPARE_KEYSPACE, stored).getFirst();
+    Entry record = shard.listPrepareRecords().getFirst();
     PreparedWrite write = PreparedWrite.decodeAll(record.key(), record.value()).getFirst();
     TableLayout layout = new TableLayout(shard.catalog.getTable("depots"));
 
@@ -181,6 +175,20 @@ class EscrowTest {
       byte[] settled = write.applyTo(RowCodec.encode(new Value[] {Value.of(20), total}), layout);
       assertThat(layout.decodeValues(settled)).startsWith(Value.of(16), total);
     }
+  }
+
+  @Test
+  void secondAdderCountsEveryColumnThatTheFirstHasReserved() {
+    Transaction first = shard.begin().prepare(addToDepot(1, "stock", -10, "total", 1));
+    shard.commit(addToDepot(1, "total", 2));
+    Transaction sale = shard.begin().prepare(addStock(1, -1));
+    assertThat(sale.isWaiting()).isTrue();
+
+    first.commit();
+
+    assertThat(sale.getReply().rejection().code()).isEqualTo(ErrorCode.BOUND_VIOLATED);
+    sale.abort();
+    assertThat(readDepotColumn(shard, 1, "total")).isEqualTo(Value.of(3));
   }
 
   @Test

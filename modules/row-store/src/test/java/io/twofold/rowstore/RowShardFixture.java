@@ -15,7 +15,10 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
+import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardRouter;
+import io.twofold.replication.TransientLog;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
@@ -82,6 +85,15 @@ final class RowShardFixture implements ShardRouter {
   void failOver() {
     shardNode.restart(CrashMode.PROCESS_KILL);
     world.runFor(5);
+  }
+
+  List<Entry> listPrepareRecords() {
+    return TransientLog.decodeRecords(
+        RowKeys.PREPARE_KEYSPACE,
+        durableData.entrySet().stream()
+            .filter(entry -> entry.getKey().bytes()[0] == RowKeys.PREPARE_KEYSPACE)
+            .map(entry -> new Entry(entry.getKey().bytes(), entry.getValue()))
+            .toList());
   }
 
   Transaction begin() {

@@ -2,7 +2,10 @@ package io.twofold.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MessageGroup;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -25,6 +28,38 @@ class InboxTest {
 
     assertThat(received)
         .isEqualTo(IntStream.range(0, 200).mapToObj(number -> List.of(7, 9, number)).toList());
+  }
+
+  @Test
+  void eachMessageIsPreloadedOnceWithItsGroupBeforeItIsDelivered() {
+    Inbox inbox = new Inbox();
+    ByteWriter run = new ByteWriter();
+    IntStream.range(0, 100).forEach(number -> run.writeInt(Integer.BYTES).writeInt(number));
+    inbox.offer(7, 1, run.array(), 0, run.size());
+    inbox.offer(7, 2, run.array(), 0, run.size());
+    ArrayDeque<List<Integer>> preloaded = new ArrayDeque<>();
+    Inbox.Receiver receiver =
+        new Inbox.Receiver() {
+          @Override
+          public void preload(int address, MessageGroup messages) {
+            assertThat(preloaded).isEmpty();
+            while (messages.hasNext()) {
+              preloaded.add(List.of(address, messages.readNext().readInt()));
+            }
+            assertThat(preloaded).hasSizeLessThanOrEqualTo(MessageGroup.MAX_SIZE);
+          }
+
+          @Override
+          public void onMessage(int senderNodeId, int address, ByteReader payload) {
+            assertThat(preloaded.poll()).isEqualTo(List.of(address, payload.readInt()));
+          }
+        };
+
+    while (!inbox.isEmpty()) {
+      inbox.drainTo(receiver, 0);
+    }
+
+    assertThat(preloaded).isEmpty();
   }
 
   @Test

@@ -64,7 +64,7 @@ public class Lock {
 
   /** Returns the hold of {@code owner}, or null. */
   @Nullable Hold findHold(LockOwner owner) {
-    Hold hold = newestHold;
+    Hold hold = owner.getHoldCount() == 0 ? null : newestHold;
     if (hold == null || hold.owner.equals(owner)) {
       return hold;
     }

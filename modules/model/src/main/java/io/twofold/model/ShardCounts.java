@@ -33,7 +33,12 @@ public record ShardCounts(int coordinator, int row, int document) {
   /** Returns the coordinator shard that decides a transaction id. */
   public ShardId locateId(String id) {
     byte[] bytes = id.getBytes(UTF_8);
-    return locate(Role.COORDINATOR, bytes, 0, bytes.length);
+    return locateId(bytes, 0, bytes.length);
+  }
+
+  /** Like {@link #locateId(String)}, given the id's UTF-8. */
+  public ShardId locateId(byte[] bytes, int offset, int length) {
+    return locate(Role.COORDINATOR, bytes, offset, length);
   }
 
   /** Returns the shard of an encoded partition key: each shard owns a contiguous range of slots. */

@@ -1,4 +1,5 @@
 package io.twofold.coordinator.gateway;
+import io.twofold.api.wire.TextView;
 
 import static java.util.Objects.requireNonNull;
 
@@ -80,7 +81,7 @@ final class CallRunner {
     } else if (reply.importedOutcome() != null) {
       matchImportedOutcome(call, reply.importedOutcome(), reply);
     } else {
-      resultWorker.runDecoder(reply, () -> decodeReply(call, reply));
+      resultWorker.runDecoder(call, reply, () -> decodeReply(call, reply));
     }
   }
 
@@ -118,6 +119,9 @@ final class CallRunner {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
       CoordinatorRequest check = new CoordinatorRequest.CheckId(call.id, null, 0);
       checkId(call, check, () -> router.deliver(call), UnaryOperator.identity());
+    } else if (request.id().isPresent() && bound.attempt() == null) {
+      TextView id = request.id();
+      router.deliver(context.shardCounts().locateId(id.array(), id.offset(), id.length()), call);
     } else {
       router.deliver(call);
     }

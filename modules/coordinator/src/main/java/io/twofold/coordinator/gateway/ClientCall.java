@@ -49,6 +49,11 @@ public abstract class ClientCall extends RoutedCall {
     onReply(new Reply(id, Status.COMMITTED, results, null, false, false, null, null));
   }
 
+  /** Runs the task that decodes small results. A call with a thread of its own spares the loop. */
+  protected void runDecoder(Runnable decoder) {
+    decoder.run();
+  }
+
   public final byte[] getEncodedRequest() {
     return encodedRequest;
   }

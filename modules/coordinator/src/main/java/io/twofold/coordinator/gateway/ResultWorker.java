@@ -7,9 +7,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes large results off the event loops, where a page of a scan would take milliseconds. */
+/** Decodes results off the event loops, where a page of a scan would take milliseconds. Thread-safe. */
 final class ResultWorker {
-  private static final int MAX_INLINE_BYTES = 16 << 10;
+  private static final int MAX_SMALL_BYTES = 16 << 10;
 
   /** Bounds the memory of waiting results. Beyond it, the loop that received one decodes it. */
   private static final int MAX_QUEUED_BYTES = 32 << 20;
@@ -21,21 +21,26 @@ final class ResultWorker {
     this.worker = worker;
   }
 
-  /**
-   * Runs {@code decoder} now, or on the worker if the results in {@code reply} are large.
-   * Thread-safe.
-   */
-  void runDecoder(CoordinatorReply reply, Runnable decoder) {
+  /** Runs {@code decoder} on the worker if the results are large, else as {@code call} chooses. */
+  void runDecoder(ClientCall call, CoordinatorReply reply, Runnable decoder) {
     int byteCount = countResultBytes(reply.results());
-    if (byteCount <= MAX_INLINE_BYTES || !queueBytes.tryAcquire(byteCount)) {
+    if (byteCount == 0 || !queueBytes.tryAcquire(byteCount)) {
       decoder.run();
       return;
     }
-    worker.execute(
+    Runnable task =
         () -> {
-          decoder.run();
-          queueBytes.release(byteCount);
-        });
+          try {
+            decoder.run();
+          } finally {
+            queueBytes.release(byteCount);
+          }
+        };
+    if (byteCount <= MAX_SMALL_BYTES) {
+      call.runDecoder(task);
+    } else {
+      worker.execute(task);
+    }
   }
 
   private static int countResultBytes(@Nullable List<ShardResult> results) {

@@ -94,7 +94,7 @@ public final class Session {
     return resultLimits.reserveResults(call, reply);
   }
 
-  private static Reply createFailureReply(@Nullable String id, RuntimeException failure) {
+  public static Reply createFailureReply(@Nullable String id, RuntimeException failure) {
     TwofoldException cause = toTwofoldException(failure);
     return Reply.ofError(id, cause.getStatus(), cause.getError());
   }

@@ -1,4 +1,5 @@
 package io.twofold.server.grpc;
+import io.twofold.server.access.Session;
 
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
@@ -19,6 +20,9 @@ final class StreamCall extends SessionCall {
   /** Null for a commit without results. */
   private @Nullable Reply reply;
 
+  /** Set while the call is queued for its I/O thread to decode its results. */
+  private @Nullable Runnable decoder;
+
   StreamCall(RequestStream stream, long tag, long arrivalNanos, byte[] encodedRequest) {
     super(stream.session, encodedRequest);
     this.stream = stream;
@@ -36,6 +40,27 @@ final class StreamCall extends SessionCall {
     }
     StreamWire.addReply(batch, tag, reply);
     return ResultSizes.estimateByteCount(reply);
+  }
+
+  /** Runs the queued decoder, which answers the call, or returns false if there is none. */
+  boolean tryRunDecoder() {
+    Runnable task = decoder;
+    if (task == null) {
+      return false;
+    }
+    decoder = null;
+    try {
+      task.run();
+    } catch (RuntimeException e) {
+      complete(Session.createFailureReply(getId(), e));
+    }
+    return true;
+  }
+
+  @Override
+  protected void runDecoder(Runnable task) {
+    decoder = task;
+    stream.scheduler.enqueue(this);
   }
 
   @Override

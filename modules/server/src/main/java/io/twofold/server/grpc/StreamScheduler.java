@@ -46,6 +46,11 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   private final Batcher<StreamCall> answeredCalls;
   private final Queue<StreamCall> waitingCalls = new ArrayDeque<>();
 
+  // The batch of answers that is being encoded.
+  private final List<RequestStream> answeredStreams = new ArrayList<>();
+  private long batchNanos;
+  private boolean isAccepting;
+
   StreamScheduler(EventExecutor ioThread, CallService service) {
     this.ioThread = ioThread;
     this.service = service;
@@ -65,8 +70,17 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     }
   }
 
-  /** Replies to steps go first, since their transactions hold locks. Thread-safe. */
+  /** Has a call's reply sent. Thread-safe. */
   void answer(StreamCall call) {
+    if (ioThread.inEventLoop() && isAccepting) {
+      addAnswer(call);
+    } else {
+      enqueue(call);
+    }
+  }
+
+  /** Steps go first, since their transactions hold locks. Thread-safe. */
+  void enqueue(StreamCall call) {
     if (call.startsTransaction) {
       answeredCalls.add(call);
     } else {
@@ -76,15 +90,15 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
 
   @Override
   public int accept(List<StreamCall> calls) {
-    long nowNanos = System.nanoTime();
-    List<RequestStream> answeredStreams = new ArrayList<>();
+    batchNanos = System.nanoTime();
+    answeredStreams.clear();
+    isAccepting = true;
     for (StreamCall call : calls) {
-      answeredCalls.recordLatency(nowNanos - call.arrivalNanos);
-      if (!call.stream.hasUnflushedAnswers()) {
-        answeredStreams.add(call.stream);
+      if (!call.tryRunDecoder()) {
+        addAnswer(call);
       }
-      call.stream.addAnswer(call);
     }
+    isAccepting = false;
     answeredStreams.forEach(RequestStream::flush);
     startWaitingCalls();
     return answeredStreams.size();
@@ -93,6 +107,14 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   @Override
   public boolean isBehind() {
     return !waitingCalls.isEmpty() && !service.isSaturated();
+  }
+
+  private void addAnswer(StreamCall call) {
+    answeredCalls.recordLatency(batchNanos - call.arrivalNanos);
+    if (!call.stream.hasUnflushedAnswers()) {
+      answeredStreams.add(call.stream);
+    }
+    call.stream.addAnswer(call);
   }
 
   /** Runs the waiting calls that the node has room for, and refuses the late and the abandoned. */

@@ -186,7 +186,8 @@ public final class ByteWriter {
         (entry, output) -> output.writeString(entry.getKey()).writeString(entry.getValue()));
   }
 
-  private void reserve(int byteCount) {
+  /** Makes room for {@code byteCount} more bytes, so that writing them copies nothing. */
+  public void reserve(int byteCount) {
     if (byteCount > buffer.length - size) {
       grow(byteCount);
     }

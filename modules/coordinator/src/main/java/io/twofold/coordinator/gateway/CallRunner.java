@@ -1,10 +1,10 @@
 package io.twofold.coordinator.gateway;
-import io.twofold.api.wire.TextView;
 
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.TextView;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;

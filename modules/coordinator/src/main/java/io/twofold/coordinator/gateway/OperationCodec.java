@@ -47,11 +47,11 @@ public final class OperationCodec {
 
   /** Validates and groups operations, or throws an INVALID {@link TwofoldException}. */
   public Work bind(RequestView request, Catalog catalog) {
-    WorkBuilder builder = WorkBuilder.acquire();
+    WorkBuilder builder = WorkBuilder.acquire(request.getByteCount());
     try {
       return bind(request, catalog, builder);
     } finally {
-      builder.release(request.getByteCount());
+      builder.release();
     }
   }
 

@@ -7,7 +7,9 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Decodes results off the event loops, where a page of a scan would take milliseconds. Thread-safe. */
+/**
+ * Decodes results off the event loops, where a page of a scan would take milliseconds. Thread-safe.
+ */
 final class ResultWorker {
   private static final int MAX_SMALL_BYTES = 16 << 10;
 

@@ -18,6 +18,9 @@ final class WorkBuilder {
   /** Bounds the memory that a thread's builder keeps. */
   private static final int MAX_REUSED_BYTES = 64 << 10;
 
+  /** Above what a part and a command add to the command's bytes. */
+  private static final int MAX_FRAMING_BYTES = 24;
+
   private static final ThreadLocal<WorkBuilder> BUILDERS =
       ThreadLocal.withInitial(WorkBuilder::new);
 
@@ -37,9 +40,9 @@ final class WorkBuilder {
 
   private WorkBuilder() {}
 
-  /** Returns the thread's builder, empty. The caller must {@link #release} it. */
-  static WorkBuilder acquire() {
-    WorkBuilder builder = BUILDERS.get();
+  /** Returns an empty builder, the thread's own for a small request, until {@link #release}. */
+  static WorkBuilder acquire(int requestBytes) {
+    WorkBuilder builder = requestBytes <= MAX_REUSED_BYTES ? BUILDERS.get() : new WorkBuilder();
     builder.meanings.truncate(0);
     builder.commands.truncate(0);
     builder.parts.truncate(0);
@@ -56,8 +59,9 @@ final class WorkBuilder {
     return Hashing.xxh3_128().hashBytesTo128Bits(bytes, 0, length).toByteArray();
   }
 
-  void release(int requestBytes) {
-    if (requestBytes + byteCount > MAX_REUSED_BYTES) {
+  /** A small request can grow, since each shard gets a copy of a scan. */
+  void release() {
+    if (byteCount > MAX_REUSED_BYTES) {
       BUILDERS.remove();
     }
   }
@@ -85,6 +89,7 @@ final class WorkBuilder {
   }
 
   Work build(long catalogVersion, int groupKey, byte[] feedWrites) {
+    parts.reserve((int) byteCount + MAX_FRAMING_BYTES * routes.size());
     long[] sorted = routes.elements();
     Arrays.sort(sorted, 0, routes.size());
     for (int start = 0, end = 0; start < routes.size(); start = end) {

@@ -29,6 +29,7 @@ final class CanonicalWriter {
 
   private int memberCount;
   private int[] order = new int[8];
+  private final ByteWriter unsorted = new ByteWriter(0);
 
   void reset(ByteWriter newOutput) {
     output = newOutput;
@@ -103,7 +104,6 @@ final class CanonicalWriter {
     output.writeByte('}');
   }
 
-  /** Appends the members in order, and then moves them over the unsorted ones. */
   private void sortMembers(int firstMember) {
     int count = memberCount - firstMember;
     order = IntArrays.grow(order, count);
@@ -111,21 +111,22 @@ final class CanonicalWriter {
       order[index] = firstMember + index;
     }
     IntArrays.mergeSort(order, 0, count, nameOrder);
-    int end = output.size();
-    memberStarts[memberCount] = end;
-    for (int index = 0; index < count; index++) {
-      int member = order[index];
-      if (index > 0 && compareNames(order[index - 1], member) == 0) {
+    for (int index = 1; index < count; index++) {
+      if (compareNames(order[index - 1], order[index]) == 0) {
         throw TwofoldException.invalid(
             ErrorCode.MALFORMED,
-            "value has the duplicate key '%.100s'".formatted(readName(member)));
+            "value has the duplicate key '%.100s'".formatted(readName(order[index])));
       }
-      output.writeRaw(
-          output.array(), memberStarts[member], memberStarts[member + 1] - memberStarts[member]);
     }
     int start = memberStarts[firstMember];
-    System.arraycopy(output.array(), end, output.array(), start, end - start);
-    output.truncate(end);
+    memberStarts[memberCount] = output.size();
+    unsorted.truncate(0);
+    unsorted.writeRaw(output.array(), start, output.size() - start);
+    output.truncate(start);
+    for (int index = 0; index < count; index++) {
+      int offset = memberStarts[order[index]];
+      output.writeRaw(unsorted.array(), offset - start, memberStarts[order[index] + 1] - offset);
+    }
   }
 
   /** Compares in place for as long as every varint is one byte. */

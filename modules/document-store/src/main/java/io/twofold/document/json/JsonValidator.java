@@ -47,6 +47,7 @@ public final class JsonValidator {
     validator.textEnd = offset + length;
     validator.position = offset;
     validator.whitespaceCount = 0;
+    canonicalForm.reserve(length + length / 8 + 16);
     validator.canonical.reset(canonicalForm);
     validator.readValue(parentDepth);
     if (validator.peekToken() != END_OF_TEXT) {

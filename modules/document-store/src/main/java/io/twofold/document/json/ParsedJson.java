@@ -23,7 +23,7 @@ public record ParsedJson(byte[] text, byte[] canonicalForm) {
    */
   public static ParsedJson parse(String json, int parentDepth) {
     byte[] bytes = Limits.requireWellFormed(json, "value").getBytes(UTF_8);
-    ByteWriter canonicalForm = new ByteWriter(bytes.length + 16);
+    ByteWriter canonicalForm = new ByteWriter(0);
     int length = JsonValidator.validate(bytes, 0, bytes.length, parentDepth, canonicalForm);
     ByteWriter text = new ByteWriter(length);
     JsonScanner.writeCompact(bytes, 0, bytes.length, length, text);

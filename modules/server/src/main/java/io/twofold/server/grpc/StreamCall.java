@@ -1,11 +1,11 @@
 package io.twofold.server.grpc;
-import io.twofold.server.access.Session;
 
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.server.access.ResultSizes;
+import io.twofold.server.access.Session;
 import io.twofold.server.access.SessionCall;
 import org.jspecify.annotations.Nullable;
 

@@ -2,9 +2,13 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.wire.RequestWire;
+import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantResponse;
@@ -67,6 +71,40 @@ class BacklogTest extends ScriptedCluster {
         .filteredOn(reply -> !reply.isCommitted())
         .hasSize(84)
         .allMatch(reply -> reply.error().message().contains(first.shard() + " has used its share"));
+  }
+
+  @Test
+  void transactionWhoseTimeoutPassedInTheQueueDoesNotStart() {
+    startCluster(StoreKind.ROWS);
+    CompletableFuture<Reply> future = new CompletableFuture<>();
+    ClientCall call =
+        new ClientCall(RequestWire.encode(createOneShot(ID, 100, first.increment()))) {
+          @Override
+          protected void onReply(Reply reply) {
+            future.complete(reply);
+          }
+        };
+    call.setQueuedMs(100);
+
+    getLeader(COORDINATOR).node().transactions().start(call);
+
+    assertThat(waitFor(future).status()).isEqualTo(Status.RETRY);
+    assertThat(waitFor(future).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
+  }
+
+  @Test
+  void stepGoesAheadOfAWaitingTransaction() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, second.read());
+    Host gateway = getLeader(COORDINATOR);
+
+    CompletableFuture<Reply> read = submitTo(gateway, first.read());
+    Request step = new Request.Execute(handle, 2, List.of(first.increment()), LONG_TIMEOUT_MS);
+    assertThat(waitFor(gateway.node().transactions().submit(step)).status())
+        .isEqualTo(Status.ACTIVE);
+
+    assertThat(read).as("the read waits for the step's lock").isNotDone();
   }
 
   private CompletableFuture<Reply> submitTo(Host gateway, Operation operation) {

@@ -206,6 +206,26 @@ class ProtosTest {
   }
 
   @Test
+  void invalidUtf8IsRefusedAtEveryPositionOfAString() {
+    String text = "x".repeat(19);
+    byte[] original =
+        RequestWire.encode(
+            new Request.OneShot(
+                text, List.of(new Operation.DocumentSet(text, text, text, text, true))));
+    int corruptedCount = 0;
+    for (int index = 0; index < original.length; index++) {
+      if (original[index] == 'x') {
+        byte[] bytes = original.clone();
+        bytes[index] = (byte) 0xC3;
+        assertThatThrownBy(() -> RequestWire.decode(bytes, 0, bytes.length))
+            .hasMessageContaining("invalid UTF-8");
+        corruptedCount++;
+      }
+    }
+    assertThat(corruptedCount).isEqualTo(5 * text.length());
+  }
+
+  @Test
   void corruptedRequestIsDecodedOrRefusedAsInvalid() {
     byte[] original = RequestWire.encode(new Request.OneShot("id", OPERATIONS, 5));
     SplittableRandom random = new SplittableRandom(1);

@@ -10,7 +10,6 @@ import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +33,8 @@ public final class StreamWire {
   public interface RequestVisitor {
     void onRequest(long tag, byte[] batch, int offset, int length);
   }
+
+  private record Content(byte[] array, int length) {}
 
   private StreamWire() {}
 
@@ -79,12 +80,12 @@ public final class StreamWire {
    * TwofoldException} if the batch itself is malformed.
    */
   public static int visitRequests(InputStream message, byte[] buffer, RequestVisitor visitor) {
-    ByteBuffer content = readMessage(message, buffer);
+    Content content = readMessage(message, buffer);
     byte[] batch = content.array();
     return WireReader.decode(
         batch,
         0,
-        content.limit(),
+        content.length(),
         reader -> {
           for (int field; (field = reader.nextField()) != 0; ) {
             if (field != ENTRIES) {
@@ -92,7 +93,7 @@ public final class StreamWire {
             }
             visitRequest(reader, batch, visitor);
           }
-          return content.limit();
+          return content.length();
         });
   }
 
@@ -117,14 +118,15 @@ public final class StreamWire {
   }
 
   /** Returns a part of {@code buffer}, or a whole new array if the message does not fit that. */
-  private static ByteBuffer readMessage(InputStream message, byte[] buffer) {
+  private static Content readMessage(InputStream message, byte[] buffer) {
     try {
       if (!(message instanceof KnownLength)) {
-        return ByteBuffer.wrap(message.readAllBytes()); // A compressed message.
+        byte[] inflated = message.readAllBytes(); // A compressed message.
+        return new Content(inflated, inflated.length);
       }
       int length = message.available();
       byte[] bytes = length <= buffer.length ? buffer : new byte[length];
-      return ByteBuffer.wrap(bytes, 0, message.readNBytes(bytes, 0, length));
+      return new Content(bytes, message.readNBytes(bytes, 0, length));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -9,6 +9,9 @@ import com.google.protobuf.WireFormat;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Reads protobuf fields in place, and checks the wire type of each. */
@@ -17,6 +20,10 @@ final class WireReader {
   interface Decoder<T> {
     T decode(WireReader reader) throws IOException;
   }
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final long SIGN_BITS = 0x8080_8080_8080_8080L;
 
   private byte[] bytes = {};
   private int position;
@@ -115,11 +122,15 @@ final class WireReader {
   /** Like {@link #skipMessage}, for valid UTF-8. */
   int skipString() throws IOException {
     int length = skipMessage();
-    int signBits = 0;
-    for (int index = position - length; index < position; index++) {
+    long signBits = 0;
+    int index = position - length;
+    for (; index <= position - Long.BYTES; index += Long.BYTES) {
+      signBits |= (long) WORDS.get(bytes, index);
+    }
+    for (; index < position; index++) {
       signBits |= bytes[index];
     }
-    if (signBits < 0) {
+    if ((signBits & SIGN_BITS) != 0) {
       requireUtf8(length);
     }
     return length;

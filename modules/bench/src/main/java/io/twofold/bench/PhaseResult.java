@@ -54,6 +54,7 @@ public record PhaseResult(
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("second", second);
     figures.putAll(measurement.getCheckInsOfSecond(second).summarize());
+    figures.put("goodput", measurement.getCheckInsOfSecond(second).getGoodput());
     figures.putAll(resources.summarizeSecond(second));
     return figures;
   }

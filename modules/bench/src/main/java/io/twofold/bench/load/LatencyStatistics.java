@@ -6,6 +6,9 @@ import org.HdrHistogram.Histogram;
 
 /** The outcomes of one kind of transaction and the latencies of its commits. Thread-safe. */
 public final class LatencyStatistics {
+  /** A transaction counts toward goodput if it commits within this time. */
+  public static final long GOODPUT_LIMIT_MICROS = 250_000;
+
   static final long MAX_MICROS = 120_000_000;
 
   private final Histogram micros = new Histogram(8, MAX_MICROS, 2);
@@ -56,6 +59,12 @@ public final class LatencyStatistics {
 
   public double getFailedFraction() {
     return (double) getFailedCount() / Math.max(1, getTotalCount());
+  }
+
+  /** Returns the fraction of transactions that committed within {@link #GOODPUT_LIMIT_MICROS}. */
+  public synchronized double getGoodput() {
+    long promptCount = micros.getCountBetweenValues(0, GOODPUT_LIMIT_MICROS);
+    return (double) promptCount / Math.max(1, getTotalCount());
   }
 
   /** Returns the counts and the usual percentiles, by their names in a report. */

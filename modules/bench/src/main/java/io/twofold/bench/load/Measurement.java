@@ -86,8 +86,7 @@ public final class Measurement {
     if (isInWindow(scheduledNanos)) {
       checkIns.recordWithoutLock(outcome, latencyNanos);
       checkInsByDepot.get(depot).recordWithoutLock(outcome, latencyNanos);
-      int second = (int) ((scheduledNanos - windowStartNanos) / NANOS_PER_SECOND);
-      getCheckInsOfSecond(second).recordWithoutLock(outcome, latencyNanos);
+      getCheckInsOfSecond(getSecond(scheduledNanos)).recordWithoutLock(outcome, latencyNanos);
       listener.onCheckIn(depot, scheduledNanos, latencyNanos, outcome);
     }
   }
@@ -107,6 +106,7 @@ public final class Measurement {
     progress.recordWithoutLock(Outcome.FAILED, 0);
     if (isInWindow(scheduledNanos)) {
       checkIns.recordWithoutLock(Outcome.FAILED, 0);
+      getCheckInsOfSecond(getSecond(scheduledNanos)).recordWithoutLock(Outcome.FAILED, 0);
       countFailure("GENERATOR_BACKLOG");
     }
   }
@@ -123,6 +123,10 @@ public final class Measurement {
 
   private void countFailure(String cause) {
     failuresByCause.computeIfAbsent(cause, _ -> new LongAdder()).increment();
+  }
+
+  private int getSecond(long timeNanos) {
+    return (int) ((timeNanos - windowStartNanos) / NANOS_PER_SECOND);
   }
 
   private boolean isInWindow(long timeNanos) {

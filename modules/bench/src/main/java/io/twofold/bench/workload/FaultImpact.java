@@ -22,8 +22,7 @@ final class FaultImpact implements Measurement.CheckInListener {
 
   private static final long RECOVERY_NANOS = 2_000_000_000;
 
-  /** A check-in counts toward goodput if it commits within this time. */
-  private static final long PROMPT_NANOS = 250_000_000;
+  private static final long PROMPT_NANOS = LatencyStatistics.GOODPUT_LIMIT_MICROS * 1000;
 
   private final AtomicLongArray offeredByDepot;
   private final AtomicLongArray promptByDepot;

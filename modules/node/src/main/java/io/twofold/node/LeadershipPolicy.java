@@ -8,7 +8,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -83,8 +83,8 @@ final class LeadershipPolicy {
     if (status.leaderNodeId() != loop.nodeId() || successors.isEmpty()) {
       return false;
     }
-    // Rotated by shard, so that the successors share the load.
-    Collections.rotate(successors, shard.index());
+    // The order alternates among a node's shards, so its successors share the load.
+    successors.sort(Comparator.comparingInt(leaderOrder::indexOf));
     successors.stream()
         .filter(status.caughtUpNodeIds()::contains)
         .findFirst()

@@ -213,6 +213,17 @@ class PartialFailureTest {
     assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-7");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8})
+  void stoppingNodeDividesItsLeadershipsBetweenItsPeers(int nodeId) {
+    cluster.waitFor("the handover ends", cluster.hosts().get(nodeId).node().handOverLeadership());
+    world.runFor(300);
+    for (int peerId : DOCUMENT_NODES) {
+      assertThat(Collections.frequency(listLeaders(), "node-" + peerId))
+          .isEqualTo(peerId == nodeId ? 0 : 3);
+    }
+  }
+
   private SimulatedCluster startCluster() {
     List<List<Role>> roles =
         Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)

@@ -8,6 +8,7 @@ import io.twofold.cli.security.NodeSecurity;
 import io.twofold.cli.transfer.RestoreCommand;
 import io.twofold.mongodb.MongoStore;
 import io.twofold.node.ExternalDatabases;
+import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.postgres.PostgresDatabase;
 import io.twofold.raft.log.SharedLog;
@@ -21,7 +22,8 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.LineageFile;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
+import java.io.InputStream;
+import java.util.List;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -40,6 +42,7 @@ record NodeProcess(
     implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeProcess.class);
 
+  private static final int PREFETCH_BUFFER_BYTES = 1 << 20;
   private static final long HANDOVER_TIMEOUT_MS = 5_000;
 
   /** Lets the successors collect this node's vote, and clients move to them. */
@@ -53,6 +56,7 @@ record NodeProcess(
       Path dataDirectory,
       int loopCount)
       throws IOException {
+    MachineLoad load = MachineLoadSampler.start();
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
     SystemRuntime runtime =
@@ -67,6 +71,7 @@ record NodeProcess(
                 meters,
                 config.settings(),
                 security.certificate()));
+    CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     syncExistingData(dataDirectory);
     if (SharedLog.isSupersededLegacyLog(runtime)) {
       new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id())
@@ -75,13 +80,15 @@ record NodeProcess(
     RocksStorageEngine engine =
         RocksStorageEngine.open(
             RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
+    // A read that overlapped a direct write could leave the old bytes in the page cache.
+    prefetch.join();
     Node node =
         Node.start(
             runtime,
             engine,
             createDatabases(security.databaseUrls(), config),
             config,
-            ManagementFactory.getCompilationMXBean()::getTotalCompilationTime);
+            load);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
@@ -126,6 +133,22 @@ record NodeProcess(
       }
     }
     Directories.sync(dataDirectory);
+  }
+
+  /** Loads files into the page cache on all cores, since recovery reads them on only one. */
+  private static CompletableFuture<?> prefetchFiles(Path directory) throws IOException {
+    List<Path> files = Files.isDirectory(directory) ? Directories.list(directory) : List.of();
+    return CompletableFuture.runAsync(
+        () -> files.parallelStream().forEach(NodeProcess::prefetchFile));
+  }
+
+  private static void prefetchFile(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      byte[] buffer = new byte[PREFETCH_BUFFER_BYTES];
+      while (input.read(buffer) >= 0) {}
+    } catch (IOException e) {
+      LOG.debug("cannot prefetch {}, which recovery will report", file, e);
+    }
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.node.ExternalDatabases;
+import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
@@ -62,7 +63,7 @@ final class RelocatedCluster implements AutoCloseable {
       NodeRuntime runtime = redirectPeerPorts(runtimes.get(index));
       ExternalDatabases databases =
           NodeProcess.createDatabases(DatabaseUrls.readBeside(configFile, settings), config);
-      nodes.add(Node.start(runtime, engines.get(index), databases, config, () -> 0));
+      nodes.add(Node.start(runtime, engines.get(index), databases, config, MachineLoad.NONE));
     }
   }
 

@@ -3,6 +3,7 @@ package io.twofold.embedded;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.twofold.node.ExternalDatabases;
+import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.runtime.system.SystemRuntime;
@@ -70,7 +71,7 @@ public final class EmbeddedNodes implements AutoCloseable {
                 config.settings()));
     Node node;
     try {
-      node = Node.start(runtime, engine, ExternalDatabases.NONE, config, () -> 0);
+      node = Node.start(runtime, engine, ExternalDatabases.NONE, config, MachineLoad.NONE);
       resources.push(node::close);
     } finally {
       // The loops must stop before the node closes its stores.

@@ -30,6 +30,21 @@ final class LeadershipPolicy {
   /** For this long after its start a leader is no warmer than the preferred one. */
   private static final int START_UP_MS = 15_000;
 
+  /** A leader at this utilization gives shards to a voter whose own is lower by the margin. */
+  private static final int SATURATED_CPU_PERCENT = 82;
+
+  private static final int SHEDDING_MARGIN_PERCENT = 15;
+
+  /** No shard returns to a node at this utilization from one whose own is lower by the margin. */
+  private static final int BUSY_CPU_PERCENT = 72;
+
+  private static final int RETURN_MARGIN_PERCENT = 5;
+
+  /** A saturated node's shards leave evenly over this time, until it is no longer saturated. */
+  private static final int SHEDDING_PERIOD_MS = 4_000;
+
+  private static final int SHEDDING_DELAY_MS = 1_200;
+
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
   private static final int MAX_TOLERATED_TIMEOUTS = 4;
   private static final int ROUND_TRIP_MS_PER_TIMEOUT = 100;
@@ -41,11 +56,12 @@ final class LeadershipPolicy {
   private final long startMs;
 
   private List<Integer> leaderOrder = List.of();
-  private long returnOffsetMs;
+  private double positionAtPreferredLeader;
   private boolean hasRoleMoves;
   private int lastLeaderNodeId = -1;
   private int returnNodeId;
   private long returnProgressMs;
+  private long saturatedMs;
   private long nextTakeoverMs = Long.MIN_VALUE;
 
   LeadershipPolicy(ShardId shard, EventLoop loop, Topology topology, RaftGroup raft) {
@@ -58,7 +74,7 @@ final class LeadershipPolicy {
 
   void onMetadata(ClusterMetadata metadata) {
     leaderOrder = metadata.listLeadersByPreference(shard);
-    returnOffsetMs = (long) (RETURN_PERIOD_MS * metadata.getPositionAtPreferredLeader(shard));
+    positionAtPreferredLeader = metadata.getPositionAtPreferredLeader(shard);
     hasRoleMoves = metadata.hasMoves(shard.role());
   }
 
@@ -68,11 +84,13 @@ final class LeadershipPolicy {
     raft.setCampaignDelay(computeCampaignDelay(status));
     if (status.leaderNodeId() != loop.nodeId()) {
       returnProgressMs = 0;
+      saturatedMs = 0;
       takeOverFromImpairedLeader(status.leaderNodeId());
     } else if (topology.isUnfitToLead() || topology.getLinks().isCutOff()) {
       tryHandOver(status);
     } else if (!isMoving) {
       returnLeadership(status);
+      shedLeadership(status);
     }
   }
 
@@ -159,16 +177,52 @@ final class LeadershipPolicy {
       returnNodeId = nodeId;
       returnProgressMs = 0;
     }
+    if (!isStartingUp() && isBusierThanThisNode(nodeId)) {
+      return;
+    }
     if (!topology.isWarmingUp(nodeId)) {
       returnProgressMs += POLL_INTERVAL_MS;
     } else if (status.voters().stream().allMatch(topology::canLead)) {
       // While a voter is down, a stall of the cold node would stop the shard.
       returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
     }
-    if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
+    double delayMs = RETURN_DELAY_MS + RETURN_PERIOD_MS * positionAtPreferredLeader;
+    if ((isStartingUp() || returnProgressMs >= delayMs)
         && !wouldOverload(nodeId)) {
       returnProgressMs = 0;
       raft.transferLeadership(nodeId);
+    }
+  }
+
+  /** A node that leads nothing always gets a shard, or it would never compile a leader's code. */
+  private boolean isBusierThanThisNode(int nodeId) {
+    int cpuPercent = topology.getCpuPercent(nodeId);
+    return cpuPercent >= BUSY_CPU_PERCENT
+        && cpuPercent >= topology.getCpuPercent(loop.nodeId()) + RETURN_MARGIN_PERCENT
+        && topology.countLeaderships(nodeId) > 0;
+  }
+
+  /**
+   * Moves a shard off a machine that is slow, cold or shared with other work. An overload of the
+   * whole cluster saturates every voter, and so moves nothing.
+   */
+  private void shedLeadership(RaftStatus status) {
+    int cpuPercent = topology.getCpuPercent(loop.nodeId());
+    int successorId =
+        status.caughtUpNodeIds().stream()
+            .filter(nodeId -> status.voters().contains(nodeId) && topology.canLead(nodeId))
+            .min(Comparator.comparingInt(topology::getCpuPercent))
+            .orElse(loop.nodeId());
+    if (cpuPercent < SATURATED_CPU_PERCENT
+        || topology.getCpuPercent(successorId) > cpuPercent - SHEDDING_MARGIN_PERCENT
+        || topology.countLeaderships(loop.nodeId()) <= 1) {
+      saturatedMs = Math.max(0, saturatedMs - POLL_INTERVAL_MS);
+      return;
+    }
+    saturatedMs += POLL_INTERVAL_MS;
+    if (saturatedMs >= SHEDDING_DELAY_MS + SHEDDING_PERIOD_MS * positionAtPreferredLeader) {
+      saturatedMs = 0;
+      raft.transferLeadership(successorId);
     }
   }
 

@@ -57,7 +57,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.function.UnaryOperator;
@@ -95,12 +94,7 @@ public final class Node implements AutoCloseable {
   /** A view of external rows holds a connection to their database. */
   private static final int MAX_DATABASE_VIEW_COUNT = 2;
 
-  private static final int DISK_POLL_INTERVAL_MS = 100;
-
-  private static final int COMPILER_POLL_INTERVAL_MS = 500;
-
-  /** A node is warming up while it compiles for longer than this between two polls. */
-  private static final int WARM_UP_COMPILATION_MS = 100;
+  private static final int MACHINE_POLL_INTERVAL_MS = 100;
 
   private final Topology topology;
   private final ClusterContext context;
@@ -118,7 +112,6 @@ public final class Node implements AutoCloseable {
   private final ReplicaHost replicaHost;
   private final LocalReplicas replicas;
   private final EventLoop firstLoop;
-  private long lastCompilationTimeMs;
 
   private Node(
       NodeRuntime runtime, StorageEngine engine, ExternalDatabases databases, ClusterConfig config)
@@ -216,23 +209,18 @@ public final class Node implements AutoCloseable {
     replicas = new LocalReplicas(runtime, replicaHost, topology, this::createService);
   }
 
-  /**
-   * Recovers the node's log, which blocks, and starts its replicas in the background.
-   *
-   * @param compilationTimeMs the total time that the JIT compiler has worked
-   */
+  /** Recovers the node's log, which blocks, and starts its replicas in the background. */
   public static Node start(
       NodeRuntime runtime,
       StorageEngine engine,
       ExternalDatabases databases,
       ClusterConfig config,
-      LongSupplier compilationTimeMs)
+      MachineLoad load)
       throws IOException {
     Node node = new Node(runtime, engine, databases, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas);
-    node.firstLoop.execute(node::watchDiskSpace);
-    node.firstLoop.execute(() -> node.watchCompiler(compilationTimeMs));
+    node.firstLoop.execute(() -> node.watchMachine(load));
     return node;
   }
 
@@ -274,18 +262,12 @@ public final class Node implements AutoCloseable {
     return topology.getMetadata().members().stream().anyMatch(member -> member.id() == nodeId);
   }
 
-  private void watchDiskSpace() {
+  private void watchMachine(MachineLoad load) {
     firstLoop.scheduleRepeating(
-        DISK_POLL_INTERVAL_MS, () -> topology.setShortOfSpace(replicaHost.isShortOfSpace()));
-  }
-
-  private void watchCompiler(LongSupplier compilationTimeMs) {
-    firstLoop.scheduleRepeating(
-        COMPILER_POLL_INTERVAL_MS,
+        MACHINE_POLL_INTERVAL_MS,
         () -> {
-          long totalMs = compilationTimeMs.getAsLong();
-          topology.setWarmingUp(totalMs - lastCompilationTimeMs > WARM_UP_COMPILATION_MS);
-          lastCompilationTimeMs = totalMs;
+          topology.setShortOfSpace(replicaHost.isShortOfSpace());
+          topology.setLoad(load.isWarmingUp(), load.cpuPercent());
         });
   }
 

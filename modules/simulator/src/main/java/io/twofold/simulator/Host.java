@@ -3,6 +3,7 @@ package io.twofold.simulator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.node.ExternalDatabases;
+import io.twofold.node.MachineLoad;
 import io.twofold.node.Node;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.simulation.SimulatedDisk;
@@ -17,7 +18,7 @@ import java.io.UncheckedIOException;
 import org.jspecify.annotations.Nullable;
 
 /** One machine of a simulated cluster: a node with its log disk and its storage engine. */
-public final class Host {
+public final class Host implements MachineLoad {
   /** Both parts of a data directory at one moment. */
   public record Image(SimulatedDisk.Image files, MemoryStorageEngine engine, boolean corrupted) {
     Image withEngineOf(Image other) {
@@ -34,6 +35,7 @@ public final class Host {
   private @Nullable Node node;
   private boolean corrupted;
   private boolean isCompiling;
+  private int cpuPercent;
   private boolean isMisconfigured;
 
   Host(
@@ -101,6 +103,21 @@ public final class Host {
     this.isCompiling = isCompiling;
   }
 
+  /** Sets the utilization that the node reports. The simulated machine gets no slower. */
+  public void setCpuPercent(int cpuPercent) {
+    this.cpuPercent = cpuPercent;
+  }
+
+  @Override
+  public boolean isWarmingUp() {
+    return isCompiling;
+  }
+
+  @Override
+  public int cpuPercent() {
+    return cpuPercent;
+  }
+
   public Image takeImage() {
     return new Image(machine.disk().takeImage(), engine.copy(), corrupted);
   }
@@ -146,7 +163,7 @@ public final class Host {
     try {
       node =
           Node.start(
-              runtime, engine, databases, clusterConfig, () -> isCompiling ? world.nowMs() : 0);
+              runtime, engine, databases, clusterConfig, this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

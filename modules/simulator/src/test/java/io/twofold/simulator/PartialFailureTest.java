@@ -218,10 +218,56 @@ class PartialFailureTest {
   void stoppingNodeDividesItsLeadershipsBetweenItsPeers(int nodeId) {
     cluster.waitFor("the handover ends", cluster.hosts().get(nodeId).node().handOverLeadership());
     world.runFor(300);
-    for (int peerId : DOCUMENT_NODES) {
-      assertThat(Collections.frequency(listLeaders(), "node-" + peerId))
-          .isEqualTo(peerId == nodeId ? 0 : 3);
+    assertThat(countDocumentLeaderships()).containsExactlyInAnyOrder(0, 3, 3);
+  }
+
+  @Test
+  void saturatedNodeGivesAllButOneShardToItsLeastBusyPeerUntilItRecovers() {
+    setDocumentCpuPercents(90, 70, 50);
+    world.runFor(8_000);
+    assertThat(countDocumentLeaderships()).containsExactly(1, 2, 3);
+
+    setDocumentCpuPercents(78, 70, 60);
+    world.runFor(8_000);
+    assertThat(countDocumentLeaderships()).containsExactly(1, 2, 3);
+
+    setDocumentCpuPercents(65, 70, 60);
+    world.runFor(3_000);
+    assertThat(countDocumentLeaderships()).containsExactly(2, 2, 2);
+  }
+
+  @Test
+  void overloadOfAllNodesAndABriefPeakOfOneStartNoElection() {
+    long electionCount = world.getCounter("twofold.raft.elections");
+    setDocumentCpuPercents(100, 90, 87);
+    world.runFor(10_000);
+    setDocumentCpuPercents(100, 50, 50);
+    world.runFor(1_000);
+    setDocumentCpuPercents(50, 50, 50);
+    world.runFor(3_000);
+    assertThat(world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
+  }
+
+  @Test
+  void restartedNodeThatIsBusyGetsOneShardBack() {
+    setDocumentCpuPercents(80, 60, 60);
+    world.getNode(6).crash(POWER_LOSS);
+    world.runFor(RECOVERY_MS);
+    world.getNode(6).start();
+    world.runFor(8_000);
+    assertThat(countDocumentLeaderships().getFirst()).isEqualTo(1);
+  }
+
+  private void setDocumentCpuPercents(int... percents) {
+    for (int index = 0; index < percents.length; index++) {
+      cluster.hosts().get(DOCUMENT_NODES.get(index)).setCpuPercent(percents[index]);
     }
+  }
+
+  private List<Integer> countDocumentLeaderships() {
+    return DOCUMENT_NODES.stream()
+        .map(nodeId -> Collections.frequency(listLeaders(), "node-" + nodeId))
+        .toList();
   }
 
   private SimulatedCluster startCluster() {

@@ -13,6 +13,7 @@ import java.util.List;
  * @param declinesLeadership whether the node is stopping or is short of disk space
  * @param isFull whether the node's disk has no space for new data
  * @param isWarmingUp whether the node's JIT compiler is busy, so that it runs new work slowly
+ * @param cpuPercent the utilization of the machine's cores
  * @param warnings empty unless a replica of the node, or a follower of one, is not in service
  * @param nodeWarnings problems of the node itself, such as its settings or its certificate
  */
@@ -23,6 +24,7 @@ record Heartbeat(
     boolean declinesLeadership,
     boolean isFull,
     boolean isWarmingUp,
+    int cpuPercent,
     List<Leadership> leaderships,
     List<Warning> warnings,
     List<String> nodeWarnings,
@@ -42,6 +44,7 @@ record Heartbeat(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readBoolean(),
+        reader.readVarintAsInt(),
         reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
@@ -61,6 +64,7 @@ record Heartbeat(
         .writeBoolean(declinesLeadership)
         .writeBoolean(isFull)
         .writeBoolean(isWarmingUp)
+        .writeVarint(cpuPercent)
         .writeList(
             leaderships,
             (leadership, output) ->

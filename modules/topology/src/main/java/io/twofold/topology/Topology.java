@@ -75,6 +75,7 @@ public final class Topology {
 
   private boolean isStopping;
   private boolean isWarmingUp;
+  private int cpuPercent;
   private boolean hasRequestedMetadata;
   private boolean isHeartbeatQueued;
 
@@ -247,9 +248,16 @@ public final class Topology {
     return peers.isWarmingUp(nodeId);
   }
 
-  /** Sets what {@link #isWarmingUp} says of this node. Called on the first loop. */
-  public void setWarmingUp(boolean isWarmingUp) {
+  /** Returns the utilization of a node's machine, or 0 if the node is unreachable. */
+  public int getCpuPercent(int nodeId) {
+    Heartbeat heartbeat = peers.findHeartbeat(nodeId);
+    return heartbeat == null ? 0 : heartbeat.cpuPercent();
+  }
+
+  /** Sets what this node reports about its processors. Called on the first loop. */
+  public void setLoad(boolean isWarmingUp, int cpuPercent) {
     this.isWarmingUp = isWarmingUp;
+    this.cpuPercent = cpuPercent;
   }
 
   /** Tells the other nodes not to hand leadership to this one. */
@@ -381,6 +389,7 @@ public final class Topology {
             isStopping || isUnfitToLead(),
             isShortOfSpace,
             isWarmingUp,
+            cpuPercent,
             List.copyOf(localLeaderships),
             List.copyOf(localWarnings.values()),
             listNodeWarnings(),

@@ -21,6 +21,9 @@ import java.util.function.LongSupplier;
  * open group gives up its old segments.
  */
 public final class SharedLog implements AutoCloseable {
+  /** Where the segments lie within a data directory. */
+  public static final String DIRECTORY = Segment.DIRECTORY;
+
   private static final long SPACE_POLL_INTERVAL_MS = 250;
 
   private final Map<Integer, StoredGroup> unopenedGroups;

@@ -19,6 +19,11 @@ final class BatchInterval {
 
   private static final long MAX_NANOS_PER_STREAM = 250_000;
 
+  /** A slow or overloaded cluster gets longer intervals, since its packets cost it capacity. */
+  private static final int INTERVALS_PER_HIGH_LATENCY = 32;
+
+  private static final long MAX_HIGH_LATENCY_NANOS = 4_000_000;
+
   /** With fewer requests in an interval, waiting would save no wake-up. */
   private static final int MIN_REQUESTS_PER_INTERVAL = 2;
 
@@ -46,7 +51,10 @@ final class BatchInterval {
     long elapsedNanos = nowNanos - windowStartNanos;
     if (elapsedNanos >= WINDOW_NANOS) {
       long harmonicMeanNanos = requestCount == 0 ? 0 : (long) (requestCount / inverseLatencySum);
-      long maxNanos = Math.max(MAX_NANOS, maxStreamCount * MAX_NANOS_PER_STREAM);
+      long highLatencyNanos =
+          Math.min(harmonicMeanNanos / INTERVALS_PER_HIGH_LATENCY, MAX_HIGH_LATENCY_NANOS);
+      long maxNanos =
+          Math.max(Math.max(MAX_NANOS, highLatencyNanos), maxStreamCount * MAX_NANOS_PER_STREAM);
       long nanos = Math.min(harmonicMeanNanos / INTERVALS_PER_LATENCY, maxNanos);
       boolean savesWakeUps = nanos * requestCount >= MIN_REQUESTS_PER_INTERVAL * elapsedNanos;
       intervalNanos = nanos >= MIN_NANOS && savesWakeUps ? nanos : 0;

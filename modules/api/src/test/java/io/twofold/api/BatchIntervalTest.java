@@ -24,12 +24,14 @@ class BatchIntervalTest {
   }
 
   @Test
-  void upperLimitGrowsWithTheStreams() {
-    recordLatencies(800, 200 * MS);
+  void upperLimitGrowsWithHighLatencyAndWithTheStreams() {
+    recordLatencies(800, 20 * MS);
     assertThat(interval.getNanos(20 * MS)).isEqualTo(800_000);
     recordLatencies(800, 200 * MS);
+    assertThat(interval.getNanos(40 * MS)).isEqualTo(4 * MS);
+    recordLatencies(800, 200 * MS);
     interval.recordBatch(32);
-    assertThat(interval.getNanos(40 * MS)).isEqualTo(8 * MS);
+    assertThat(interval.getNanos(60 * MS)).isEqualTo(8 * MS);
   }
 
   @Test

@@ -5,6 +5,7 @@ import io.twofold.node.MachineLoad;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
 
 /** Samples the machine's load on a thread of its own, for as long as the process runs. */
 final class MachineLoadSampler implements MachineLoad {
@@ -13,12 +14,17 @@ final class MachineLoadSampler implements MachineLoad {
   /** A node is warming up while it compiles for longer than this between two samples. */
   private static final int WARM_UP_COMPILATION_MS = 100;
 
+  private final IntConsumer cpuPercentListener;
   private long lastCompilationTimeMs;
   private volatile boolean isWarmingUp;
   private volatile int cpuPercent;
 
-  static MachineLoad start() {
-    MachineLoadSampler sampler = new MachineLoadSampler();
+  private MachineLoadSampler(IntConsumer cpuPercentListener) {
+    this.cpuPercentListener = cpuPercentListener;
+  }
+
+  static MachineLoad start(IntConsumer cpuPercentListener) {
+    MachineLoadSampler sampler = new MachineLoadSampler(cpuPercentListener);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("load-sampler").factory())
@@ -42,5 +48,6 @@ final class MachineLoadSampler implements MachineLoad {
     lastCompilationTimeMs = compilationTimeMs;
     double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
     cpuPercent = Math.clamp(Math.round(100 * load), 0, 100);
+    cpuPercentListener.accept(cpuPercent);
   }
 }

@@ -56,7 +56,6 @@ record NodeProcess(
       Path dataDirectory,
       int loopCount)
       throws IOException {
-    MachineLoad load = MachineLoadSampler.start();
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
     SystemRuntime runtime =
@@ -71,6 +70,7 @@ record NodeProcess(
                 meters,
                 config.settings(),
                 security.certificate()));
+    MachineLoad load = MachineLoadSampler.start(runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     syncExistingData(dataDirectory);
     if (SharedLog.isSupersededLegacyLog(runtime)) {

@@ -10,12 +10,19 @@ package io.twofold.runtime.system;
 final class Pacer {
   private static final long WINDOW_NS = 20_000_000;
 
+  /** Between these utilizations of the machine, intervals grow to the largest scale. */
+  private static final double UNSCALED_CPU_PERCENT = 55;
+
+  private static final double FULLY_SCALED_CPU_PERCENT = 78;
+  private static final double MAX_SCALE = 5;
+
   private final double unpacedLoad;
   private final double fullyPacedLoad;
 
   private long windowStartNs;
   private long windowBusyNs;
   private volatile double pace;
+  private volatile double scale = 1;
 
   Pacer(double unpacedLoad, double fullyPacedLoad, long nowNs) {
     this.unpacedLoad = unpacedLoad;
@@ -23,9 +30,16 @@ final class Pacer {
     this.windowStartNs = nowNs;
   }
 
-  /** Returns the share of the longest interval that applies now, from 0 to 1. Thread-safe. */
+  /** Returns the multiple of the configured interval that applies now. Thread-safe. */
   double getPace() {
-    return pace;
+    return pace * scale;
+  }
+
+  /** A machine that runs out of cores trades latency for fewer wake-ups. Thread-safe. */
+  void setCpuPercent(int cpuPercent) {
+    double excess =
+        (cpuPercent - UNSCALED_CPU_PERCENT) / (FULLY_SCALED_CPU_PERCENT - UNSCALED_CPU_PERCENT);
+    scale = 1 + (MAX_SCALE - 1) * Math.clamp(excess, 0, 1);
   }
 
   void recordIteration(long busyNs, long nowNs) {

@@ -79,11 +79,14 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
     /** A packet on a real network costs its sender and receiver far more than one on loopback. */
     int getFramesPerSecond() {
-      InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
-      boolean isLoopback = address != null && address.isLoopbackAddress();
       return settings
           .get(RuntimeSettings.FRAMES_PER_SECOND)
-          .orElse(isLoopback ? 32_000 : 600 * Runtime.getRuntime().availableProcessors());
+          .orElse(isLoopback() ? 32_000 : 600 * Runtime.getRuntime().availableProcessors());
+    }
+
+    boolean isLoopback() {
+      InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
+      return address != null && address.isLoopbackAddress();
     }
 
     long getIntervalNs(Setting<Integer> microseconds) {
@@ -97,6 +100,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final SystemDisk disk;
   private final PeerTransport transport;
   private final LoopScheduler scheduler;
+  private final boolean isLoopback;
   private final List<SystemEventLoop> systemLoops = new ArrayList<>();
   private final List<EventLoop> loops = Collections.unmodifiableList(systemLoops);
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
@@ -128,6 +132,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
             systemLoops,
             all -> all.stream().mapToLong(SystemEventLoop::getMessageCount).sum())
         .register(options.meters);
+    this.isLoopback = options.isLoopback();
     this.scheduler =
         new LoopScheduler(systemLoops, transport, options, createThreadFactory("loop"));
   }
@@ -164,6 +169,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   public int getPeerPort() {
     return peerPort;
+  }
+
+  /**
+   * Lengthens the batch intervals while the machine's cores are busy. On loopback their load is
+   * mostly that of other nodes, and an iteration is cheap. Thread-safe.
+   */
+  public void setCpuPercent(int cpuPercent) {
+    if (!isLoopback) {
+      scheduler.getThreads().forEach(thread -> thread.pacer.setCpuPercent(cpuPercent));
+    }
   }
 
   @Override

@@ -24,6 +24,20 @@ class PacingTest {
   }
 
   @Test
+  void busyMachineLengthensTheIntervalOfABusyThreadOnly() {
+    Pacer pacer = new Pacer(0.25, 0.45, 0);
+    pacer.setCpuPercent(95);
+    assertThat(pacer.getPace()).isZero();
+
+    for (int second = 1; second < 20; second++) {
+      pacer.recordIteration(SECOND_NS, second * SECOND_NS);
+    }
+    assertThat(pacer.getPace()).isBetween(4.9, 5.0);
+    pacer.setCpuPercent(50);
+    assertThat(pacer.getPace()).isBetween(0.99, 1.0);
+  }
+
+  @Test
   void sendsFramesAtOnceWithinTheBudget() {
     FlushScheduler scheduler = new FlushScheduler(16_000, 0);
     List<FakeLink> links = Stream.generate(() -> new FakeLink(1)).limit(8).toList();

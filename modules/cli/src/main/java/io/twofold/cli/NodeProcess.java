@@ -23,9 +23,9 @@ import io.twofold.topology.LineageFile;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.List;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -83,12 +83,7 @@ record NodeProcess(
     // A read that overlapped a direct write could leave the old bytes in the page cache.
     prefetch.join();
     Node node =
-        Node.start(
-            runtime,
-            engine,
-            createDatabases(security.databaseUrls(), config),
-            config,
-            load);
+        Node.start(runtime, engine, createDatabases(security.databaseUrls(), config), config, load);
     ApiServer server =
         ApiServer.start(
             new ServerOptions(

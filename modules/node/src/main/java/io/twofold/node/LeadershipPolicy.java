@@ -187,8 +187,7 @@ final class LeadershipPolicy {
       returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
     }
     double delayMs = RETURN_DELAY_MS + RETURN_PERIOD_MS * positionAtPreferredLeader;
-    if ((isStartingUp() || returnProgressMs >= delayMs)
-        && !wouldOverload(nodeId)) {
+    if ((isStartingUp() || returnProgressMs >= delayMs) && !wouldOverload(nodeId)) {
       returnProgressMs = 0;
       raft.transferLeadership(nodeId);
     }

@@ -161,9 +161,7 @@ public final class Host implements MachineLoad {
 
   private void startNode(NodeRuntime runtime) {
     try {
-      node =
-          Node.start(
-              runtime, engine, databases, clusterConfig, this);
+      node = Node.start(runtime, engine, databases, clusterConfig, this);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

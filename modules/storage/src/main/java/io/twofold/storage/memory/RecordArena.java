@@ -41,8 +41,11 @@ final class RecordArena {
   /** Capacities up to this one are multiples of 8; greater ones have 8 steps for each doubling. */
   private static final int MAX_EXACT_CAPACITY = 128;
 
-  /** A greater record has a block to itself, in place of a slab. */
-  private static final int MAX_SHARED_CAPACITY = SlabPool.SLAB_BYTES / 8;
+  /**
+   * A greater record has a block to itself, in place of a slab. Freeing a block can take
+   * milliseconds, so the largest value that a cache admits stays below this.
+   */
+  private static final int MAX_SHARED_CAPACITY = 20 << 10;
 
   private final SlabPool pool;
 

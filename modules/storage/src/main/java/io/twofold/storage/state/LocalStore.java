@@ -69,7 +69,7 @@ public final class LocalStore {
   /** This store's part of the node's total. */
   private long reportedBytes;
 
-  /** The part of its share that fills the active memtable; random, to spread checkpoints out. */
+  /** The part of its allowance that fills the active memtable; random, to spread checkpoints out. */
   private double checkpointFraction;
 
   /**
@@ -140,7 +140,7 @@ public final class LocalStore {
   /** Returns whether a checkpoint is due, assuming that none is in progress. */
   public boolean needsCheckpoint() {
     reportUsedBytes();
-    return reportedBytes > resources.getMemtableShare() * checkpointFraction
+    return reportedBytes > resources.getMemtableAllowance() * checkpointFraction
         || reclaimer.isCheckpointRequested()
         || (!memtables.equals(active)
             && memtables.listFrozen().size() > loop.getLimit(MAX_FROZEN_COUNT))

@@ -27,7 +27,7 @@ public final class StorageResources {
   /** Snapshot transfers have their own threads, so no scan or checkpoint delays them (R29). */
   private static final int TRANSFER_THREAD_COUNT = 4;
 
-  /** At 4 GiB, values of just over 8 KiB would exhaust the record addresses of a cache. */
+  /** Keeps a cache within its record addresses, even if each record has a block to itself. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
   private final Executor appliers;
@@ -140,6 +140,16 @@ public final class StorageResources {
   /** Returns one store's equal part of the memtable budget. */
   long getMemtableShare() {
     return memtableBudget / Math.max(1, storeCount.get());
+  }
+
+  /**
+   * Returns the size by which a store should have begun a checkpoint: twice its share while the node
+   * uses less than 60% of the budget, falling to its share at 70%. Stores checkpoint at different
+   * times, so on average each is half as large as when it does.
+   */
+  double getMemtableAllowance() {
+    double usedFraction = (double) memtableBytes.get() / Math.max(1, memtableBudget);
+    return getMemtableShare() * Math.clamp(10 * (0.8 - usedFraction), 1, 2);
   }
 
   /** Returns whether a store is above its share while the node is above a part of its budget. */

@@ -23,8 +23,8 @@ final class UnappliedWrites {
   /** An empty ring above this capacity is replaced by a small one. */
   private static final int MAX_IDLE_CAPACITY = 8192;
 
-  private static final int MAX_FREE_BATCH_COUNT = 8;
-  private static final int MAX_REUSED_BATCH_BYTES = 128 << 10;
+  private static final int MAX_FREE_BATCH_COUNT = 16;
+  private static final int MAX_REUSED_BATCH_BYTES = 64 << 10;
 
   /** Oldest first. The last one is open. */
   private final ArrayDeque<Batch> batches = new ArrayDeque<>();

@@ -35,7 +35,7 @@ public final class TransientLog {
   private static final InternalLimit MAX_SHARED_RECORD_BYTES =
       new InternalLimit("shared_record_bytes", 1 << 10, 32);
   private static final int MAX_RETAINED_BUFFER_BYTES = 64 << 10;
-  private static final int MAX_FREE_SEGMENT_COUNT = 8;
+  private static final int MAX_FREE_SEGMENT_BYTES = 512 << 10;
 
   /** A handle is a segment's number followed by this many bits of index, or else negative. */
   private static final int INDEX_BITS = 20;
@@ -55,6 +55,7 @@ public final class TransientLog {
   /** Where the key ends in {@link #buffer}. */
   private int keyEnd;
 
+  private int freeSegmentBytes;
   private long lastSingleHandle;
 
   public TransientLog(ReplicatedStore store, byte keyspace) {
@@ -169,11 +170,19 @@ public final class TransientLog {
 
   private TransientSegment getOrOpenSegment() {
     if (openSegment == null) {
-      openSegment = freeSegments.isEmpty() ? new TransientSegment() : freeSegments.removeLast();
+      openSegment = acquireSegment();
       openSegment.open();
       segments.add(openSegment);
     }
     return openSegment;
+  }
+
+  private TransientSegment acquireSegment() {
+    if (freeSegments.isEmpty()) {
+      return new TransientSegment();
+    }
+    freeSegmentBytes -= freeSegments.getLast().getBufferBytes();
+    return freeSegments.removeLast();
   }
 
   /** Deletes the segments that are no longer needed, and writes the open one if it is needed. */
@@ -202,8 +211,8 @@ public final class TransientLog {
   private void deleteFirstSegment() {
     long number = segments.getFirstNumber();
     TransientSegment segment = requireNonNull(segments.remove(number));
-    if (freeSegments.size() < MAX_FREE_SEGMENT_COUNT
-        && segment.getByteCount() <= MAX_RETAINED_BUFFER_BYTES) {
+    if (freeSegmentBytes + segment.getBufferBytes() <= MAX_FREE_SEGMENT_BYTES) {
+      freeSegmentBytes += segment.getBufferBytes();
       freeSegments.add(segment);
     }
     store.deleteTransient(TransientSegment.encodeKey(keyspace, number));

@@ -86,8 +86,8 @@ final class TransientSegment {
     value.writeByte(FORMAT_VERSION).extend(COUNT_BYTES);
   }
 
-  int getByteCount() {
-    return value.size();
+  int getBufferBytes() {
+    return value.array().length;
   }
 
   /**

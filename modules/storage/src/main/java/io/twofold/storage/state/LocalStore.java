@@ -69,7 +69,9 @@ public final class LocalStore {
   /** This store's part of the node's total. */
   private long reportedBytes;
 
-  /** The part of its allowance that fills the active memtable; random, to spread checkpoints out. */
+  /**
+   * The part of its allowance that fills the active memtable; random, to spread checkpoints out.
+   */
   private double checkpointFraction;
 
   /**

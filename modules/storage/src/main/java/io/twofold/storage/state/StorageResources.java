@@ -143,9 +143,9 @@ public final class StorageResources {
   }
 
   /**
-   * Returns the size by which a store should have begun a checkpoint: twice its share while the node
-   * uses less than 60% of the budget, falling to its share at 70%. Stores checkpoint at different
-   * times, so on average each is half as large as when it does.
+   * Returns the size by which a store should have begun a checkpoint: twice its share while the
+   * node uses less than 60% of the budget, falling to its share at 70%. Stores checkpoint at
+   * different times, so on average each is half as large as when it does.
    */
   double getMemtableAllowance() {
     double usedFraction = (double) memtableBytes.get() / Math.max(1, memtableBudget);

@@ -3,11 +3,11 @@ package io.twofold.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.SequenceRing;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Lookup;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's batches that are not yet committed, and an index of their writes. A lookup first
@@ -26,13 +26,10 @@ final class UnappliedWrites {
   private static final int MAX_FREE_BATCH_COUNT = 16;
   private static final int MAX_REUSED_BATCH_BYTES = 64 << 10;
 
-  /** Oldest first. The last one is open. */
-  private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+  /** The newest one is open. */
+  private final SequenceRing<Batch> batches = new SequenceRing<>(0);
 
-  /** The end of {@link #batches}, from the first one that may have writes without a position. */
-  private final ArrayDeque<Batch> unindexedBatches = new ArrayDeque<>();
-
-  private final ArrayDeque<MutationBatch> freeBatches = new ArrayDeque<>();
+  private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
   private final ArrayDeque<DeletedRange> deletedRanges = new ArrayDeque<>();
   private final ByteReader reader = new ByteReader(new byte[0]);
   private final Mutation mutation = new Mutation();
@@ -41,56 +38,53 @@ final class UnappliedWrites {
   private long firstPosition = 1;
   private long nextPosition = 1;
 
+  // The first write that is not indexed.
+  private long unindexedBatchNumber;
+  private int unindexedOffset;
+
   private static final class Batch {
-    /** Null once the batch is removed, because the ring may still refer to it. */
-    @Nullable MutationBatch writes;
-
-    int indexedBytes;
+    final MutationBatch writes = new MutationBatch();
     int indexedCount;
-
-    Batch(MutationBatch writes) {
-      this.writes = writes;
-    }
-
-    ByteReader read(int offset, ByteReader reader) {
-      return requireNonNull(writes).read(offset, reader);
-    }
   }
 
   /** Hides the writes before {@code position}. */
   private record DeletedRange(long position, KeyRange range) {}
 
-  /** Parallel arrays by position, and the newest position of each bucket. */
+  /** The fields of each position side by side, and the newest position of each bucket. */
   private static final class Ring {
+    static final int PREVIOUS_POSITION = 0;
+    static final int HASH = 1;
+    static final int BATCH_NUMBER = 2;
+    static final int OFFSET = 3;
+    static final int FIELD_COUNT = 4;
+
     final long[] newestPositions;
-    final long[] previousPositions;
-    final int[] hashes;
-    final Batch[] batches;
-    final int[] offsets;
+    final long[] fields;
 
     Ring(int capacity) {
       newestPositions = new long[capacity];
-      previousPositions = new long[capacity];
-      hashes = new int[capacity];
-      batches = new Batch[capacity];
-      offsets = new int[capacity];
+      fields = new long[FIELD_COUNT * capacity];
     }
 
     int getCapacity() {
-      return hashes.length;
+      return newestPositions.length;
     }
 
     int getIndex(long positionOrHash) {
       return (int) positionOrHash & (getCapacity() - 1);
     }
 
-    void set(long position, int hash, Batch batch, int offset) {
-      int index = getIndex(position);
-      previousPositions[index] = newestPositions[getIndex(hash)];
+    long get(long position, int field) {
+      return fields[FIELD_COUNT * getIndex(position) + field];
+    }
+
+    void set(long position, long hash, long batchNumber, long offset) {
+      int start = FIELD_COUNT * getIndex(position);
+      fields[start + PREVIOUS_POSITION] = newestPositions[getIndex(hash)];
+      fields[start + HASH] = hash;
+      fields[start + BATCH_NUMBER] = batchNumber;
+      fields[start + OFFSET] = offset;
       newestPositions[getIndex(hash)] = position;
-      hashes[index] = hash;
-      batches[index] = batch;
-      offsets[index] = offset;
     }
   }
 
@@ -107,9 +101,10 @@ final class UnappliedWrites {
 
   /** Forgets the oldest closed batch. */
   void removeOldestBatch() {
-    Batch oldest = batches.removeFirst();
-    if (oldest.equals(unindexedBatches.getFirst())) {
-      unindexedBatches.removeFirst();
+    Batch oldest = requireNonNull(batches.remove(batches.getFirstNumber()));
+    if (unindexedBatchNumber < batches.getFirstNumber()) {
+      unindexedBatchNumber++;
+      unindexedOffset = 0;
     }
     firstPosition += oldest.indexedCount;
     while (!deletedRanges.isEmpty() && deletedRanges.getFirst().position() < firstPosition) {
@@ -118,14 +113,14 @@ final class UnappliedWrites {
     if (firstPosition == nextPosition && ring.getCapacity() > MAX_IDLE_CAPACITY) {
       ring = new Ring(MIN_CAPACITY);
     }
-    MutationBatch writes = requireNonNull(oldest.writes);
-    oldest.writes = null;
-    if (writes.getByteCount() > MAX_REUSED_BATCH_BYTES) {
+    if (oldest.writes.getByteCount() > MAX_REUSED_BATCH_BYTES) {
+      // Neither view may keep the large batch reachable.
       mutation.clear();
       openBatch.read(0, reader);
     } else if (freeBatches.size() < MAX_FREE_BATCH_COUNT) {
-      writes.clear();
-      freeBatches.add(writes);
+      oldest.writes.clear();
+      oldest.indexedCount = 0;
+      freeBatches.add(oldest);
     }
   }
 
@@ -133,17 +128,16 @@ final class UnappliedWrites {
   void lookUp(Lookup lookup) {
     extendIndex();
     Key key = lookup.getKey();
-    int hash = (int) key.getHash();
     long deletionPosition = deletedRanges.isEmpty() ? 0 : findNewestRangeDeletion(key);
     long oldestPosition = Math.max(firstPosition, deletionPosition);
-    long position = ring.newestPositions[ring.getIndex(hash)];
+    long position = ring.newestPositions[ring.getIndex(key.getHash())];
     while (position >= oldestPosition && !lookup.isComplete()) {
-      int index = ring.getIndex(position);
-      if (ring.hashes[index] == hash) {
-        mutation.decode(ring.batches[index].read(ring.offsets[index], reader));
+      if (ring.get(position, Ring.HASH) == key.getHash()) {
+        Batch batch = requireNonNull(batches.find(ring.get(position, Ring.BATCH_NUMBER)));
+        mutation.decode(batch.writes.read((int) ring.get(position, Ring.OFFSET), reader));
         mutation.contributeTo(lookup);
       }
-      position = ring.previousPositions[index];
+      position = ring.get(position, Ring.PREVIOUS_POSITION);
     }
     if (deletionPosition > 0) {
       lookup.complete(null);
@@ -151,23 +145,26 @@ final class UnappliedWrites {
   }
 
   private MutationBatch openNextBatch() {
-    MutationBatch writes = freeBatches.isEmpty() ? new MutationBatch() : freeBatches.removeLast();
-    Batch batch = new Batch(writes);
+    Batch batch = freeBatches.isEmpty() ? new Batch() : freeBatches.removeLast();
     batches.add(batch);
-    unindexedBatches.add(batch);
-    return writes;
+    return batch.writes;
   }
 
   private void extendIndex() {
-    while (unindexedBatches.size() > 1) {
-      indexNewWrites(unindexedBatches.removeFirst());
+    while (unindexedBatchNumber < batches.getNextNumber() - 1) {
+      indexRestOfBatch();
+      unindexedBatchNumber++;
+      unindexedOffset = 0;
     }
-    indexNewWrites(unindexedBatches.getFirst());
+    if (unindexedOffset < openBatch.getByteCount()) {
+      indexRestOfBatch();
+    }
   }
 
-  private void indexNewWrites(Batch batch) {
-    batch.read(batch.indexedBytes, reader);
-    for (; reader.hasRemaining(); batch.indexedBytes = reader.position()) {
+  private void indexRestOfBatch() {
+    Batch batch = requireNonNull(batches.find(unindexedBatchNumber));
+    batch.writes.read(unindexedOffset, reader);
+    for (; reader.hasRemaining(); unindexedOffset = reader.position()) {
       mutation.decode(reader);
       if (mutation.isTransient()) {
         continue;
@@ -178,7 +175,7 @@ final class UnappliedWrites {
       if (mutation.getType() == Mutation.Type.DELETE_RANGE) {
         deletedRanges.add(new DeletedRange(nextPosition, mutation.getRange()));
       }
-      ring.set(nextPosition++, (int) mutation.key.getHash(), batch, batch.indexedBytes);
+      ring.set(nextPosition++, mutation.key.getHash(), unindexedBatchNumber, unindexedOffset);
       batch.indexedCount++;
     }
   }
@@ -187,8 +184,11 @@ final class UnappliedWrites {
     Ring old = ring;
     ring = new Ring(2 * old.getCapacity());
     for (long position = firstPosition; position < nextPosition; position++) {
-      int index = old.getIndex(position);
-      ring.set(position, old.hashes[index], old.batches[index], old.offsets[index]);
+      ring.set(
+          position,
+          old.get(position, Ring.HASH),
+          old.get(position, Ring.BATCH_NUMBER),
+          old.get(position, Ring.OFFSET));
     }
   }
 

@@ -11,15 +11,18 @@ import org.junit.jupiter.api.Test;
 class StorageResourcesTest {
   @Test
   void shareOfALargeCacheBudgetFitsTheAddressesOfOneArena() {
-    StorageResources resources = createResources(Settings.DEFAULTS.with("read_cache_memory", "64GiB"));
+    StorageResources resources =
+        createResources(Settings.DEFAULTS.with("read_cache_memory", "64GiB"));
 
-    // An arena addresses 2^19 slabs or blocks, and a record of up to 8 KiB never takes a block of its own.
+    // An arena addresses 2^19 slabs or blocks, and a record of up to 8 KiB never takes a block of
+    // its own.
     assertThat(resources.getCacheShare()).isLessThan((1L << 19) * (8 << 10));
   }
 
   @Test
   void memtableAllowanceFallsToTheShareBeforeTheBudgetIsUsed() {
-    StorageResources resources = createResources(Settings.DEFAULTS.with("memtable_memory", "100KiB"));
+    StorageResources resources =
+        createResources(Settings.DEFAULTS.with("memtable_memory", "100KiB"));
     resources.addStores(10);
 
     resources.addMemtableBytes(55 << 10);

@@ -10,7 +10,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteSlice;
@@ -64,7 +63,7 @@ final class Attempt implements AttemptRef {
   /** When the attempt was created, or its latest round or its decision began. */
   private long stageStartMs;
 
-  private @Nullable ResendTimer resendTimer;
+  private @Nullable RoundMonitor roundMonitor;
   private @Nullable StepResults results;
   private @Nullable TransactionError rejection;
 
@@ -195,6 +194,15 @@ final class Attempt implements AttemptRef {
     close();
   }
 
+  int prefetchFields() {
+    return awaitedCount + participants.count() + (results == null ? 0 : 1);
+  }
+
+  /** Reads what a decision needs if one more answer may cause it, for {@link Prefetcher}. */
+  int prefetchDecision() {
+    return awaitedCount == 1 ? transaction.prefetchDecision() + work.groupKey() : 0;
+  }
+
   boolean isLastStep() {
     return isLastStep;
   }
@@ -237,7 +245,7 @@ final class Attempt implements AttemptRef {
       Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
         if (availability == Availability.UNAVAILABLE || coordinator.loop.nowMs() >= deadlineMs) {
-          refuseAsUnavailable(part.shardCode(), "has no reachable leader");
+          transaction.onRefused(RoundMonitor.describeMissingLeader(part.shardCode()));
           return;
         }
         areAllAvailable = false;
@@ -251,20 +259,7 @@ final class Attempt implements AttemptRef {
   }
 
   private void enlistParticipants() {
-    for (int index = 0; index < participants.count(); index++) {
-      participants.setPartOffset(index, NO_PART);
-    }
-    participants.acquireArray(coordinator.enlistmentPool);
-    for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      int index = requestNumber == 0 ? NOT_FOUND : participants.findIndex(part.shardCode());
-      if (index == NOT_FOUND) {
-        index = participants.add(part.shardCode());
-      }
-      participants.setPartOffset(index, part.offset());
-      if (part.writes()) {
-        participants.setFlag(index, WRITTEN, true);
-      }
-    }
+    participants.enlistParts(work, coordinator.enlistmentPool);
     if (isLastStep && participants.hasFlagOnAny(WRITTEN)) {
       isPreparing = true;
       coordinator.preparedGauge.add(1);
@@ -282,7 +277,7 @@ final class Attempt implements AttemptRef {
     }
     requestNumber++;
     stageStartMs = coordinator.loop.nowMs();
-    resendTimer = null;
+    roundMonitor = null;
     for (int index = 0; index < participants.count(); index++) {
       if (takesPartInRound(index)) {
         participants.setFlag(index, AWAITED, true);
@@ -408,38 +403,16 @@ final class Attempt implements AttemptRef {
 
   /** Refuses a round that cannot end in time, and resends the requests that are due. */
   private void checkRound() {
-    ParticipantLinks links = coordinator.links;
-    if (resendTimer == null) {
+    if (roundMonitor == null) {
       long resultBytes = results == null ? 0 : results.getReservedBytes();
-      resendTimer =
-          new ResendTimer(
-              stageStartMs, phase == Phase.EXECUTING ? work.parts().length : resultBytes);
+      long byteCount = phase == Phase.EXECUTING ? work.parts().length : resultBytes;
+      roundMonitor = new RoundMonitor(coordinator.links, participants, stageStartMs, byteCount);
     }
-    boolean hasNewLeader = false;
-    boolean areAllElecting = true;
-    for (int index = 0; index < participants.count(); index++) {
-      if (participants.hasFlag(index, AWAITED)) {
-        int shardCode = participants.getShardCode(index);
-        Availability availability = links.getAvailability(shardCode);
-        if (availability == Availability.UNAVAILABLE) {
-          refuseAsUnavailable(shardCode, "has no reachable leader");
-          return;
-        }
-        // The participant's own timeout comes first, because its refusal can name the key.
-        if (links.nowMs() >= deadlineMs + 4L * Coordinator.TICK_MS) {
-          refuseAsUnavailable(shardCode, "did not answer within the timeout");
-          return;
-        }
-        hasNewLeader |= links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
-        areAllElecting &= availability == Availability.ELECTING;
-      }
-    }
-    if (resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
-      for (int index = 0; index < participants.count(); index++) {
-        if (participants.hasFlag(index, AWAITED)) {
-          links.resend(participants.getShardCode(index), createRequest(index));
-        }
-      }
+    TransactionError failure = roundMonitor.findFailure(deadlineMs);
+    if (failure != null) {
+      transaction.onRefused(failure);
+    } else {
+      roundMonitor.resendIfDue(this::createRequest);
     }
   }
 
@@ -463,10 +436,6 @@ final class Attempt implements AttemptRef {
 
   private void send(int index, Message request) {
     coordinator.links.send(participants.getShardCode(index), request);
-  }
-
-  private void refuseAsUnavailable(int shardCode, String cause) {
-    refuse(ErrorCode.UNAVAILABLE, "shard " + ShardId.fromCode(shardCode) + " " + cause);
   }
 
   private void refuse(ErrorCode code, String message) {

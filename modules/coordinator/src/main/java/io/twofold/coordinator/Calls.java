@@ -49,6 +49,11 @@ final class Calls {
       return deadlineMs - request().timeoutMs();
     }
 
+    /** Reads what a reply needs, for {@link Prefetcher}. */
+    int prefetch() {
+      return responder.getClass().getModifiers() + request().timeoutMs();
+    }
+
     void reply(CoordinatorReply reply) {
       Invariants.check(next != this, "a call is answered once");
       previous.next = next;

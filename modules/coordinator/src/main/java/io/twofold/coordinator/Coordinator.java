@@ -14,8 +14,11 @@ import io.twofold.replication.DurabilityQueue;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
@@ -69,6 +72,7 @@ public final class Coordinator {
   private final ReplicatedStore store;
 
   private final Calls calls;
+  private final Prefetcher prefetcher;
   private final ParticipantResponse.Decoder decoder = new ParticipantResponse.Decoder();
   private final int maxRunningTransactions;
   private final CoordinatorReply fullRefusal;
@@ -100,7 +104,8 @@ public final class Coordinator {
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
     commitDelivery = new CommitDelivery(loop, term, decisionLog, links, preparedGauge);
-    committing = new DurabilityQueue<>(store, group -> group.forEach(Transaction::onCommitted));
+    prefetcher = new Prefetcher(table);
+    committing = new DurabilityQueue<>(store, prefetcher::handleCommitted);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
     admission = new Admission(minWindow, this::handle);
     participantLoad =
@@ -213,7 +218,17 @@ public final class Coordinator {
   private void serve() {
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
-        (senderNodeId, reader) -> onResponse(senderNodeId, decoder.decode(reader)));
+        new MessageHandler() {
+          @Override
+          public void onMessage(int senderNodeId, ByteReader reader) {
+            onResponse(senderNodeId, decoder.decode(reader));
+          }
+
+          @Override
+          public void preload(MessageGroup messages) {
+            prefetcher.prefetchResponses(messages);
+          }
+        });
     inspector.serve(store.shard());
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(

@@ -31,12 +31,13 @@ final class Enlistments {
   private static final int VOTED = 16;
 
   private static final int LOCK_TOKEN = 0;
-  private static final int SHARD_CODE = 8;
-  private static final int FLAGS = 12;
-  private static final int PART_OFFSET = 16;
-  private static final int VOTE_OFFSET = 20;
-  private static final int VOTE_LENGTH = 24;
-  private static final int ENTRY_BYTES = 28;
+  private static final int SHARD_CODE_AND_FLAGS = 8;
+  private static final int PART_OFFSET = 12;
+  private static final int VOTE_OFFSET = 16;
+  private static final int VOTE_LENGTH = 20;
+  private static final int ENTRY_BYTES = 24;
+  private static final int FLAG_BITS = 8;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private static final byte[] EMPTY = {};
   private static final VarHandle INT = createView(int[].class);
@@ -59,10 +60,24 @@ final class Enlistments {
     return count;
   }
 
-  /** Takes the first array from {@code pool}, unless there is one already. */
-  void acquireArray(Pool pool) {
+  /** Gives each participant its part of a step, and adds those that are new. */
+  void enlistParts(Work work, Pool pool) {
+    boolean isFirstStep = count == 0;
     if (bytes.length == 0) {
       bytes = pool.arrays.isEmpty() ? new byte[Pool.ARRAY_BYTES] : pool.arrays.removeLast();
+    }
+    for (int index = 0; index < count; index++) {
+      setInt(index, PART_OFFSET, NO_PART);
+    }
+    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+      int index = isFirstStep ? NOT_FOUND : findIndex(part.shardCode());
+      if (index == NOT_FOUND) {
+        index = add(part.shardCode());
+      }
+      setInt(index, PART_OFFSET, part.offset());
+      if (part.writes()) {
+        setFlag(index, WRITTEN, true);
+      }
     }
   }
 
@@ -82,9 +97,7 @@ final class Enlistments {
     Invariants.check(voteCount == 0, "no participant joins after a vote");
     ensureCapacity(size + ENTRY_BYTES);
     size += ENTRY_BYTES;
-    setInt(count, SHARD_CODE, shardCode);
-    setInt(count, FLAGS, 0);
-    setPartOffset(count, NO_PART);
+    setInt(count, SHARD_CODE_AND_FLAGS, shardCode << FLAG_BITS);
     setLockToken(count, LockToken.NONE);
     return count++;
   }
@@ -99,12 +112,12 @@ final class Enlistments {
   }
 
   int getShardCode(int index) {
-    return getInt(index, SHARD_CODE);
+    return getInt(index, SHARD_CODE_AND_FLAGS) >>> FLAG_BITS;
   }
 
   /** Returns whether a participant has at least one of {@code flags}. */
   boolean hasFlag(int index, int flags) {
-    return (getInt(index, FLAGS) & flags) != 0;
+    return (getInt(index, SHARD_CODE_AND_FLAGS) & flags) != 0;
   }
 
   boolean hasFlagOnAny(int flags) {
@@ -117,17 +130,13 @@ final class Enlistments {
   }
 
   void setFlag(int index, int flag, boolean isSet) {
-    int flags = getInt(index, FLAGS);
-    setInt(index, FLAGS, isSet ? flags | flag : flags & ~flag);
+    int flags = getInt(index, SHARD_CODE_AND_FLAGS);
+    setInt(index, SHARD_CODE_AND_FLAGS, isSet ? flags | flag : flags & ~flag);
   }
 
   /** Returns the {@link PartCursor#offset} of the running step's commands, or {@link #NO_PART}. */
   int getPartOffset(int index) {
     return getInt(index, PART_OFFSET);
-  }
-
-  void setPartOffset(int index, int offset) {
-    setInt(index, PART_OFFSET, offset);
   }
 
   long getLockToken(int index) {
@@ -160,6 +169,15 @@ final class Enlistments {
   /** Moves {@code view} to the token of a participant that has voted. */
   ByteSlice wrapVoteToken(int index, ByteSlice view) {
     return view.wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
+  }
+
+  /** Reads each cache line that is in use, for {@link Prefetcher}. */
+  int prefetch() {
+    int checksum = size == 0 ? 0 : bytes[size - 1];
+    for (int offset = 0; offset < size; offset += CACHE_LINE_BYTES) {
+      checksum += bytes[offset];
+    }
+    return checksum;
   }
 
   private int getInt(int index, int field) {

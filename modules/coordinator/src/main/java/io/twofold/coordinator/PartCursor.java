@@ -20,17 +20,11 @@ final class PartCursor {
     return view.wrap(work.parts(), offset, length);
   }
 
-  /** Returns a reader of the commands of the part at {@code offset}, which start with a count. */
-  static ByteReader readCommands(Work work, int offset) {
-    return new ByteReader(
-        work.parts(), offset, wrapCommands(work, offset, new ByteSlice()).length());
-  }
-
   /** Returns the size of the commands without their framing. */
   static long countCommandBytes(Work work) {
     long byteCount = 0;
     for (PartCursor part = new PartCursor(work); part.advance(); ) {
-      ByteReader commands = readCommands(work, part.offset);
+      ByteReader commands = part.readCommands();
       for (int rest = commands.readVarintAsInt(); rest > 0; rest--) {
         commands.readVarint();
         int length = commands.readVarintAsInt();
@@ -50,6 +44,10 @@ final class PartCursor {
     writes = reader.readBoolean();
     offset = reader.skip(reader.readInt());
     return true;
+  }
+
+  ByteReader readCommands() {
+    return new ByteReader(reader.array(), offset, reader.position() - offset);
   }
 
   int shardCode() {

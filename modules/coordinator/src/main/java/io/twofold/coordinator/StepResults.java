@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import io.twofold.model.Limits;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.CommandResults;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,8 +61,10 @@ final class StepResults {
   void collect(Work work, Enlistments participants) {
     for (int index = 0; index < received.size(); index++) {
       if (!received.get(index).isEmpty()) {
+        ByteSlice part =
+            PartCursor.wrapCommands(work, participants.getPartOffset(index), new ByteSlice());
         collectPart(
-            PartCursor.readCommands(work, participants.getPartOffset(index)), received.get(index));
+            new ByteReader(part.array(), part.offset(), part.length()), received.get(index));
       }
     }
     received.clear();

@@ -53,7 +53,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     if (id == null) {
       startTimeMs = nowMs;
     } else {
-      startTimeMs = coordinator.table.takeStartTime(id, nowMs);
+      startTimeMs = coordinator.table.takeStartTime(keyHash, nowMs);
       coordinator.table.claimId(this);
     }
     attempt = coordinator.table.addAttempt(this);
@@ -222,6 +222,14 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
   }
 
+  final int prefetchDecision() {
+    return fingerprint.length + (key == null ? 0 : key.length);
+  }
+
+  final int prefetchCommitted() {
+    return attempt.participants.prefetch() + (activeCall == null ? 0 : activeCall.prefetch());
+  }
+
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {
     List<ShardResult> results = attempt.getResults();
     Outcome.StoredResults stored =
@@ -258,7 +266,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     discardAttempt();
     end();
     if (id != null) {
-      coordinator.table.saveStartTime(id, startTimeMs);
+      coordinator.table.saveStartTime(keyHash, startTimeMs);
     }
     finishCall(reply);
   }

@@ -12,6 +12,7 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.SequenceRing;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
@@ -38,7 +39,7 @@ final class TransactionTable {
   private final Hasher64 keyHasher;
 
   /** The heads of the lists that {@link Transaction#nextWithSameHash} links. */
-  private final Int2ObjectOpenHashMap<Transaction> byKeyHash = new Int2ObjectOpenHashMap<>(512);
+  private final Int2ObjectOpenHashMap<Transaction> byKeyHash = new Int2ObjectOpenHashMap<>(2_048);
 
   /** The attempts, by sequence, that are too young to need ticks. Most end while they are. */
   private final SequenceRing<Attempt> recent = new SequenceRing<>(1);
@@ -54,7 +55,9 @@ final class TransactionTable {
   /** The rest of the present round of {@link #sweep}, some of which may have ended. */
   private final ArrayDeque<Attempt> unvisited = new ArrayDeque<>();
 
-  private final SequencedMap<String, Long> startTimesOfRefusedIds = new LinkedHashMap<>();
+  /** By key hash. An age only picks deadlock victims, so a collision does no harm. */
+  private final Int2LongLinkedOpenHashMap startTimesOfRefusedIds = new Int2LongLinkedOpenHashMap();
+
   private final SequencedMap<AttemptId, TransactionError> refusals = new LinkedHashMap<>();
 
   TransactionTable(EventLoop loop, long term) {
@@ -151,18 +154,25 @@ final class TransactionTable {
     }
   }
 
-  void saveStartTime(String id, long startTimeMs) {
-    putBounded(startTimesOfRefusedIds, id, startTimeMs);
+  void saveStartTime(int keyHash, long startTimeMs) {
+    startTimesOfRefusedIds.put(keyHash, startTimeMs);
+    if (startTimesOfRefusedIds.size() > loop.getLimit(MAX_SAVED_REFUSALS)) {
+      startTimesOfRefusedIds.removeFirstLong();
+    }
   }
 
   /** Returns the age that a retry keeps, so that it eventually wins its deadlocks. */
-  long takeStartTime(String id, long nowMs) {
-    Long startTimeMs = startTimesOfRefusedIds.isEmpty() ? null : startTimesOfRefusedIds.remove(id);
-    return startTimeMs == null ? nowMs : startTimeMs;
+  long takeStartTime(int keyHash, long nowMs) {
+    return startTimesOfRefusedIds.containsKey(keyHash)
+        ? startTimesOfRefusedIds.remove(keyHash)
+        : nowMs;
   }
 
   void saveRefusal(AttemptId attempt, TransactionError error) {
-    putBounded(refusals, attempt, error);
+    refusals.put(attempt, error);
+    if (refusals.size() > loop.getLimit(MAX_SAVED_REFUSALS)) {
+      refusals.pollFirstEntry();
+    }
   }
 
   /** Returns why an interactive attempt that no longer runs has ended. */
@@ -173,12 +183,5 @@ final class TransactionTable {
         : new TransactionError(
             ErrorCode.LOCK_LOST,
             "attempt " + attempt + " no longer runs; begin again with the same id");
-  }
-
-  private <K, V> void putBounded(SequencedMap<K, V> map, K key, V value) {
-    map.put(key, value);
-    if (map.size() > loop.getLimit(MAX_SAVED_REFUSALS)) {
-      map.pollFirstEntry();
-    }
   }
 }

@@ -35,13 +35,6 @@ public record Work(
   public static final int NO_GROUP = 0;
   public static final Work NONE = createEmpty(0, new byte[0]);
 
-  /** The encoded commands for one shard: a slice of {@code array}. */
-  record Part(ShardId shard, boolean writes, byte[] array, int offset, int length) {
-    List<Command> decodeCommands() {
-      return Command.decodeList(new ByteReader(array, offset, length));
-    }
-  }
-
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {
     return new Work(
         catalogVersion, fingerprint, false, new byte[0], List.of(), NO_GROUP, NO_FEED_WRITES);
@@ -54,10 +47,10 @@ public record Work(
   static Work concatenate(List<Work> works) {
     Map<Integer, List<Command>> commandsByShardCode = new TreeMap<>();
     for (int index = 0; index < works.size(); index++) {
-      for (Part part : works.get(index).listParts()) {
+      for (PartCursor part = new PartCursor(works.get(index)); part.advance(); ) {
         List<Command> commands =
-            commandsByShardCode.computeIfAbsent(part.shard.code(), _ -> new ArrayList<>());
-        for (Command command : part.decodeCommands()) {
+            commandsByShardCode.computeIfAbsent(part.shardCode(), _ -> new ArrayList<>());
+        for (Command command : Command.decodeList(part.readCommands())) {
           commands.add(new Command(index, command.bytes()));
         }
       }
@@ -99,28 +92,13 @@ public record Work(
     return parts.length == 0;
   }
 
-  /** Returns the size of the commands without their framing. */
-  long getByteCount() {
-    return listParts().stream().mapToLong(part -> Command.countBytes(part.decodeCommands())).sum();
-  }
-
   /** Returns each shard's commands in request order. */
   public Map<ShardId, List<Command>> decodeCommandsByShard() {
     Map<ShardId, List<Command>> commands = new TreeMap<>();
-    listParts().forEach(part -> commands.put(part.shard, part.decodeCommands()));
-    return commands;
-  }
-
-  List<Part> listParts() {
-    List<Part> list = new ArrayList<>(4);
-    ByteReader reader = new ByteReader(parts);
-    while (reader.hasRemaining()) {
-      ShardId shard = ShardId.fromCode(reader.readVarintAsInt());
-      boolean partWrites = reader.readBoolean();
-      int length = reader.readInt();
-      list.add(new Part(shard, partWrites, parts, reader.skip(length), length));
+    for (PartCursor part = new PartCursor(this); part.advance(); ) {
+      commands.put(ShardId.fromCode(part.shardCode()), Command.decodeList(part.readCommands()));
     }
-    return list;
+    return commands;
   }
 
   @Override

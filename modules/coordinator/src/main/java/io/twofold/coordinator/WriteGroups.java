@@ -38,7 +38,7 @@ final class WriteGroups {
 
   private final EventLoop loop;
   private final Counter memberCounter;
-  private final Int2IntOpenHashMap leaderCountsByKey = new Int2IntOpenHashMap(512);
+  private final Int2IntOpenHashMap leaderCountsByKey = new Int2IntOpenHashMap(2_048);
   private final Int2ObjectOpenHashMap<WaitingGroup> waitingGroupsByKey =
       new Int2ObjectOpenHashMap<>();
 

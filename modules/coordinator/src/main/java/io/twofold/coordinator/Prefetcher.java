@@ -1,0 +1,67 @@
+package io.twofold.coordinator;
+
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.transaction.AttemptId;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads what a group of responses or durable decisions will need, so that the cache misses overlap
+ * (journal/flat-coordinator.md). Each pass follows one more reference, and no read in a pass
+ * depends on another.
+ */
+final class Prefetcher {
+  private final TransactionTable table;
+  private final Attempt[] attempts = new Attempt[MessageGroup.MAX_SIZE];
+
+  /** It keeps the compiler from removing the reads. */
+  @SuppressWarnings("UnusedVariable")
+  private int checksum;
+
+  Prefetcher(TransactionTable table) {
+    this.table = table;
+  }
+
+  void prefetchResponses(MessageGroup messages) {
+    int count = 0;
+    while (messages.hasNext()) {
+      ByteReader response = messages.readNext();
+      response.readByte();
+      Attempt attempt = table.findAttempt(AttemptId.decode(response));
+      if (attempt != null) {
+        attempts[count++] = attempt;
+      }
+    }
+    int sum = 0;
+    for (int index = 0; index < count; index++) {
+      sum += attempts[index].prefetchFields();
+    }
+    for (int index = 0; index < count; index++) {
+      sum += attempts[index].participants.prefetch();
+    }
+    for (int index = 0; index < count; index++) {
+      sum += attempts[index].prefetchDecision();
+    }
+    checksum = sum;
+    Arrays.fill(attempts, 0, count, null);
+  }
+
+  /** Calls {@link Transaction#onCommitted} for each, a group at a time. */
+  void handleCommitted(List<Transaction> transactions) {
+    for (int start = 0; start < transactions.size(); start += MessageGroup.MAX_SIZE) {
+      int end = Math.min(transactions.size(), start + MessageGroup.MAX_SIZE);
+      int sum = 0;
+      for (int index = start; index < end; index++) {
+        sum += transactions.get(index).attempt.prefetchFields();
+      }
+      for (int index = start; index < end; index++) {
+        sum += transactions.get(index).prefetchCommitted();
+      }
+      checksum = sum;
+      for (int index = start; index < end; index++) {
+        transactions.get(index).onCommitted();
+      }
+    }
+  }
+}

@@ -1,0 +1,73 @@
+package io.twofold.coordinator;
+
+import static io.twofold.coordinator.Enlistments.AWAITED;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.ShardId;
+import io.twofold.model.TransactionError;
+import io.twofold.replication.ShardRouter.Availability;
+import io.twofold.runtime.Message;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Watches the unanswered requests of a round that has lasted for several ticks. */
+final class RoundMonitor {
+  /** The participant's own timeout comes first, because its refusal can name the key. */
+  private static final int GRACE_MS = 4 * Coordinator.TICK_MS;
+
+  private final ParticipantLinks links;
+  private final Enlistments participants;
+  private final ResendTimer resendTimer;
+
+  /** {@code byteCount} is the size of the round's requests or replies. */
+  RoundMonitor(ParticipantLinks links, Enlistments participants, long sentAtMs, long byteCount) {
+    this.links = links;
+    this.participants = participants;
+    this.resendTimer = new ResendTimer(sentAtMs, byteCount);
+  }
+
+  static TransactionError describeMissingLeader(int shardCode) {
+    return createError(shardCode, "has no reachable leader");
+  }
+
+  /** Returns why the round cannot end by {@code deadlineMs}, or null. */
+  @Nullable TransactionError findFailure(long deadlineMs) {
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasFlag(index, AWAITED)) {
+        int shardCode = participants.getShardCode(index);
+        if (links.getAvailability(shardCode) == Availability.UNAVAILABLE) {
+          return describeMissingLeader(shardCode);
+        }
+        if (links.nowMs() >= deadlineMs + GRACE_MS) {
+          return createError(shardCode, "did not answer within the timeout");
+        }
+      }
+    }
+    return null;
+  }
+
+  /** {@code requests} returns the request for a participant's index. */
+  void resendIfDue(IntFunction<Message> requests) {
+    boolean hasNewLeader = false;
+    boolean areAllElecting = true;
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasFlag(index, AWAITED)) {
+        int shardCode = participants.getShardCode(index);
+        hasNewLeader |= links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
+        areAllElecting &= links.getAvailability(shardCode) == Availability.ELECTING;
+      }
+    }
+    if (resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
+      for (int index = 0; index < participants.count(); index++) {
+        if (participants.hasFlag(index, AWAITED)) {
+          links.resend(participants.getShardCode(index), requests.apply(index));
+        }
+      }
+    }
+  }
+
+  private static TransactionError createError(int shardCode, String cause) {
+    return new TransactionError(
+        ErrorCode.UNAVAILABLE, "shard " + ShardId.fromCode(shardCode) + " " + cause);
+  }
+}

@@ -2,7 +2,12 @@ package io.twofold.cli;
 
 import com.sun.management.OperatingSystemMXBean;
 import io.twofold.node.MachineLoad;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
@@ -14,17 +19,39 @@ final class MachineLoadSampler implements MachineLoad {
   /** A node is warming up while it compiles for longer than this between two samples. */
   private static final int WARM_UP_COMPILATION_MS = 100;
 
+  /** Clock ticks since the boot, summed over all cores. */
+  record CpuTicks(long stealCount, long totalCount) {
+    private static final int STEAL_FIELD_INDEX = 8;
+
+    /** Parses the first line of {@code /proc/stat}. The fields after steal repeat earlier ones. */
+    static CpuTicks parse(String line) {
+      String[] fields = line.split(" +", -1);
+      return new CpuTicks(
+          Long.parseLong(fields[STEAL_FIELD_INDEX]),
+          Arrays.stream(fields, 1, STEAL_FIELD_INDEX + 1).mapToLong(Long::parseLong).sum());
+    }
+
+    double computeStealFractionSince(CpuTicks earlier) {
+      return (double) (stealCount - earlier.stealCount)
+          / Math.max(1, totalCount - earlier.totalCount);
+    }
+  }
+
+  private final boolean hasAllNodes;
   private final IntConsumer cpuPercentListener;
+  private CpuTicks lastTicks = readTicks();
   private long lastCompilationTimeMs;
   private volatile boolean isWarmingUp;
   private volatile int cpuPercent;
 
-  private MachineLoadSampler(IntConsumer cpuPercentListener) {
+  private MachineLoadSampler(boolean hasAllNodes, IntConsumer cpuPercentListener) {
+    this.hasAllNodes = hasAllNodes;
     this.cpuPercentListener = cpuPercentListener;
   }
 
-  static MachineLoad start(IntConsumer cpuPercentListener) {
-    MachineLoadSampler sampler = new MachineLoadSampler(cpuPercentListener);
+  /** The utilization of a machine that {@code hasAllNodes} says nothing of one node, and is 0. */
+  static MachineLoad start(boolean hasAllNodes, IntConsumer cpuPercentListener) {
+    MachineLoadSampler sampler = new MachineLoadSampler(hasAllNodes, cpuPercentListener);
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().daemon().name("load-sampler").factory())
@@ -46,8 +73,28 @@ final class MachineLoadSampler implements MachineLoad {
     long compilationTimeMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
     isWarmingUp = compilationTimeMs - lastCompilationTimeMs > WARM_UP_COMPILATION_MS;
     lastCompilationTimeMs = compilationTimeMs;
-    double load = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
-    cpuPercent = Math.clamp(Math.round(100 * load), 0, 100);
-    cpuPercentListener.accept(cpuPercent);
+    if (!hasAllNodes) {
+      cpuPercent = measureCpuPercent();
+      cpuPercentListener.accept(cpuPercent);
+    }
+  }
+
+  /** The JDK counts steal time as idle, so a saturated virtual machine would seem to have room. */
+  private int measureCpuPercent() {
+    CpuTicks ticks = readTicks();
+    double load =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad()
+            + ticks.computeStealFractionSince(lastTicks);
+    lastTicks = ticks;
+    return Math.clamp(Math.round(100 * load), 0, 100);
+  }
+
+  /** Returns no ticks on a system other than Linux. */
+  private static CpuTicks readTicks() {
+    try (BufferedReader reader = Files.newBufferedReader(Path.of("/proc/stat"))) {
+      return CpuTicks.parse(reader.readLine());
+    } catch (IOException _) {
+      return new CpuTicks(0, 0);
+    }
   }
 }

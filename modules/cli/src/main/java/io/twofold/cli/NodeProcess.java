@@ -58,8 +58,7 @@ record NodeProcess(
       throws IOException {
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
-    SystemRuntime runtime =
-        SystemRuntime.start(
+    SystemRuntime.Options options =
             new SystemRuntime.Options(
                 config.clusterId(),
                 self.id(),
@@ -69,8 +68,9 @@ record NodeProcess(
                 loopCount,
                 meters,
                 config.settings(),
-                security.certificate()));
-    MachineLoad load = MachineLoadSampler.start(runtime::setCpuPercent);
+                security.certificate());
+    SystemRuntime runtime = SystemRuntime.start(options);
+    MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
     syncExistingData(dataDirectory);
     if (SharedLog.isSupersededLegacyLog(runtime)) {

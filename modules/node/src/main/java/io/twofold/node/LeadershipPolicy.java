@@ -31,19 +31,19 @@ final class LeadershipPolicy {
   private static final int START_UP_MS = 15_000;
 
   /** A leader at this utilization gives shards to a voter whose own is lower by the margin. */
-  private static final int SATURATED_CPU_PERCENT = 82;
+  private static final int SATURATED_CPU_PERCENT = 89;
 
-  private static final int SHEDDING_MARGIN_PERCENT = 15;
+  private static final int SHEDDING_MARGIN_PERCENT = 8;
 
   /** No shard returns to a node at this utilization from one whose own is lower by the margin. */
-  private static final int BUSY_CPU_PERCENT = 72;
+  private static final int BUSY_CPU_PERCENT = 76;
 
-  private static final int RETURN_MARGIN_PERCENT = 5;
+  private static final int RETURN_MARGIN_PERCENT = 3;
 
   /** A saturated node's shards leave evenly over this time, until it is no longer saturated. */
-  private static final int SHEDDING_PERIOD_MS = 4_000;
+  private static final int SHEDDING_PERIOD_MS = 2_400;
 
-  private static final int SHEDDING_DELAY_MS = 1_200;
+  private static final int SHEDDING_DELAY_MS = 700;
 
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
   private static final int MAX_TOLERATED_TIMEOUTS = 4;
@@ -177,7 +177,7 @@ final class LeadershipPolicy {
       returnNodeId = nodeId;
       returnProgressMs = 0;
     }
-    if (!isStartingUp() && isBusierThanThisNode(nodeId)) {
+    if (isBusierThanThisNode(nodeId)) {
       return;
     }
     if (!topology.isWarmingUp(nodeId)) {
@@ -209,10 +209,11 @@ final class LeadershipPolicy {
     int cpuPercent = topology.getCpuPercent(loop.nodeId());
     int successorId =
         status.caughtUpNodeIds().stream()
-            .filter(nodeId -> status.voters().contains(nodeId) && topology.canLead(nodeId))
+            .filter(nodeId -> status.voters().contains(nodeId) && rateCandidate(nodeId) == 2)
             .min(Comparator.comparingInt(topology::getCpuPercent))
             .orElse(loop.nodeId());
     if (cpuPercent < SATURATED_CPU_PERCENT
+        || shard.equals(ShardId.METADATA)
         || topology.getCpuPercent(successorId) > cpuPercent - SHEDDING_MARGIN_PERCENT
         || topology.countLeaderships(loop.nodeId()) <= 1) {
       saturatedMs = Math.max(0, saturatedMs - POLL_INTERVAL_MS);

@@ -3,14 +3,22 @@ package io.twofold.node;
 /** What a node knows about its processors. It steers leaderships, and no answer depends on it. */
 public interface MachineLoad {
   /** For a node that shares its process with others, and so never differs from them. */
-  MachineLoad NONE = new Fixed(false, 0);
+  MachineLoad NONE = 
+      new MachineLoad() {
+        @Override
+        public boolean isWarmingUp() {
+          return false;
+        }
+
+        @Override
+        public int cpuPercent() {
+          return 0;
+        }
+      };
 
   /** Returns whether the JIT compiler is busy, so that the node runs new work slowly. */
   boolean isWarmingUp();
 
   /** Returns the recent utilization of the machine's cores by all processes, from 0 to 100. */
   int cpuPercent();
-
-  /** A load that does not change. */
-  record Fixed(boolean isWarmingUp, int cpuPercent) implements MachineLoad {}
 }

@@ -239,10 +239,10 @@ class PartialFailureTest {
   @Test
   void overloadOfAllNodesAndABriefPeakOfOneStartNoElection() {
     long electionCount = world.getCounter("twofold.raft.elections");
-    setDocumentCpuPercents(100, 90, 87);
+    setDocumentCpuPercents(100, 96, 94);
     world.runFor(10_000);
     setDocumentCpuPercents(100, 50, 50);
-    world.runFor(1_000);
+    world.runFor(500);
     setDocumentCpuPercents(50, 50, 50);
     world.runFor(3_000);
     assertThat(world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
@@ -256,6 +256,17 @@ class PartialFailureTest {
     world.getNode(6).start();
     world.runFor(8_000);
     assertThat(countDocumentLeaderships().getFirst()).isEqualTo(1);
+  }
+
+  @Test
+  void saturatedNodeGivesNoShardToAColdOne() {
+    cluster.hosts().get(7).setCompiling(true);
+    world.getNode(7).crash(POWER_LOSS);
+    setDocumentCpuPercents(100, 20, 100);
+    world.runFor(3_000);
+    world.getNode(7).start();
+    world.runFor(1_800);
+    assertThat(countDocumentLeaderships()).containsExactly(3, 0, 3);
   }
 
   private void setDocumentCpuPercents(int... percents) {

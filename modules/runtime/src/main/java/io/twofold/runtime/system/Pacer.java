@@ -13,7 +13,7 @@ final class Pacer {
   /** Between these utilizations of the machine, intervals grow to the largest scale. */
   private static final double UNSCALED_CPU_PERCENT = 55;
 
-  private static final double FULLY_SCALED_CPU_PERCENT = 78;
+  private static final double FULLY_SCALED_CPU_PERCENT = 80;
   private static final double MAX_SCALE = 5;
 
   private final double unpacedLoad;

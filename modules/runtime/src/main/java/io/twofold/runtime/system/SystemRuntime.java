@@ -84,7 +84,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           .orElse(isLoopback() ? 32_000 : 600 * Runtime.getRuntime().availableProcessors());
     }
 
-    boolean isLoopback() {
+    public boolean isLoopback() {
       InetAddress address = new InetSocketAddress(bindHost, 0).getAddress();
       return address != null && address.isLoopbackAddress();
     }
@@ -100,7 +100,6 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final SystemDisk disk;
   private final PeerTransport transport;
   private final LoopScheduler scheduler;
-  private final boolean isLoopback;
   private final List<SystemEventLoop> systemLoops = new ArrayList<>();
   private final List<EventLoop> loops = Collections.unmodifiableList(systemLoops);
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
@@ -132,7 +131,6 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
             systemLoops,
             all -> all.stream().mapToLong(SystemEventLoop::getMessageCount).sum())
         .register(options.meters);
-    this.isLoopback = options.isLoopback();
     this.scheduler =
         new LoopScheduler(systemLoops, transport, options, createThreadFactory("loop"));
   }
@@ -171,14 +169,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     return peerPort;
   }
 
-  /**
-   * Lengthens the batch intervals while the machine's cores are busy. On loopback their load is
-   * mostly that of other nodes, and an iteration is cheap. Thread-safe.
-   */
+  /** Lengthens the batch intervals while the machine's cores are busy. Thread-safe. */
   public void setCpuPercent(int cpuPercent) {
-    if (!isLoopback) {
-      scheduler.getThreads().forEach(thread -> thread.pacer.setCpuPercent(cpuPercent));
-    }
+    scheduler.getThreads().forEach(thread -> thread.pacer.setCpuPercent(cpuPercent));
   }
 
   @Override

@@ -59,16 +59,16 @@ record NodeProcess(
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     JvmMetrics.bindTo(meters);
     SystemRuntime.Options options =
-            new SystemRuntime.Options(
-                config.clusterId(),
-                self.id(),
-                bindHost,
-                self.peerPort(),
-                dataDirectory,
-                loopCount,
-                meters,
-                config.settings(),
-                security.certificate());
+        new SystemRuntime.Options(
+            config.clusterId(),
+            self.id(),
+            bindHost,
+            self.peerPort(),
+            dataDirectory,
+            loopCount,
+            meters,
+            config.settings(),
+            security.certificate());
     SystemRuntime runtime = SystemRuntime.start(options);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));

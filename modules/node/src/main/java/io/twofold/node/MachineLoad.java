@@ -3,7 +3,7 @@ package io.twofold.node;
 /** What a node knows about its processors. It steers leaderships, and no answer depends on it. */
 public interface MachineLoad {
   /** For a node that shares its process with others, and so never differs from them. */
-  MachineLoad NONE = 
+  MachineLoad NONE =
       new MachineLoad() {
         @Override
         public boolean isWarmingUp() {

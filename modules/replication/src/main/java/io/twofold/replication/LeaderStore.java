@@ -309,7 +309,7 @@ final class LeaderStore implements ReplicatedStore {
     loop.close();
   }
 
-  /** Prepares {@link #batch} for a write. Returns false if the leadership has ended. */
+  /** Opens a batch for a write. Returns false if the leadership has ended. */
   private boolean openBatch() {
     if (!closed && !isBatchOpen) {
       isBatchOpen = true;

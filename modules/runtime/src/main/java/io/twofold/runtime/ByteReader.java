@@ -26,6 +26,7 @@ public final class ByteReader {
   }
 
   /** Reuses this reader for other bytes. */
+  @SuppressWarnings("ReferenceEquality")
   public ByteReader wrap(byte[] newBuffer, int offset, int length) {
     // Storing a reference into an old object costs a memory fence.
     if (buffer != newBuffer) {

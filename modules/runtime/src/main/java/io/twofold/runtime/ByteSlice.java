@@ -17,6 +17,7 @@ public final class ByteSlice {
     return new ByteSlice().wrap(array);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   public ByteSlice wrap(byte[] newArray, int newOffset, int newLength) {
     // Storing a reference into an old object costs a memory fence.
     if (array != newArray) {

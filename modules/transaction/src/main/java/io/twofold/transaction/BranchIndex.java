@@ -48,13 +48,7 @@ final class BranchIndex<A extends Branch> {
     return ring.find(number);
   }
 
-  /** Returns the attempt's branch if it has {@code number}, or else null. */
-  @Nullable A findByNumber(AttemptRef attempt, long number) {
-    A branch = ring.find(number);
-    return branch != null && branch.isSameAttempt(attempt) ? branch : null;
-  }
-
-  @Nullable A findById(AttemptRef attempt) {
+  @Nullable A findById(AttemptId id) {
     long firstRecentNumber = ring.getNextNumber() - recentHashes.length;
     firstUnmappedNumber += Math.max(0, ring.getFirstNumber() - firstUnmappedNumber);
     for (; firstUnmappedNumber - firstRecentNumber < 0; firstUnmappedNumber++) {
@@ -63,11 +57,12 @@ final class BranchIndex<A extends Branch> {
         addToMap(older);
       }
     }
-    A branch = branchesById.isEmpty() ? null : branchesById.get(attempt.attempt());
-    int hash = attempt.hashAttempt();
+    A branch = branchesById.isEmpty() ? null : branchesById.get(id);
+    int hash = id.hashAttempt();
     for (long number = ring.getNextNumber(); branch == null && number != firstUnmappedNumber; ) {
       if (recentHashes[getRecentIndex(--number)] == hash) {
-        branch = findByNumber(attempt, number);
+        A candidate = ring.find(number);
+        branch = candidate != null && candidate.isSameAttempt(id) ? candidate : null;
       }
     }
     return branch;

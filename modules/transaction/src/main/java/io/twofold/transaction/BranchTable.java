@@ -57,22 +57,35 @@ final class BranchTable<A extends Branch> {
         new BranchIndex<>(LockToken.getFirst(hostTerm), loop.getLimit(RECENT_BRANCH_COUNT));
   }
 
-  @Nullable A find(AttemptRef id) {
-    int coordinator = id.coordinatorShard();
+  @Nullable A find(AttemptRef attempt) {
+    return find(attempt.coordinatorShard(), attempt.term(), attempt.sequence());
+  }
+
+  private @Nullable A find(int coordinator, long term, long sequence) {
     boolean isNew =
-        id.term() == coordinatorTerms[coordinator] && id.sequence() > highestSequences[coordinator];
-    return isNew ? null : branches.findById(id);
+        term == coordinatorTerms[coordinator] && sequence > highestSequences[coordinator];
+    return isNew ? null : branches.findById(new AttemptId(coordinator, term, sequence));
   }
 
   /** Takes note of a request's term and finds its attempt, faster if that has {@code lockToken}. */
   @Nullable A findRequested(AttemptRef request, long lockToken) {
+    // This much is inlined into each caller, where the accessors need no virtual call.
+    return findRequested(request.coordinatorShard(), request.term(), request.sequence(), lockToken);
+  }
+
+  private @Nullable A findRequested(int coordinator, long term, long sequence, long lockToken) {
     // An idle table runs no sweep, so its terms may be stale.
     if (!isSweepScheduled) {
       observeAnnouncedTerms();
     }
-    observeTerm(request.coordinatorShard(), request.term());
-    A branch = branches.findByNumber(request, lockToken);
-    return branch != null ? branch : find(request);
+    observeTerm(coordinator, term);
+    A branch = findByLockToken(lockToken);
+    boolean isRequested =
+        branch != null
+            && branch.sequence() == sequence
+            && branch.coordinatorShard() == coordinator
+            && branch.term() == term;
+    return isRequested ? branch : find(coordinator, term, sequence);
   }
 
   /** Returns the attempt that probably has {@code lockToken}, without reading it. */
@@ -123,10 +136,10 @@ final class BranchTable<A extends Branch> {
     }
   }
 
-  private void observeSequence(AttemptRef id) {
-    int coordinator = id.coordinatorShard();
-    if (id.term() == coordinatorTerms[coordinator]) {
-      highestSequences[coordinator] = Math.max(highestSequences[coordinator], id.sequence());
+  private void observeSequence(Branch branch) {
+    int coordinator = branch.coordinatorShard();
+    if (branch.term() == coordinatorTerms[coordinator]) {
+      highestSequences[coordinator] = Math.max(highestSequences[coordinator], branch.sequence());
     }
   }
 

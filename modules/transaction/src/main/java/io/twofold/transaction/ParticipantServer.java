@@ -183,7 +183,6 @@ public final class ParticipantServer<A extends Branch> {
       long lockToken = request instanceof Release release ? release.lockToken() : LockToken.NONE;
       runner.abort(branches.findRequested(request, lockToken));
     }
-    lockTable.handOverFreedLocks();
   }
 
   private void onExecute(int senderNodeId, Execute request) {

@@ -34,8 +34,7 @@ class BranchIndexTest {
         branch.attach(null, id);
         index.add(branch);
         expected.put(id, branch);
-        assertThat(index.findByNumber(id, branch.number)).isSameAs(branch);
-        assertThat(index.findByNumber(id, branch.number - 1)).isNull();
+        assertThat(index.findByNumber(branch.number)).isSameAs(branch);
       } else if (random.nextInt(4) == 0) {
         index.renumber(branch);
         expected.putLast(id, branch);

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The holders and waiters of one key. It exists only while it has any. A store extends it with the
  * state that they share.
  */
+@SuppressWarnings("ReferenceEquality") // Holds have identity.
 public class Lock {
   private static final byte[] NO_KEY = {};
 

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as one {@link LockTable} sees it. It waits for at most one key at a time. */
+@SuppressWarnings("ReferenceEquality") // Locks and holds have identity.
 public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
 

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * The locks of one participant.
  *
  * <p>A request that cannot be granted at once ends in one of three ways: its continuation runs, its
- * owner is {@linkplain LockOwner#refuse refused}, or the caller cancels it. Continuations run in
- * {@link #handOverFreedLocks}, at the end of the loop iteration or from a timer, never inside
- * another call. A refusal can happen inside the call that made the request.
+ * owner is {@linkplain LockOwner#refuse refused}, or the caller cancels it. Continuations run at
+ * the end of the loop iteration or from a timer, never inside a call to this class. A refusal can
+ * happen inside the call that made the request.
  */
 public final class LockTable {
   final WaitScheduler waits;
@@ -122,14 +122,6 @@ public final class LockTable {
     if (owner.isWaiting()) {
       waits.cancelWait(owner);
     }
-  }
-
-  /**
-   * Runs the continuations of the locks that have become free, now rather than at the end of the
-   * iteration. What they write then shares a log entry with the commit that freed them.
-   */
-  public void handOverFreedLocks() {
-    waits.handOverFreedLocks();
   }
 
   /** Returns whether a key has a holder or a waiter. */

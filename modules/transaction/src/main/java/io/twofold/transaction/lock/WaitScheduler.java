@@ -12,7 +12,6 @@ import io.twofold.runtime.Settings;
 import io.twofold.transaction.TransactionSettings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import io.twofold.transaction.lock.WaitQueue.Refusal;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,9 +47,6 @@ final class WaitScheduler {
   private final int waiterBudget;
   private final long stallTimeoutMs;
   private final Counter waitCounter;
-
-  /** The locks that have lost their last holder since they were dispatched. */
-  private final ArrayDeque<Lock> freedLocks = new ArrayDeque<>();
 
   private int waiterCount;
   private long nextWaiterSequence;
@@ -181,23 +177,9 @@ final class WaitScheduler {
 
   /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
   void onLockChanged(Lock lock, WaitQueue queue) {
-    if (!lock.isHeld()) {
-      freedLocks.add(lock);
-    }
     if (!queue.isDispatchScheduled) {
       queue.isDispatchScheduled = true;
-      loop.runAtIterationEnd(
-          () -> {
-            queue.isDispatchScheduled = false;
-            freedLocks.clear();
-            dispatchWaiters(lock);
-          });
-    }
-  }
-
-  void handOverFreedLocks() {
-    while (!freedLocks.isEmpty()) {
-      dispatchWaiters(freedLocks.remove());
+      loop.runAtIterationEnd(() -> dispatchWaiters(lock));
     }
   }
 
@@ -207,6 +189,7 @@ final class WaitScheduler {
     if (queue == null) {
       return;
     }
+    queue.isDispatchScheduled = false;
     resumeConditionWaiters(lock, queue);
     List<Waiter> group = queue.selectGrantable(lock, loop.nowMs(), stallTimeoutMs);
     boolean isPassingWaiters = isPassingWaiters(lock);

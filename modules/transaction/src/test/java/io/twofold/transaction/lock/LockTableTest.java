@@ -6,6 +6,7 @@ import static io.twofold.transaction.lock.LockMode.SHARED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.lock.LockTableFixture.Owner;
 import java.util.ArrayDeque;
@@ -136,23 +137,6 @@ class LockTableTest {
   }
 
   @Test
-  void freedLockIsHandedOverOnceWithoutAnIteration() {
-    Owner holder = locks.request("depot", EXCLUSIVE);
-    Owner first = locks.request("depot", EXCLUSIVE);
-    Owner second = locks.request("depot", EXCLUSIVE);
-
-    locks.table.releaseAll(holder);
-    assertThat(first.isGranted).isFalse();
-    locks.table.handOverFreedLocks();
-    assertThat(first.isGranted).isTrue();
-
-    locks.world.runFor(10);
-    assertThat(second.isGranted).isFalse();
-    first.release();
-    assertThat(second.isGranted).isTrue();
-  }
-
-  @Test
   void cancelledWaiterUnblocksCompatibleWaiters() {
     locks.request("depot", SHARED);
     Owner writer = locks.request("depot", EXCLUSIVE);
@@ -185,7 +169,10 @@ class LockTableTest {
     small.request("depot", EXCLUSIVE);
 
     assertThat(small.request("depot", SHARED).error).isNull();
-    assertThat(small.request("depot", SHARED).error.code()).isEqualTo(ErrorCode.OVERLOADED);
+    TransactionError error = small.request("depot", SHARED).error;
+    assertThat(error.code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(error.message()).endsWith("wait for depot");
+    assertThat(small.request("depot", SHARED).error).isSameAs(error);
   }
 
   @Test

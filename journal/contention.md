@@ -168,6 +168,25 @@ alone takes 10 ms. The confirmation no longer waits for the previous holder's co
 simulated read of a hot depot from 5.0 to 4.3 ms. The rest follows the latency of a check-in. Releasing the lock at
 prepare would halve it, but then a lock would not be held until the decision.
 
+## How long an exclusive lock is held
+
+The mix `EXCLUSIVE` saturates one depot with interactive check-ins, so its commits are as far apart as the lock is held (simulated):
+
+| Latency of a message | Committed a second | Without the confirmation |
+|---|--:|--:|
+| 0.1 to 0.5 ms, three seeds | 211 to 212 | 240 to 241 |
+| 0.3 to 1.5 ms, with slower workers | 72 | 81 |
+| 1 ms | 83 | 100 |
+| 2 ms | 44 | 53 |
+
+The hold grows by about 11 ms for each millisecond of latency, and the protocol accounts for all of it: two messages for the confirmation, one for the result, one for
+the prepare, two to replicate it, one for the vote, two for the decision and one for the commit, and on average one between the gateway and the coordinator's leader.
+A real client adds two. No timer and no extra round is in the way, so a hold under 7 ms needs about half a millisecond for each message, pacing included.
+
+Only the confirmation could overlap the previous holder, by a ReadIndex that begins while the request waits. The last column is the most that this could gain.
+It was not built, because R12 confirms after the grant, and the earlier check is unsafe in general: a deposed leader can still apply a commit that is ordered after
+a write at its successor, and the reader would see one without the other. That seems to need a second key or an escrow holder, so a narrower rule may exist.
+
 ## The cost of an add
 
 Execute, prepare and commit of one `row.add` on a leader with a stub store, with the CPU cache overwritten

@@ -36,6 +36,22 @@ message that a row loop handled. The groups had 15 messages on average. Each cel
 Both together save 12% of that time. G1 fences each store of a reference into an old object, so the last variant replaced the views every few hundred requests and skipped
 stores of an unchanged array. It gained nothing here and was dropped.
 
+With preloading, and without two lambdas for each prepare record, `rowstore` and its format cost 2.5 us and 1,040 B. The goal was 1.3 us and 300 B.
+
+## Reusing the records
+
+Only reuse could reach 300 B. It was tried with free lists and without the generation checks that late callbacks would need, so these figures favour it.
+One run switched variants every 550 ms; each cell is one window of 13 s:
+
+| Reused | ns for each message | Bytes for each message |
+|---|---|--:|
+| **nothing** | 1,747; 1,725; 1,628 | 240 |
+| locks, holds and reservations | 2,044; 1,905; 1,885 | 170 |
+| branches too | 2,123; 1,947; 2,082 | 80 |
+
+Reuse saves two thirds of the bytes and costs a fifth more time, so the records are freshly allocated. The likely causes are that a new branch lies next to its hold,
+lock and row while reused ones are scattered, and that each link between old objects costs a fence.
+
 ## A row that changes outside Twofold under a prepared add
 
 A prepare record holds an add's deltas, not the row. A new leader that found the row gone, the column null or the sum overflowing halted, and so would each successor.

@@ -23,6 +23,7 @@ final class WireReader {
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final int MIN_TAG = 1 << 3;
   private static final long SIGN_BITS = 0x8080_8080_8080_8080L;
 
   private byte[] bytes = {};
@@ -89,10 +90,18 @@ final class WireReader {
 
   /** Returns the next field's number, or 0 at the end of the message. */
   int nextField() throws IOException {
-    if (position == limit) {
+    int start = position;
+    if (start == limit) {
       return 0;
     }
-    tag = (int) readVarint();
+    // Tags, lengths and values each have their own one-byte case, so each has its own profile.
+    int first = bytes[start];
+    if (first >= MIN_TAG) {
+      tag = first;
+      position = start + 1;
+      return WireFormat.getTagFieldNumber(first);
+    }
+    tag = (int) readLongVarint();
     int field = WireFormat.getTagFieldNumber(tag);
     if (field == 0) {
       throw new IOException("a tag has the field number 0");
@@ -221,7 +230,13 @@ final class WireReader {
 
   private int readLength() throws IOException {
     requireWireType(WireFormat.WIRETYPE_LENGTH_DELIMITED);
-    long length = readVarint();
+    int start = position;
+    int first = start < limit ? bytes[start] : -1;
+    if (first >= 0 && first < limit - start) {
+      position = start + 1;
+      return first;
+    }
+    long length = readLongVarint();
     if (length < 0 || length > limit - position) {
       throw new IOException("a field is longer than its message");
     }

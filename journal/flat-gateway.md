@@ -13,7 +13,6 @@ All runs are single runs on 4 cores of a host with a load average of 30 to 60, w
 | Views, reused buffers and one call object | 1,712 | 11.0 | 148 |
 | Reused input buffer, replies sent in place, no status polling; result decoding moved here from the loop | 1,024 | 10.3 | 126 |
 | The same with batch intervals of up to 6.4 ms instead of 0.8 (not kept) | 1,015 | 8.1 | 112 |
-FINAL
 
 The allocation profile attributes the third row's gain: the input buffer 290 bytes, the status 340, the reply's copy 90 and the id's bytes 55.
 What remains is the request's own copy (420), `Work` with its parts and fingerprint (330), the call (85) and the id (75).
@@ -48,8 +47,9 @@ Short-lived objects cost little, so the work is the instructions for 349 bytes: 
 In the instrument binding takes about 4 µs, system calls, gRPC and Netty take 4 at about eight requests for each batch, and results and replies the rest.
 A shorter wire format, with numbers for tables and columns, is the next large step.
 
-Large requests, best of 15 in one run, before and after: 1,000 rows of 30 columns 5.5 and 4.1 ms; 8 MB of small objects 46 and 49 ms; a 10 MB string 16 and 18 ms.
-Those figures precede the word-wise ASCII check. Allocation fell by a quarter to a half.
+Large requests, before and after, with a quarter to a half less allocation. 1,000 rows of 30 columns took 5.5 to 8.3 and 4.1 to 6.2 ms in three runs, and a 10 MB string
+16.5 and 14.4 ms in one. 8 MB of small objects were slower at first (42 to 46 against 49 to 58 ms). With numbers written straight into the canonical form,
+five simultaneous runs gave 45 to 68 and 38 to 58 ms. A 10 MB string inside an unsorted object is still a little slower: 16 to 18 against 20 ms.
 
 ## Wrong guesses
 

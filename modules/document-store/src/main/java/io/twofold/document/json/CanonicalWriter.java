@@ -71,13 +71,17 @@ final class CanonicalWriter {
     while (point < end && text[point] != '.') {
       point++;
     }
-    output.writeByte(text[start] == '-' ? '-' : '+');
+    int digitCount = last - first + (first < point && point < last ? 0 : 1);
+    int offset = output.extend(digitCount + 2);
+    byte[] form = output.array();
+    form[offset++] = (byte) (text[start] == '-' ? '-' : '+');
     for (int position = first; position <= last; position++) {
       if (position != point) {
-        output.writeByte(text[position]);
+        form[offset++] = text[position];
       }
     }
-    output.writeByte('e').writeSignedVarint(exponent + point - last - (last < point ? 1 : 0));
+    form[offset] = 'e';
+    output.writeSignedVarint(exponent + point - last - (last < point ? 1 : 0));
   }
 
   /** Returns the argument for the matching {@link #endObject}. */

@@ -205,13 +205,19 @@ public final class JsonValidator {
   }
 
   private boolean skipToken(char token) {
-    return peekToken() == token && skipByte(token);
+    if (peekToken() != token) {
+      return false;
+    }
+    position++;
+    return true;
   }
 
   private boolean skipByte(char expected) {
-    boolean isPresent = peekByte() == expected;
-    position += isPresent ? 1 : 0;
-    return isPresent;
+    if (peekByte() != expected) {
+      return false;
+    }
+    position++;
+    return true;
   }
 
   /** Skips whitespace and returns the byte after it. */

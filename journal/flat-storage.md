@@ -34,6 +34,8 @@ The document node held the rate for five minutes on four cores without congestio
   after 75 s in place of 45.
 - **A checkpoint preloads whole chains** of appended fragments: about 250 ns became 140.
 - **Three checkpoint threads.** One would be 35 to 45% busy on a document node before it waits for any sync or for the rate limit. Not measured alone.
+- **Two reader threads take the point reads,** and 14 more only while 12 tasks wait. Sixteen threads that took turns were each woken for one read, with cold caches. A document node's
+  reads fell from 1,330 and 1,506 ns to 1,042 and 1,177 in the same two periods.
 - **Batches and transient segments reuse their buffers.** With at most 8 free segments this allocated more than before, 307 bytes against 266, because segments are deleted in bursts and a new one grows by
   doubling. The limit is now in bytes.
 - **Cached values never take a block of their own.** Freeing one held the loop for 2 ms.
@@ -53,6 +55,8 @@ The longest call of a 15 s period took 0.8 to 11 ms of CPU. Most of the long one
 | Compacting at 6 runs | 45.2 : 47.0 | It writes a fifth more. |
 
 A profile puts a quarter of a small record's `SstFileWriter.put` in copying its arrays. Passing reused `DirectSlice`s changed nothing: 1.12 against 1.10 µs for documents, and 0.64 to 0.66 against 0.57 to 0.66 for outcomes.
+
+The sorter takes four key bytes in each pass, so a common prefix wastes passes. Skipping a prefix that a sample suggests made a checkpoint of outcomes slower: 0.84 to 0.89 µs against 0.77 to 0.82.
 
 ## Not built
 

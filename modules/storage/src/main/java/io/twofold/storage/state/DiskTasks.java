@@ -51,7 +51,7 @@ final class DiskTasks {
 
   /** Runs point reads of {@code checkpoint}, keeping it open. A failure ends the store. */
   <T> void read(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
-    submitRead(resources.getReaders(), checkpoint, task, callback);
+    submitRead(resources::executeRead, checkpoint, task, callback);
   }
 
   /** Like {@link #read}, but on other threads, so that a long scan delays no point read. */

@@ -15,8 +15,14 @@ import net.jpountz.lz4.LZ4Factory;
 
 /** The workers and memory budgets that a node's replicas share. Thread-safe. */
 public final class StorageResources {
-  /** Reads beyond the page cache block, so this is the node's queue depth on its disk. */
-  private static final int READER_THREAD_COUNT = 16;
+  /** Few busy threads need fewer wake-ups than many idle ones, and keep their CPU caches. */
+  private static final int READER_THREAD_COUNT = 2;
+
+  /** With more point reads waiting, as for a disk, further ones go to the overflow readers. */
+  private static final int MAX_READER_TASK_COUNT = 12;
+
+  /** Reads beyond the page cache block, so all readers are the node's queue depth on its disk. */
+  private static final int OVERFLOW_READER_THREAD_COUNT = 14;
 
   private static final int APPLIER_THREAD_COUNT = 2;
   private static final int SCANNER_THREAD_COUNT = 4;
@@ -32,6 +38,8 @@ public final class StorageResources {
 
   private final Executor appliers;
   private final Executor readers;
+  private final Executor overflowReaders;
+  private final AtomicInteger readerTaskCount = new AtomicInteger();
   private final Executor scanners;
   private final List<Executor> writers = new ArrayList<>();
   private final AtomicInteger nextWriterIndex = new AtomicInteger();
@@ -49,6 +57,7 @@ public final class StorageResources {
     LZ4Factory.fastestInstance(); // Loads a native library, which would stall a loop.
     appliers = runtime.createWorker("storage-applier", APPLIER_THREAD_COUNT);
     readers = runtime.createWorker("storage-reader", READER_THREAD_COUNT);
+    overflowReaders = runtime.createWorker("storage-overflow-reader", OVERFLOW_READER_THREAD_COUNT);
     scanners = runtime.createWorker("storage-scanner", SCANNER_THREAD_COUNT);
     for (int i = 0; i < WRITER_THREAD_COUNT; i++) {
       writers.add(runtime.createWorker("storage-writer-" + i, 1));
@@ -99,8 +108,17 @@ public final class StorageResources {
     return appliers;
   }
 
-  Executor getReaders() {
-    return readers;
+  void executeRead(Runnable task) {
+    if (readerTaskCount.get() >= MAX_READER_TASK_COUNT) {
+      overflowReaders.execute(task);
+      return;
+    }
+    readerTaskCount.incrementAndGet();
+    readers.execute(
+        () -> {
+          task.run();
+          readerTaskCount.decrementAndGet();
+        });
   }
 
   Executor getScanners() {

@@ -17,6 +17,12 @@ final class CommandView {
   private boolean isWrite;
   private long viewedBytes;
 
+  /** Moves {@code view} to the key of {@code command}. */
+  static ByteSlice readKey(ByteSlice command, ByteSlice view) {
+    return new ByteReader(command.array(), command.offset() + 1, command.length() - 1)
+        .readBytes(view);
+  }
+
   CommandView wrap(ByteSlice command) {
     reader.wrap(command.array(), command.offset(), command.length());
     isWrite = reader.readByte() == DocumentCommand.WRITE;

@@ -126,6 +126,18 @@ final class DocumentBranch extends Branch implements Runnable {
     return hold.getMode() == LockMode.EXCLUSIVE;
   }
 
+  @Override
+  protected long preload() {
+    long checksum = super.preload() + pendingWriteCount;
+    DocumentHold hold = (DocumentHold) getLastHold();
+    if (hold != null && hold.isPrepared) {
+      byte[] intent = hold.intentPatch.bytes();
+      checksum += participant.store().preloadForUpdate(hold.key);
+      checksum += hold.key.bytes().length + intent[intent.length / 2] + intent[intent.length - 1];
+    }
+    return checksum;
+  }
+
   long getWaitDeadlineMs() {
     return getLockDeadlineMs();
   }

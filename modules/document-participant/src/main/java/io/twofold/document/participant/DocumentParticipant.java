@@ -38,6 +38,7 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   private final CollectionDirectory collections;
   private final ParticipantServer<DocumentBranch> server;
   private final ScannedRanges scannedRanges;
+  private final ByteSlice announcedKey = new ByteSlice();
   private final Counter inheritedIntentCounter;
   private final Counter conflictCounter;
 
@@ -158,6 +159,16 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   public boolean addsData(ByteSlice command) {
     CommandView view = new CommandView().wrap(command);
     return view.isWrite() && view.getEdit().getType() != Edit.Type.DELETE;
+  }
+
+  @Override
+  public void announceCommand(ByteSlice command) {
+    store.announceGet(CommandView.readKey(command, announcedKey));
+  }
+
+  @Override
+  public void preloadAnnounced() {
+    store.preloadAnnounced();
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.twofold.document.store;
+import io.twofold.runtime.ByteSlice;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Patch;
@@ -102,5 +103,16 @@ public interface DocumentStore {
    */
   default boolean areUpdatesVisible() {
     return false;
+  }
+
+  /** Hints that {@code key} is about to be read. */
+  default void announceGet(ByteSlice key) {}
+
+  /** Loads what the announced gets will read into the CPU cache, so that their misses overlap. */
+  default void preloadAnnounced() {}
+
+  /** Reads what a compare-and-set of {@code key} is about to use, and returns a checksum. */
+  default long preloadForUpdate(ByteKey key) {
+    return 0;
   }
 }

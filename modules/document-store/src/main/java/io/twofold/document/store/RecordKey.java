@@ -14,4 +14,9 @@ final class RecordKey {
     bytes.truncate(0);
     return view.wrap(bytes.writeByte(keyspace).writeRaw(key.bytes()));
   }
+
+  ByteSlice encode(byte keyspace, ByteSlice key) {
+    bytes.truncate(0);
+    return view.wrap(bytes.writeByte(keyspace).writeRaw(key.array(), key.offset(), key.length()));
+  }
 }

@@ -336,6 +336,22 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   }
 
   @Override
+  public void announceGet(ByteSlice key) {
+    records.announceRead(recordKey.encode(HEAD_KEYSPACE, key));
+  }
+
+  @Override
+  public void preloadAnnounced() {
+    records.preloadAnnounced();
+  }
+
+  @Override
+  public long preloadForUpdate(ByteKey key) {
+    Attached attached = attachments.find(key);
+    return attached == null ? 0 : attached.size + attached.attachedVersion;
+  }
+
+  @Override
   public boolean isCongested() {
     return records.isCongested();
   }

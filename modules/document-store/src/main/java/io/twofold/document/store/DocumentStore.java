@@ -1,9 +1,9 @@
 package io.twofold.document.store;
-import io.twofold.runtime.ByteSlice;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteSlice;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;

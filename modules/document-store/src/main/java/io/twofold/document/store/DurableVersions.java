@@ -12,7 +12,7 @@ final class DurableVersions {
 
   private final ReplicatedStore records;
   private @Nullable Batch openBatch;
-  private final Runnable batchCloser = () -> openBatch = null;
+  private final Runnable batchCloser = this::closeBatch;
 
   private static final class Batch implements Runnable {
     final LongConsumer[] callbacks = new LongConsumer[BATCH_CAPACITY];
@@ -47,5 +47,9 @@ final class DurableVersions {
     openBatch = batch;
     records.writeAtBatchEnd(batchCloser);
     records.whenDurable(batch);
+  }
+
+  private void closeBatch() {
+    openBatch = null;
   }
 }

@@ -55,10 +55,10 @@ public final class LoadGenerator {
     int threadCount = (int) Math.ceil(phase.getTotalRate() / RATE_PER_THREAD);
     List<CompletableFuture<Void>> senders = new ArrayList<>();
     for (int i = 0; i < threadCount; i++) {
-      RandomGenerator random = seeds.split();
+      long seed = seeds.nextLong();
       senders.add(
           CompletableFuture.runAsync(
-              () -> sendArrivals(phase, threadCount, startNanos, measurement, random, isCancelled),
+              () -> sendArrivals(phase, threadCount, startNanos, measurement, seed, isCancelled),
               Thread.ofPlatform().daemon().name("generator-" + i)::start));
     }
     for (int second = -phase.warmUpSeconds();
@@ -81,8 +81,10 @@ public final class LoadGenerator {
       int threadCount,
       long startNanos,
       Measurement measurement,
-      RandomGenerator random,
+      long seed,
       BooleanSupplier isCancelled) {
+    // Generators that one thread creates for all would share a cache line.
+    RandomGenerator random = new SplittableRandom(seed);
     double totalRate = phase.getTotalRate();
     double endSeconds = (double) phase.warmUpSeconds() + phase.measuredSeconds();
     double nextSeconds = random.nextExponential() * threadCount / totalRate;

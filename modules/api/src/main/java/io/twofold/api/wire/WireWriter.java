@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class WireWriter {
   private static final int MAX_HEADER_BYTES = 16;
 
+  /** For a longer string the JDK's encoder is as fast, and needs no second pass beyond ASCII. */
+  private static final int MAX_COPIED_CHARS = 1024;
+
   final ValueWire.ColumnWriter columnWriter = new ValueWire.ColumnWriter(this);
   private final int maxRetainedBytes;
   private byte[] buffer;
@@ -129,7 +132,7 @@ public final class WireWriter {
 
   /** Writes nothing for null. Refuses an unpaired surrogate, which UTF-8 would turn into '?'. */
   void writeString(int field, @Nullable String text) {
-    if (text != null && !writeAscii(field, text)) {
+    if (text != null && (text.length() > MAX_COPIED_CHARS || !writeAscii(field, text))) {
       byte[] bytes = text.getBytes(UTF_8);
       if (containsQuestionMark(bytes)) {
         Limits.requireWellFormed(text, "a string");

@@ -46,8 +46,9 @@ final class VehicleRecords {
     while (true) {
       long word = words.get(vehicle);
       int sequence = toIssuedCount(word);
+      boolean startsTrip = sequence > 0 && sequence % READINGS_PER_TRIP == 0;
       boolean isIssued =
-          sequence > 0 && sequence % READINGS_PER_TRIP == 0
+          startsTrip
               ? tryStartTrip(vehicle, word)
               : words.compareAndSet(vehicle, word, word + ISSUED_UNIT + PENDING_UNIT);
       if (isIssued) {
@@ -97,12 +98,15 @@ final class VehicleRecords {
   }
 
   private boolean trySettleInCurrentTrip(int vehicle, int sequence, int cents) {
-    for (long word; toCurrentTrip(word = words.get(vehicle)) == sequence / READINGS_PER_TRIP; ) {
+    while (true) {
+      long word = words.get(vehicle);
+      if (toCurrentTrip(word) != sequence / READINGS_PER_TRIP) {
+        return false;
+      }
       if (words.compareAndSet(vehicle, word, word - PENDING_UNIT + cents)) {
         return true;
       }
     }
-    return false;
   }
 
   private synchronized void settleUnderLock(

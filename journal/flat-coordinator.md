@@ -50,7 +50,8 @@ model. It has not run on many machines.
 
 A slow participant's transactions filled the window for 200 ms each, and then `max_running_transactions`. A queue for each participant would have filled
 `max_queued_requests` instead. So a shard that owes four times the median of its role is exempt from the window, and its transactions are refused once it owes four
-times the capacity that is still free.
+times the capacity that is still free. My first version thereby turned the window off for a workload with one popular shard, so the exemption also requires
+that the shard gets at most twice the median of requests.
 
 ## Rejections in a write group
 

@@ -282,7 +282,7 @@ final class Attempt implements AttemptRef {
       if (takesPartInRound(index)) {
         participants.setFlag(index, AWAITED, true);
         awaitedCount++;
-        coordinator.participantLoad.addAwaited(participants.getShardCode(index), 1);
+        coordinator.participantLoad.addAwaited(participants.getShardCode(index));
         send(index, createRequest(index));
       }
     }
@@ -430,7 +430,7 @@ final class Attempt implements AttemptRef {
     }
     participants.setFlag(index, AWAITED, false);
     awaitedCount--;
-    coordinator.participantLoad.addAwaited(participants.getShardCode(index), -1);
+    coordinator.participantLoad.removeAwaited(participants.getShardCode(index));
     return true;
   }
 

@@ -33,7 +33,7 @@ final class OneShotTransaction extends Transaction {
     this.work = call.request().work();
     this.activeCall = call;
     this.admissionPermit =
-        coordinator.participantLoad.needsLaggingShard(work)
+        coordinator.participantLoad.needsSlowShard(work)
             ? Admission.NO_PERMIT
             : coordinator.admission.acquirePermit();
   }

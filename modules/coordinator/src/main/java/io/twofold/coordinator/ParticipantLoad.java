@@ -5,6 +5,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,13 +19,20 @@ final class ParticipantLoad {
   /** A participant that owes less than this part of the smallest admission window never lags. */
   private static final int MIN_LAG_WINDOW_DIVISOR = 8;
 
+  /** A participant is popular if it gets this many times the median requests of its role. */
+  private static final int POPULARITY_FACTOR = 2;
+
+  private static final double REQUEST_DECAY_PER_TICK = 0.9;
+
   /** A participant may owe this many answers for each transaction that can still start. */
   private static final int SHARE_FACTOR = 4;
 
   private final List<List<ShardId>> shardsByRole;
   private final int minLaggingCount;
   private final int[] awaitedCounts;
+  private final double[] recentRequestCounts;
   private final boolean[] isLagging;
+  private final boolean[] isSlow;
   private boolean isAnyLagging;
 
   ParticipantLoad(ShardCounts shardCounts, int shardCodeCount, int minWindow) {
@@ -32,17 +40,28 @@ final class ParticipantLoad {
         List.of(shardCounts.listShards(Role.ROW), shardCounts.listShards(Role.DOCUMENT));
     this.minLaggingCount = Math.ceilDiv(minWindow, MIN_LAG_WINDOW_DIVISOR);
     this.awaitedCounts = new int[shardCodeCount];
+    this.recentRequestCounts = new double[shardCodeCount];
     this.isLagging = new boolean[shardCodeCount];
+    this.isSlow = new boolean[shardCodeCount];
   }
 
-  void addAwaited(int shardCode, int count) {
-    awaitedCounts[shardCode] += count;
+  void addAwaited(int shardCode) {
+    awaitedCounts[shardCode]++;
+    recentRequestCounts[shardCode]++;
   }
 
-  boolean needsLaggingShard(Work work) {
+  void removeAwaited(int shardCode) {
+    awaitedCounts[shardCode]--;
+  }
+
+  /**
+   * Returns whether {@code work} needs a participant that lags without being popular. A popular one
+   * is the workload's bottleneck, which the admission window must protect.
+   */
+  boolean needsSlowShard(Work work) {
     if (isAnyLagging) {
       for (PartCursor part = new PartCursor(work); part.advance(); ) {
-        if (isLagging[part.shardCode()]) {
+        if (isSlow[part.shardCode()]) {
           return true;
         }
       }
@@ -69,14 +88,23 @@ final class ParticipantLoad {
   void onTick() {
     isAnyLagging = false;
     for (List<ShardId> shards : shardsByRole) {
-      int[] counts = new int[shards.size()];
-      Arrays.setAll(counts, index -> awaitedCounts[shards.get(index).code()]);
-      Arrays.sort(counts);
-      int threshold = Math.max(minLaggingCount, LAG_FACTOR * counts[(counts.length - 1) / 2] + 1);
+      double lagLimit = LAG_FACTOR * computeMedian(shards, code -> awaitedCounts[code]);
+      double popularityLimit =
+          POPULARITY_FACTOR * computeMedian(shards, code -> recentRequestCounts[code]);
       for (ShardId shard : shards) {
-        isLagging[shard.code()] = awaitedCounts[shard.code()] >= threshold;
-        isAnyLagging |= isLagging[shard.code()];
+        int code = shard.code();
+        isLagging[code] = awaitedCounts[code] >= minLaggingCount && awaitedCounts[code] > lagLimit;
+        isSlow[code] = isLagging[code] && recentRequestCounts[code] <= popularityLimit;
+        isAnyLagging |= isLagging[code];
+        recentRequestCounts[code] *= REQUEST_DECAY_PER_TICK;
       }
     }
+  }
+
+  private static double computeMedian(List<ShardId> shards, IntToDoubleFunction valuesByCode) {
+    double[] values = new double[shards.size()];
+    Arrays.setAll(values, index -> valuesByCode.applyAsDouble(shards.get(index).code()));
+    Arrays.sort(values);
+    return values[(values.length - 1) / 2];
   }
 }

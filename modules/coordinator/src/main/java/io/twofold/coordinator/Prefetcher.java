@@ -13,6 +13,7 @@ import java.util.List;
  */
 final class Prefetcher {
   private final TransactionTable table;
+  private final long[] sequences = new long[MessageGroup.MAX_SIZE];
   private final Attempt[] attempts = new Attempt[MessageGroup.MAX_SIZE];
 
   /** It keeps the compiler from removing the reads. */
@@ -24,11 +25,15 @@ final class Prefetcher {
   }
 
   void prefetchResponses(MessageGroup messages) {
-    int count = 0;
+    int messageCount = 0;
     while (messages.hasNext()) {
       ByteReader response = messages.readNext();
       response.readByte();
-      Attempt attempt = table.findAttempt(AttemptId.decode(response));
+      sequences[messageCount++] = AttemptId.decode(response).sequence();
+    }
+    int count = 0;
+    for (int index = 0; index < messageCount; index++) {
+      Attempt attempt = table.findBySequence(sequences[index]);
       if (attempt != null) {
         attempts[count++] = attempt;
       }

@@ -134,11 +134,12 @@ final class TransactionTable {
   }
 
   @Nullable Attempt findAttempt(AttemptRef id) {
-    if (id.term() != term) {
-      return null;
-    }
-    Attempt attempt = recent.find(id.sequence());
-    return attempt != null ? attempt : lingering.get(id.sequence());
+    return id.term() == term ? findBySequence(id.sequence()) : null;
+  }
+
+  @Nullable Attempt findBySequence(long sequence) {
+    Attempt attempt = recent.find(sequence);
+    return attempt != null ? attempt : lingering.get(sequence);
   }
 
   Attempt addAttempt(Transaction transaction) {

@@ -10,6 +10,7 @@ import io.twofold.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Chooses which replica of a shard should lead, from what Raft cannot see: the placement, and the
@@ -40,8 +41,8 @@ final class LeadershipPolicy {
 
   private static final int RETURN_MARGIN_PERCENT = 3;
 
-  /** A saturated node's shards leave evenly over this time, until it is no longer saturated. */
-  private static final int SHEDDING_PERIOD_MS = 2_400;
+  /** A node sheds one shard in this time, in which the utilizations show the previous move. */
+  private static final int SHEDDING_INTERVAL_MS = 800;
 
   private static final int SHEDDING_DELAY_MS = 700;
 
@@ -53,10 +54,11 @@ final class LeadershipPolicy {
   private final EventLoop loop;
   private final Topology topology;
   private final RaftGroup raft;
+  private final AtomicLong nextSheddingMs;
   private final long startMs;
 
   private List<Integer> leaderOrder = List.of();
-  private double positionAtPreferredLeader;
+  private long returnOffsetMs;
   private boolean hasRoleMoves;
   private int lastLeaderNodeId = -1;
   private int returnNodeId;
@@ -64,7 +66,9 @@ final class LeadershipPolicy {
   private long saturatedMs;
   private long nextTakeoverMs = Long.MIN_VALUE;
 
-  LeadershipPolicy(ShardId shard, EventLoop loop, Topology topology, RaftGroup raft) {
+  /** All replicas of a node share {@code nextSheddingMs}. */
+  LeadershipPolicy(ShardId shard, EventLoop loop, Topology topology, RaftGroup raft, AtomicLong nextSheddingMs) {
+    this.nextSheddingMs = nextSheddingMs;
     this.shard = shard;
     this.loop = loop;
     this.topology = topology;
@@ -74,7 +78,7 @@ final class LeadershipPolicy {
 
   void onMetadata(ClusterMetadata metadata) {
     leaderOrder = metadata.listLeadersByPreference(shard);
-    positionAtPreferredLeader = metadata.getPositionAtPreferredLeader(shard);
+    returnOffsetMs = (long) (RETURN_PERIOD_MS * metadata.getPositionAtPreferredLeader(shard));
     hasRoleMoves = metadata.hasMoves(shard.role());
   }
 
@@ -186,8 +190,7 @@ final class LeadershipPolicy {
       // While a voter is down, a stall of the cold node would stop the shard.
       returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
     }
-    double delayMs = RETURN_DELAY_MS + RETURN_PERIOD_MS * positionAtPreferredLeader;
-    if ((isStartingUp() || returnProgressMs >= delayMs) && !wouldOverload(nodeId)) {
+    if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs) && !wouldOverload(nodeId)) {
       returnProgressMs = 0;
       raft.transferLeadership(nodeId);
     }
@@ -219,8 +222,11 @@ final class LeadershipPolicy {
       saturatedMs = Math.max(0, saturatedMs - POLL_INTERVAL_MS);
       return;
     }
-    saturatedMs += POLL_INTERVAL_MS;
-    if (saturatedMs >= SHEDDING_DELAY_MS + SHEDDING_PERIOD_MS * positionAtPreferredLeader) {
+    saturatedMs = Math.min(saturatedMs + POLL_INTERVAL_MS, SHEDDING_DELAY_MS);
+    long allowedMs = nextSheddingMs.get();
+    if (saturatedMs >= SHEDDING_DELAY_MS
+        && loop.nowMs() >= allowedMs
+        && nextSheddingMs.compareAndSet(allowedMs, loop.nowMs() + SHEDDING_INTERVAL_MS)) {
       saturatedMs = 0;
       raft.transferLeadership(successorId);
     }

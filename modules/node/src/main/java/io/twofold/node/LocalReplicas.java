@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -37,6 +38,7 @@ final class LocalReplicas implements Topology.Listener {
   private final Topology topology;
   private final BiFunction<ShardId, EventLoop, LeaderService> services;
   private final Set<ShardId> shardsOnDisk;
+  private final AtomicLong nextSheddingMs = new AtomicLong(Long.MIN_VALUE);
   private final Map<ShardId, ReplicaAgent> agents = new TreeMap<>();
 
   /** A shard keeps its loop, so that its deletion and its next start run in order. */
@@ -105,7 +107,7 @@ final class LocalReplicas implements Topology.Listener {
     if (!agents.containsKey(shard)) {
       EventLoop loop = getLoop(shard);
       shardsOnDisk.add(shard);
-      ReplicaAgent agent = new ReplicaAgent(shard, loop, topology);
+      ReplicaAgent agent = new ReplicaAgent(shard, loop, topology, nextSheddingMs);
       agents.put(shard, agent);
       loop.execute(
           () ->

@@ -13,6 +13,7 @@ import io.twofold.topology.ShardPlacement;
 import io.twofold.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ final class ReplicaAgent {
   private final ShardId shard;
   private final EventLoop loop;
   private final Topology topology;
+  private final AtomicLong nextSheddingMs;
   private @Nullable RaftGroup raft;
   private @Nullable LeadershipPolicy policy;
   private Cancellable timer = () -> {};
@@ -36,7 +38,8 @@ final class ReplicaAgent {
   private int warmUpPolls;
   private boolean reportingMove;
 
-  ReplicaAgent(ShardId shard, EventLoop loop, Topology topology) {
+  ReplicaAgent(ShardId shard, EventLoop loop, Topology topology, AtomicLong nextSheddingMs) {
+    this.nextSheddingMs = nextSheddingMs;
     this.shard = shard;
     this.loop = loop;
     this.topology = topology;
@@ -45,7 +48,7 @@ final class ReplicaAgent {
   /** Begins to steer a group that has just started. Called on the replica's loop. */
   void attach(RaftGroup group) {
     raft = group;
-    policy = new LeadershipPolicy(shard, loop, topology, group);
+    policy = new LeadershipPolicy(shard, loop, topology, group, nextSheddingMs);
     metadataVersion = -1;
     timer.cancel();
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);

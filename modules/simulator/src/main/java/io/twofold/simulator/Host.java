@@ -26,7 +26,6 @@ public final class Host implements MachineLoad {
     }
   }
 
-  private final SimulatedWorld world;
   private final NodeConfig config;
   private ExternalDatabases databases;
   private final SimulatedNode machine;
@@ -45,7 +44,6 @@ public final class Host implements MachineLoad {
       int loopCount,
       ExternalDatabases databases) {
     this.databases = databases;
-    this.world = world;
     this.config = config;
     this.clusterConfig = clusterConfig;
     this.machine = world.addNode(config.id(), loopCount, this::startNode);

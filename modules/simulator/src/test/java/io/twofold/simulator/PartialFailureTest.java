@@ -259,6 +259,21 @@ class PartialFailureTest {
   }
 
   @Test
+  void saturatedNodeShedsOneShardAtATime() {
+    setDocumentCpuPercents(80, 100, 60);
+    world.getNode(6).crash(POWER_LOSS);
+    int previousCount = 3;
+    world.runFor(500);
+    for (int step = 0; step < 6; step++) {
+      world.runFor(500);
+      int count = countDocumentLeaderships().get(1);
+      assertThat(previousCount - count).isBetween(0, 1);
+      previousCount = count;
+    }
+    assertThat(previousCount).isEqualTo(1);
+  }
+
+  @Test
   void saturatedNodeGivesNoShardToAColdOne() {
     cluster.hosts().get(7).setCompiling(true);
     world.getNode(7).crash(POWER_LOSS);

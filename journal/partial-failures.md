@@ -59,3 +59,36 @@ p99 of up to 2.2 s during a rolling restart at 40,000 a second.
 
 At 100,000 a second these machines have a fifth of their capacity to spare. A fault of 0.7 s therefore takes 4 to 6 s to work off, not 2 s, and two coordinators alone barely keep up.
 After a power loss the compiler takes one to two of the four cores for 15 s, and the full rate returns after 22 s, not 10 s.
+
+## Faults at 100,000 a second, again
+
+One set of nine 4-core machines with TLS, in which one coordinator machine was markedly slower than the others. Each figure is one run, and
+the check-in's CPU cost fell between the runs, so no row isolates one change.
+
+**The coordinators had no capacity to spare, and a cheaper check-in did not give them any.** At a third of the load a coordinator machine was 72 to 85% busy, steal included.
+The tunnel took about one core, and the loops about one, in short iterations. That hardly changed while the flat data path landed.
+
+**A fault makes warm code cold.** On the survivors the optimizing compiler then ran for 5 to 20 s at 0.4 to 1 core, presumably because branches that had never been taken invalidated the hot methods.
+
+| Run | Change | Failed: 150 ms of delay at a coordinator | A coordinator's SIGTERM | A coordinator's power loss |
+|---|---|--:|--:|--:|
+| 2 | An equal handover, and the first two rows of the next table | 118,000 | Over 300,000, and no recovery in 30 s | Over 500,000 |
+| 3 | A flat coordinator, a touched heap, longer gRPC batches | 46,000 | 30,000 | 203,000 |
+| 4 | Shards leave a saturated machine and wait for a busy one; a busy machine batches for longer | 45,000 | 0 | 43,000 |
+| 5 | Steal counts as load; no shard is shed to a cold node | 31,000 | 0 | 0 |
+
+| Also tried | Result |
+|---|---|
+| `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, so that no rare branch invalidates code | After a fault the compiler took about 0.15 cores instead of 0.7 on another survivor, but the store nodes' loops used about 40% more. Rejected. |
+| Initializing all classes at the start, so that the JDK's method profiles compile them early | No effect that could be told from the noise. Dropped, as was less inlining. |
+| Touching the heap: by allocating garbage in the background, or with `-XX:+AlwaysPreTouch` | The first leaves the survivor regions untouched, and the first pause under load still took up to 215 ms. With the option it took 21 to 70 ms. Kept, although it adds up to 2 s to a start. |
+| `batch_interval_us=4000`, `network_interval_us=2000` | Three of five machines gained 0.4 to 1.2 idle cores; the other two had much steal. Hence the intervals follow the machine's utilization. |
+| `frames_per_second=1000` alone | No visible gain |
+| Reading the log on all cores before its recovery | Kept. Its gain is within the noise: starts after a power loss took 3.2 to 6.9 s, against 3.9 to 7.5 s. |
+
+Three mistakes. A stopping node rotated its successors by the shard's index, which cancelled their alternating order, so one peer got all six shards. The JDK's CPU load counts steal as idle,
+so a saturated machine showed 88% and its healthy peer 80%. And with a timer for each shard, six left within 1.3 s, before any measurement showed the first move; they saturated their
+successor and moved on. A node now sheds one every 0.8 s.
+
+The recovery from a total power loss did not improve. The slowest machine starts after 6 to 7 s, no coordinator shard may elect before it answers (R18), and all compilers then need
+15 s or more of a core. Compiled code in the JDK's ahead-of-time cache would address that; method profiles alone do not.

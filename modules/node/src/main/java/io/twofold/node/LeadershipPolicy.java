@@ -67,7 +67,8 @@ final class LeadershipPolicy {
   private long nextTakeoverMs = Long.MIN_VALUE;
 
   /** All replicas of a node share {@code nextSheddingMs}. */
-  LeadershipPolicy(ShardId shard, EventLoop loop, Topology topology, RaftGroup raft, AtomicLong nextSheddingMs) {
+  LeadershipPolicy(
+      ShardId shard, EventLoop loop, Topology topology, RaftGroup raft, AtomicLong nextSheddingMs) {
     this.nextSheddingMs = nextSheddingMs;
     this.shard = shard;
     this.loop = loop;
@@ -190,7 +191,8 @@ final class LeadershipPolicy {
       // While a voter is down, a stall of the cold node would stop the shard.
       returnProgressMs += POLL_INTERVAL_MS / WARM_UP_SLOWDOWN;
     }
-    if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs) && !wouldOverload(nodeId)) {
+    if ((isStartingUp() || returnProgressMs >= RETURN_DELAY_MS + returnOffsetMs)
+        && !wouldOverload(nodeId)) {
       returnProgressMs = 0;
       raft.transferLeadership(nodeId);
     }

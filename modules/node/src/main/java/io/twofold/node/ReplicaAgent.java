@@ -13,8 +13,8 @@ import io.twofold.topology.ShardPlacement;
 import io.twofold.topology.Topology;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

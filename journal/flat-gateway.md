@@ -5,7 +5,8 @@ passed three futures and five nested services. `CheckinCost` gave the gRPC threa
 
 **The allocation reached its budget within 3%, and the CPU time did not move measurably.**
 
-All runs are single runs on 4 cores of a host with a load average of 30 to 60, where the same build varies by a third. The total shows how slow the host was.
+All runs are single runs on 4 cores of a host with a load average of 30 to 60, where the same build varies by a third. The total shows roughly how slow the host was,
+although the other parts were rewritten meanwhile.
 
 | Step | gRPC threads: bytes | µs | All threads: µs |
 |---|--:|--:|--:|
@@ -13,6 +14,7 @@ All runs are single runs on 4 cores of a host with a load average of 30 to 60, w
 | Views, reused buffers and one call object | 1,712 | 11.0 | 148 |
 | Reused input buffer, replies sent in place, no status polling; result decoding moved here from the loop | 1,024 | 10.3 | 126 |
 | The same with batch intervals of up to 6.4 ms instead of 0.8 (not kept) | 1,015 | 8.1 | 112 |
+| Final: the third row, with faster reading of tags and numbers | 1,017 | 8.9 | 116 |
 
 The allocation profile attributes the third row's gain: the input buffer 290 bytes, the status 340, the reply's copy 90 and the id's bytes 55.
 What remains is the request's own copy (420), `Work` with its parts and fingerprint (330), the call (85) and the id (75).

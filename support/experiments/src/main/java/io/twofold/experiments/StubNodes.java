@@ -21,6 +21,7 @@ import io.twofold.model.Result;
 import io.twofold.model.Status;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -52,7 +53,7 @@ final class StubNodes implements AutoCloseable {
     this.delayMs = delayMs;
     for (int shardIndex = 0; shardIndex < NODE_COUNT; shardIndex++) {
       servers.add(
-          NettyServerBuilder.forAddress(new InetSocketAddress(HOST, 0))
+          NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
               .bossEventLoopGroup(thread)
               .workerEventLoopGroup(thread)
               .channelType(NioServerSocketChannel.class)

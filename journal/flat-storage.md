@@ -42,6 +42,17 @@ The document node held the rate for five minutes on four cores without congestio
 
 The longest call of a 15 s period took 0.8 to 11 ms of CPU. Most of the long ones lasted 8 to 9 ms without a safepoint, like the first touch of a huge page, and the benchmark's heap is not touched in advance.
 
+## Result
+
+The goal of 14 µs for all of storage was missed, and `CheckinCost` shows no gain in CPU time beyond its noise. The last column is a thread whose work did not change, as a measure of the machine.
+
+| Run | Loops, µs | Appliers | Checkpoints | Reads | Bytes allocated on the loops | Log writers, µs |
+|---|--:|--:|--:|--:|--:|--:|
+| Before, at 45,000/s | 13.8 | | 5.3 | 3.4 | 1,526 | 8.2 |
+| After, at 38,000/s | 12.8 | 4.7 | 4.8 | 3.1 | 529 | 10.3 |
+
+About 300 of the remaining bytes are the log entries themselves.
+
 ## What gained too little
 
 `CheckpointBenchmark DOCUMENTS`, variants side by side, µs for reading a trip:

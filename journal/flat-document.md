@@ -20,6 +20,8 @@ attachment (80) and the durability batch (50). The 5% of transactions that read 
 The packages' own CPU time did not fall: it was 2.6% of a run's total before, and 3.8% and 3.4% after the two steps, of a total that other changes had lowered meanwhile. It is the first read of each
 record after a round trip. The earlier code preloaded those records, and these runs did not. The largest single item is the lookup of the attachment, about 0.6 us in two cache misses.
 
+With preloading, a last run gave 3.7% (4.6 of 123 us) and 948 B.
+
 Reused views are replaced after 64 KiB, which bounds what they keep alive and keeps them in the young generation. That was not measured by itself.
 
 An intent that the participant did not write itself is now read again at its commit, instead of being kept decoded. That costs one linearizable get after a failover,

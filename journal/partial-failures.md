@@ -1,7 +1,7 @@
 # Partial partitions, slow nodes and backlogs
 
 All figures are single runs on nine shared 4-core virtual machines with TLS, whose tunnelled network takes 1 to 1.9 cores of each. Other code changed between
-most runs, so few rows isolate one change. [The current figures](../docs/scaling.md#faults) are from the last runs.
+most runs, so few rows isolate one change. [The current figures](../docs/scaling.md#faults) are from the last section's runs.
 
 ## Leaders that Raft finds healthy
 
@@ -60,6 +60,31 @@ p99 of up to 2.2 s during a rolling restart at 40,000 a second.
 At 100,000 a second these machines have a fifth of their capacity to spare. A fault of 0.7 s therefore takes 4 to 6 s to work off, not 2 s, and two coordinators alone barely keep up.
 After a power loss the compiler takes one to two of the four cores for 15 s, and the full rate returns after 22 s, not 10 s.
 
+## Earlier figures
+
+Nine machines of 4 cores with TLS, default settings and [`bin/train`](../docs/operations.md#deploy), under `bench failover --fault external`. They
+saturate between 115,000 and 125,000 check-ins a second. Each figure is one fault in one run: the number of seconds whose p99 exceeded 250 ms, including the
+node's return. None of these faults failed a check-in. The run at 40,000 passed its audit; the one at 100,000 was not audited.
+
+| Fault, for 4 to 6 s | At 40,000 a second | At 100,000 a second |
+|---|--:|--:|
+| All coordinators are cut from one row machine | 2 | 6 |
+| One link between a coordinator and a document machine is cut | 2 | |
+| A document machine is capped at 30 Mbit/s | 2 | 4 |
+| A coordinator machine has 150 ms of delay | 4 | 5 |
+| A row machine pauses | | 2 |
+| A coordinator machine loses power | | 17 |
+| A document machine restarts with an empty disk | 4 | |
+
+A rolling restart of the three coordinators at 40,000 a second fails nothing. Each leads all its shards again 8 to 10 s after its start, and the slowest check-in takes 3.8 s.
+
+After all nine lose power, check-ins time out or are refused until the cluster has drained its backlog. Counted from the start of the processes:
+
+| Offered | First commits | Full rate | p99 below 250 ms |
+|--:|--:|--:|--:|
+| 40,000 a second | 4 s | 8 s | 16 s |
+| 100,000 a second | 4 s | 22 s | 36 s |
+
 ## Faults at 100,000 a second, again
 
 One set of nine 4-core machines with TLS, in which one coordinator machine was markedly slower than the others. Each figure is one run, and
@@ -76,6 +101,10 @@ The tunnel took about one core, and the loops about one, in short iterations. Th
 | 3 | A flat coordinator, a touched heap, longer gRPC batches | 46,000 | 30,000 | 203,000 |
 | 4 | Shards leave a saturated machine and wait for a busy one; a busy machine batches for longer | 45,000 | 0 | 43,000 |
 | 5 | Steal counts as load; no shard is shed to a cold node | 31,000 | 0 | 0 |
+| 6 | One shard is shed every 0.8 s | 0 | 0 | 48,000 |
+
+Runs 5 and 6 are A and B in the documentation. In run 6 both surviving coordinator machines were above 90% after the power loss, so no move could help, and one document machine had 0.4 to 0.8 cores of steal.
+Whether the slower shedding also contributed is unknown. An emptied coordinator, measured only in run 6, cost 1 s when it was killed and 16 s after its return; the cause was not isolated.
 
 | Also tried | Result |
 |---|---|

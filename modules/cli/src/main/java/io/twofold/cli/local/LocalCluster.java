@@ -253,8 +253,7 @@ public final class LocalCluster implements NodeProcesses {
     MachineSize machine = MachineSize.detect();
     int nodeCount = config.nodes().size();
     List<String> nodeOptions = new ArrayList<>();
-    nodeOptions.add(
-        "--loops=" + machine.getLoopCount(nodeCount, ConfigFile.getNode(config, nodeName).roles()));
+    nodeOptions.add("--loops=" + machine.getLoopCount(nodeCount));
     nodeOptions.add("--blocked-peers-file=" + getNode(nodeName).getBlockedPeersFile().path());
     if (exitsWithThisProcess) {
       nodeOptions.add("--exit-with-process=" + ProcessHandle.current().pid());

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.twofold.model.Role;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -22,6 +21,11 @@ public record MachineSize(int coreCount, long memoryBytes) {
   /** Overrides the number of event loops of each local node. */
   private static final String LOOP_COUNT_VARIABLE = "TWOFOLD_NODE_LOOPS";
 
+  /**
+   * On a shared machine, sockets, storage and clients need the other cores (journal/threads.md).
+   */
+  private static final double LOOP_CORE_FRACTION = 0.6;
+
   private static final int MAX_LOOP_COUNT = 16;
   private static final long MAX_HEAP_MIB = 2 << 10;
   private static final long MIN_HEAP_MIB = 384;
@@ -35,19 +39,14 @@ public record MachineSize(int coreCount, long memoryBytes) {
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
   }
 
-  /** Returns a node's share of the cores, rounded, since loops sleep between batches. */
+  /** Returns the loops of each of {@code nodeCount} nodes on this machine. */
   public int getLoopCount(int nodeCount) {
-    return getLoopCount(nodeCount, List.of());
-  }
-
-  int getLoopCount(int nodeCount, List<Role> roles) {
     String override = System.getenv(LOOP_COUNT_VARIABLE);
     if (override != null) {
       return Integer.parseInt(override);
     }
-    int share = Math.clamp(Math.round((double) coreCount / nodeCount), 1, MAX_LOOP_COUNT);
-    // Row shards are few and costly, so a loop that leads two of them saturates first.
-    return roles.equals(List.of(Role.ROW)) ? Math.min(share * 3 / 2, MAX_LOOP_COUNT) : share;
+    double share = nodeCount == 1 ? coreCount : LOOP_CORE_FRACTION * coreCount / nodeCount;
+    return Math.clamp(Math.round(share), 1, MAX_LOOP_COUNT);
   }
 
   /** Gives each coordinator node's loops one leader each. */

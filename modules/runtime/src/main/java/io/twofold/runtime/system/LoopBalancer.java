@@ -21,7 +21,7 @@ final class LoopBalancer {
   private static final double MIN_GAIN = 0.1;
 
   /** The consecutive measurements for which fewer threads must suffice before they are used. */
-  private static final int SHRINK_DELAY = 20;
+  private static final int SHRINK_DELAY = 10;
 
   private int[] threadIndexes;
   private int threadCount;
@@ -40,6 +40,11 @@ final class LoopBalancer {
   /** Returns the number of threads in use, including thread 0. */
   int getThreadCount() {
     return threadCount;
+  }
+
+  /** Returns the load of each thread under the present assignment. */
+  double[] sumByThread(double socketLoad, double[] loopLoads) {
+    return sumByThread(threadIndexes, socketLoad, loopLoads);
   }
 
   /** Updates the assignment with one measurement. */
@@ -87,11 +92,15 @@ final class LoopBalancer {
   }
 
   private static double computePeakLoad(int[] assignment, double socketLoad, double[] loopLoads) {
+    return Arrays.stream(sumByThread(assignment, socketLoad, loopLoads)).max().orElseThrow();
+  }
+
+  private static double[] sumByThread(int[] assignment, double socketLoad, double[] loopLoads) {
     double[] threadLoads = new double[loopLoads.length + 1];
     threadLoads[0] = socketLoad;
     for (int loopIndex = 0; loopIndex < loopLoads.length; loopIndex++) {
       threadLoads[assignment[loopIndex]] += loopLoads[loopIndex];
     }
-    return Arrays.stream(threadLoads).max().orElseThrow();
+    return threadLoads;
   }
 }

@@ -1,7 +1,10 @@
 package io.twofold.runtime.system;
 
 import io.micrometer.core.instrument.Gauge;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 
@@ -10,12 +13,14 @@ import java.util.concurrent.ThreadFactory;
  * as its {@link LoopBalancer} decides. Runs on the network thread, except where noted.
  */
 final class LoopScheduler {
-  private static final long WINDOW_NS = 50_000_000;
+  private static final long WINDOW_NS = 100_000_000;
+  private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
 
   private final List<SystemEventLoop> loops;
   private final List<LoopThread> threads = new ArrayList<>();
   private final LoopBalancer balancer;
   private final long[] loopBusyNsAtWindowStart;
+  private final long[] threadCpuNsAtWindowStart;
   private long socketBusyNsAtWindowStart;
   private long windowStartNs = LoopThread.readClockNs();
   private volatile int threadCount;
@@ -28,13 +33,14 @@ final class LoopScheduler {
     this.loops = loops;
     this.balancer = new LoopBalancer(loops.size());
     this.loopBusyNsAtWindowStart = new long[loops.size()];
+    this.threadCpuNsAtWindowStart = new long[loops.size() + 1];
     this.threadCount = balancer.getThreadCount();
     threads.add(new NetworkThread(loops, this, transport, options, threadFactory));
     for (int index = 0; index < loops.size(); index++) {
       threads.add(
           new LoopThread(
               loops,
-              new Pacer(0.15, 0.45, windowStartNs),
+              new Pacer(0.15, 0.7, windowStartNs),
               options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US),
               threadFactory));
     }
@@ -83,11 +89,30 @@ final class LoopScheduler {
       loopLoads[index] = Math.clamp((busyNs - loopBusyNsAtWindowStart[index]) / elapsedNs, 0, 1);
       loopBusyNsAtWindowStart[index] = busyNs;
     }
-    balancer.rebalance((socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs, loopLoads);
+    double socketLoad = (socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs;
+    double[] cpuShares = measureCpuShares(socketLoad, loopLoads, elapsedNs);
+    Arrays.setAll(loopLoads, index -> loopLoads[index] * cpuShares[balancer.getThreadIndex(index)]);
+    balancer.rebalance(socketLoad * cpuShares[0], loopLoads);
     socketBusyNsAtWindowStart = socketBusyNs;
     windowStartNs = nowNs;
     threadCount = balancer.getThreadCount();
     assignLoops();
+  }
+
+  /**
+   * Returns the share of each thread's busy time in which it had a core. More threads would not
+   * shorten a collector pause, and would lengthen the wait for a core (journal/threads.md).
+   */
+  private double[] measureCpuShares(double socketLoad, double[] loopLoads, double elapsedNs) {
+    double[] shares = new double[threads.size()];
+    double[] threadLoads = balancer.sumByThread(socketLoad, loopLoads);
+    for (int index = 0; index < threadCount; index++) {
+      long cpuNs = THREAD_CLOCKS.getThreadCpuTime(threads.get(index).thread.threadId());
+      double cpuLoad = (cpuNs - threadCpuNsAtWindowStart[index]) / elapsedNs;
+      shares[index] = cpuLoad < threadLoads[index] ? cpuLoad / threadLoads[index] : 1;
+      threadCpuNsAtWindowStart[index] = cpuNs;
+    }
+    return shares;
   }
 
   private void assignLoops() {

@@ -25,7 +25,7 @@ final class NetworkThread extends LoopThread {
     // A node that needs only this thread has cores to spare, and spends them on latency.
     super(
         loops,
-        new Pacer(0.35, 0.75, readClockNs()),
+        new Pacer(0.35, 1, readClockNs()),
         options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US),
         threads);
     this.scheduler = scheduler;

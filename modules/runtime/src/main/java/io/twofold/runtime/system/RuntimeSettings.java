@@ -23,12 +23,12 @@ public final class RuntimeSettings {
   public static final Setting<Integer> BATCH_INTERVAL_US =
       Setting.ofCount(
           "batch_interval_us",
-          1_200,
+          2_000,
           "Microseconds for which a fully loaded event loop collects work. It waits less at less load.");
   public static final Setting<Integer> NETWORK_INTERVAL_US =
       Setting.ofCount(
           "network_interval_us",
-          600,
+          800,
           "Microseconds for which a busy network thread collects messages. An idle one never waits.");
   public static final Setting<OptionalInt> FRAMES_PER_SECOND =
       new Setting<>(

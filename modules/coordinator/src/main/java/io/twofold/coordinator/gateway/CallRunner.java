@@ -77,7 +77,7 @@ final class CallRunner {
     if (reply.equals(CoordinatorReply.COMMITTED)) {
       responder.reportCommit(call);
     } else if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
-      restartWithNewestCatalog(call);
+      timerLoop.execute(() -> restartStaleCall(call));
     } else if (reply.importedOutcome() != null) {
       matchImportedOutcome(call, reply.importedOutcome(), reply);
     } else {
@@ -250,6 +250,22 @@ final class CallRunner {
           PENDING_CHANGE_POLL_INTERVAL_MS,
           () -> restartWithNextCatalog(call, waitedMs + PENDING_CHANGE_POLL_INTERVAL_MS));
     }
+  }
+
+  /** Binds again, until the request's timeout has passed since its first stale catalog. */
+  private void restartStaleCall(ClientCall call) {
+    CoordinatorRequest sent = call.getCoordinatorRequest();
+    long nowMs = timerLoop.nowMs();
+    call.rebindDeadlineMs = Math.min(call.rebindDeadlineMs, nowMs + sent.timeoutMs());
+    if (nowMs < call.rebindDeadlineMs) {
+      restartWithNewestCatalog(call);
+      return;
+    }
+    // RETRY would say that no forwarded copy can commit, or that a step's attempt has ended (R14).
+    responder.refuse(
+        call,
+        sent.canDecide() || sent.attempt() != null ? Status.UNKNOWN : Status.RETRY,
+        requireNonNull(Coordinator.STALE_CATALOG.error()));
   }
 
   private void restartWithNewestCatalog(ClientCall call) {

@@ -29,6 +29,7 @@ public abstract class ClientCall extends RoutedCall {
   @Nullable CallRunner runner;
   Catalog catalog = Catalog.EMPTY;
   boolean isCatalogFetched;
+  long rebindDeadlineMs = Long.MAX_VALUE;
   @Nullable String id;
   int operationCount;
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.api.wire.RequestWire;
 import io.twofold.coordinator.gateway.ClientCall;
+import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -91,6 +92,20 @@ class BacklogTest extends ScriptedCluster {
     assertThat(waitFor(future).status()).isEqualTo(Status.RETRY);
     assertThat(waitFor(future).error().code()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(call(new Request.GetOutcome(ID)).status()).isEqualTo(Status.UNDECIDED);
+  }
+
+  @Test
+  void requestThatStaysStaleEndsAfterItsTimeout() {
+    startCluster(StoreKind.ROWS);
+    Gateway gateway = (Gateway) getLeader(COORDINATOR).node().transactions();
+    waitFor(gateway.requireCatalogVersion(1_000_000));
+
+    CompletableFuture<Reply> read = gateway.submit(createOneShot(null, 200, first.read()));
+    CompletableFuture<Reply> write = gateway.submit(createOneShot(ID, 200, first.increment()));
+    world.runFor(500);
+
+    assertThat(read).isCompletedWithValueMatching(reply -> reply.status() == Status.RETRY);
+    assertThat(write).isCompletedWithValueMatching(reply -> reply.status() == Status.UNKNOWN);
   }
 
   @Test

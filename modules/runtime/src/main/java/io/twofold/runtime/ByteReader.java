@@ -26,12 +26,8 @@ public final class ByteReader {
   }
 
   /** Reuses this reader for other bytes. */
-  @SuppressWarnings("ReferenceEquality")
   public ByteReader wrap(byte[] newBuffer, int offset, int length) {
-    // Storing a reference into an old object costs a memory fence.
-    if (buffer != newBuffer) {
-      buffer = newBuffer;
-    }
+    buffer = newBuffer;
     position = offset;
     limit = offset + length;
     return this;

@@ -17,12 +17,8 @@ public final class ByteSlice {
     return new ByteSlice().wrap(array);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   public ByteSlice wrap(byte[] newArray, int newOffset, int newLength) {
-    // Storing a reference into an old object costs a memory fence.
-    if (array != newArray) {
-      array = newArray;
-    }
+    array = newArray;
     offset = newOffset;
     length = newLength;
     return this;

@@ -10,6 +10,7 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.TextFormat;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -27,6 +28,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -217,7 +219,7 @@ class ProtosTest {
       if (original[index] == 'x') {
         byte[] bytes = original.clone();
         bytes[index] = (byte) 0xC3;
-        assertThatThrownBy(() -> RequestWire.decode(bytes, 0, bytes.length))
+        assertThatThrownBy(() -> RequestView.open(bytes).toRequest())
             .hasMessageContaining("invalid UTF-8");
         corruptedCount++;
       }
@@ -234,8 +236,8 @@ class ProtosTest {
       byte[] bytes = original.clone();
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
       try {
-        RequestWire.decode(
-            bytes, 0, random.nextInt(8) == 0 ? random.nextInt(bytes.length) : bytes.length);
+        int length = random.nextInt(8) == 0 ? random.nextInt(bytes.length) : bytes.length;
+        RequestView.open(Arrays.copyOf(bytes, length)).toRequest();
       } catch (TwofoldException e) {
         assertThat(e.getStatus()).isEqualTo(Status.INVALID);
         refusalCount++;
@@ -250,6 +252,6 @@ class ProtosTest {
   }
 
   private static Request decode(Proto.Request request) {
-    return RequestWire.decode(request.toByteArray(), 0, request.getSerializedSize());
+    return RequestView.open(request.toByteArray()).toRequest();
   }
 }

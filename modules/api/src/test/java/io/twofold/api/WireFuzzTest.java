@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.api.v1.Proto;
 import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
@@ -86,7 +87,7 @@ final class WireFuzzTest {
   private void checkRequest(byte[] bytes, int offset, int length) {
     Request request;
     try {
-      request = RequestWire.decode(bytes, offset, length);
+      request = RequestView.open(Arrays.copyOfRange(bytes, offset, offset + length)).toRequest();
     } catch (TwofoldException e) {
       assertThat(e.getStatus()).isEqualTo(Status.INVALID);
       return;
@@ -94,7 +95,7 @@ final class WireFuzzTest {
     acceptedCount++;
     try {
       byte[] normalized = Proto.Request.parser().parseFrom(bytes, offset, length).toByteArray();
-      assertThat(RequestWire.decode(normalized, 0, normalized.length)).isEqualTo(request);
+      assertThat(RequestView.open(normalized).toRequest()).isEqualTo(request);
     } catch (IOException e) {
       throw new AssertionError("protobuf refuses the encoding of " + request, e);
     }

@@ -9,7 +9,7 @@ import io.grpc.stub.StreamObserver;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
-import io.twofold.api.wire.RequestWire;
+import io.twofold.api.wire.RequestView;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
@@ -158,7 +158,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
       }
       for (Proto.TaggedRequest tagged : batch.getRequestsList()) {
         byte[] bytes = tagged.getRequest().toByteArray();
-        Request request = RequestWire.decode(bytes, 0, bytes.length);
+        Request request = RequestView.open(bytes).toRequest();
         received.add(request);
         script
             .apply(request)

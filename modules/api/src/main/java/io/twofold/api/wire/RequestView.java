@@ -57,19 +57,14 @@ public final class RequestView {
   private int[] operationStarts = new int[8];
 
   private int operationCount;
-  private int end;
 
   private RequestView() {}
 
   /** Returns a view that is valid until the thread opens another. */
   public static RequestView open(byte[] bytes) {
-    return open(bytes, 0, bytes.length);
-  }
-
-  static RequestView open(byte[] bytes, int offset, int length) {
     RequestView view = bytes.length <= MAX_REUSED_BYTES ? VIEWS.get() : new RequestView();
     try {
-      view.read(bytes, offset, length);
+      view.read(bytes);
       return view;
     } catch (IOException e) {
       throw WireReader.malformed(e);
@@ -119,7 +114,7 @@ public final class RequestView {
 
   public OperationView readOperation(int index) {
     int start = operationStarts[Objects.checkIndex(index, operationCount)];
-    reader.wrap(reader.getBytes(), start, end - start);
+    reader.wrap(reader.getBytes(), start, getByteCount() - start);
     try {
       reader.nextField();
       return operationReader.read(reader);
@@ -164,7 +159,7 @@ public final class RequestView {
     };
   }
 
-  private void read(byte[] bytes, int offset, int length) throws IOException {
+  private void read(byte[] bytes) throws IOException {
     id.clear();
     timeoutMs = 0;
     handle = "";
@@ -173,8 +168,7 @@ public final class RequestView {
     fingerprint = null;
     snapshot = null;
     operationCount = 0;
-    end = offset + length;
-    reader.wrap(bytes, offset, length);
+    reader.wrap(bytes, 0, bytes.length);
     int field = reader.readKind("Request");
     if (field > Proto.Request.READ_FEED_FIELD_NUMBER) {
       throw reader.createUnknownFieldException("Request");

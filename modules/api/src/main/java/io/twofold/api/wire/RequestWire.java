@@ -117,11 +117,6 @@ public final class RequestWire {
         && FeedWire.isRequestKind(WireFormat.getTagFieldNumber(bytes[0] & 0x7F));
   }
 
-  /** Decodes a request, or throws an INVALID {@link TwofoldException}. */
-  public static Request decode(byte[] bytes, int offset, int length) {
-    return RequestView.open(bytes, offset, length).toRequest();
-  }
-
   /** Returns the generated message, for a unary call. */
   public static Proto.Request toProto(Request request) {
     return WireReader.parseOwnBytes(Proto.Request.parser(), encode(request));

@@ -14,8 +14,6 @@ final class RequestPreloader<A extends Branch> {
 
   private final Participant<A> participant;
   private final BranchTable<A> branches;
-  private final ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
-  private final CommandCursor commands = new CommandCursor();
   private final long[] lockTokens = new long[MessageGroup.MAX_SIZE];
 
   /** Keeps the compiler from removing the reads. */
@@ -28,6 +26,9 @@ final class RequestPreloader<A extends Branch> {
   }
 
   void preload(MessageGroup messages) {
+    // As fields, these views would retain an inbox buffer until the next group arrives.
+    ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
+    CommandCursor commands = new CommandCursor();
     int commitCount = 0;
     while (messages.hasNext()) {
       ParticipantRequest request = decoder.decode(messages.readNext());

@@ -1,0 +1,48 @@
+package io.twofold.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.transaction.ParticipantRequest.Execute;
+import io.twofold.transaction.ParticipantRequest.Mode;
+import java.lang.ref.WeakReference;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RequestPreloaderTest {
+  private final List<String> calledMethods = new ArrayList<>();
+  private final RequestPreloader<?> preloader =
+      new RequestPreloader<>(createRecordingParticipant(), null);
+
+  @Test
+  void preloaderDoesNotRetainTheInboxBuffer() {
+    WeakReference<byte[]> buffer = preloadExecute();
+    System.gc();
+
+    assertThat(calledMethods).containsExactly("announceCommand", "preloadAnnounced");
+    assertThat(buffer.get()).isNull();
+  }
+
+  private Participant<?> createRecordingParticipant() {
+    return (Participant<?>)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Participant.class},
+            (_, method, _) -> calledMethods.add(method.getName()));
+  }
+
+  private WeakReference<byte[]> preloadExecute() {
+    ByteSlice commands = Command.encodeList(List.of(new Command(0, new byte[1])));
+    byte[] message =
+        new Execute()
+            .set(new AttemptId(1, 2, 3), 1, LockToken.NONE, Mode.LOCK, 0, 0, 1, false, commands)
+            .toBytes();
+    byte[] buffer = new ByteWriter().writeInt(message.length).writeRaw(message).toByteArray();
+    preloader.preload(new MessageGroup().wrap(buffer, 0, buffer.length));
+    return new WeakReference<>(buffer);
+  }
+}

@@ -17,7 +17,7 @@ Bytes are those allocated in its packages, and leave out the branches, locks and
 | The document store too; recent hashes, bucket bitmap, young arrays | 7.6% of 130 us | 300 |
 | Lookups without virtual calls, and preloading ([flat-row.md](flat-row.md)) | 6.8% of 109 us | 300 |
 
-**Removing objects removed little time at first.** What remained were cache misses and memory fences, which the objects had not caused. The budget of 3 us is not shown to
+**Removing objects removed little time at first.** What remained were cache misses, which the objects had not caused. The budget of 3 us is not shown to
 be met: the last run gave 7.1 us, with 50 runnable threads on 32 cores, and no method has more than 0.35% of the samples. A branch alone takes about 0.4 us (below).
 
 ## What each change gained
@@ -44,8 +44,12 @@ branch from `Execute` to `Commit` in three alternating runs:
 | allocated fresh | 461, 351, 428 |
 | taken from a stack of free ones | 428, 457, 393 |
 
-There is no difference above the noise. A reused slot is an old object, so each reference stored in it costs a fence, and every late callback would need a
+There is no difference above the noise. With reused slots every late callback would need a
 generation. Fresh slots stay, at about 1,200 B for each check-in with the stores' fields. Primitive arrays were not tried.
+
+**Avoiding the collector's write barrier** by cloning arrays so that they stay young, storing enums as ordinals, and skipping stores of an unchanged array. The cloning was
+measured only together with the bitmap, the skipping gained nothing ([flat-row.md](flat-row.md)), and the figure that suggested all three came from page faults
+([flat-gateway.md](flat-gateway.md)). They were removed; the tables above were measured with the clones in place.
 
 **Handing a freed lock over within the message that freed it,** rather than at the end of the iteration, so that the next holder's writes share a log entry with
 the commit. `ContentionExperiment EXCLUSIVE` committed 211, 211 and 211 a second without it, and 212, 212 and 211 with it: both entries already left in the same

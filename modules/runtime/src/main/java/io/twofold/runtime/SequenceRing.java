@@ -60,9 +60,6 @@ public final class SequenceRing<T> {
       for (long number = firstNumber; number != nextNumber; number++) {
         slots[getIndex(number)] = old[(int) number & (old.length - 1)];
       }
-    } else if ((nextNumber & (4L * slots.length - 1)) == 0) {
-      // The collector needs no memory fence after a store into a young array.
-      slots = slots.clone();
     }
     slots[getIndex(nextNumber)] = element;
     size++;

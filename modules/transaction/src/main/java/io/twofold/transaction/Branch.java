@@ -40,8 +40,6 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     ENDED
   }
 
-  private static final State[] STATES = State.values();
-
   boolean isPrepared;
   boolean isPreemptible;
   boolean isDistributed = true;
@@ -90,8 +88,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   /** The key that it will write once one of the {@link ScannedRanges} is free, or null. */
   byte @Nullable [] awaitedKey;
 
-  /** An ordinal, because storing a reference costs a write barrier. */
-  private byte state;
+  private State state = State.IDLE;
 
   private int coordinatorShard;
   private long term;
@@ -106,16 +103,16 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   }
 
   final State getState() {
-    return STATES[state];
+    return state;
   }
 
   final void setState(State newState) {
-    state = (byte) newState.ordinal();
+    state = newState;
   }
 
   /** Returns whether the attempt is active and its latest request is still running. */
   final boolean isBusy() {
-    return state >= State.EXECUTING.ordinal() && isActive();
+    return state.compareTo(State.EXECUTING) >= 0 && isActive();
   }
 
   final ReplyContent getOrCreateContent() {
@@ -158,7 +155,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
    * Returns whether neither {@link Participant#commit} nor {@link Participant#abort} was called.
    */
   public final boolean isActive() {
-    return state < State.ENDING.ordinal();
+    return state != State.ENDING && state != State.ENDED;
   }
 
   /** Returns whether {@link Participant#prepare} was called, or the attempt was adopted. */
@@ -203,7 +200,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   /** Reads what its commit will use, and returns a checksum. See {@link RequestPreloader}. */
   protected long preload() {
-    return sequence + state + number + dataBytes + getHoldCount();
+    return sequence + state.ordinal() + number + dataBytes + getHoldCount();
   }
 
   /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */

@@ -4,7 +4,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
-import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,15 +13,7 @@ import java.util.List;
  */
 public record Command(int operationIndex, byte[] bytes) implements Message {
   public static List<Command> decodeList(ByteReader reader) {
-    int count = reader.readVarintAsInt();
-    if (count == 1) {
-      return List.of(decode(reader));
-    }
-    List<Command> commands = new ArrayList<>();
-    for (int index = 0; index < count; index++) {
-      commands.add(decode(reader));
-    }
-    return commands;
+    return reader.readList(Command::decode);
   }
 
   private static Command decode(ByteReader reader) {

@@ -55,7 +55,8 @@ final class EarlyRequests {
   void hold(int senderNodeId, ParticipantRequest request, int byteCount) {
     int chargedBytes = REQUEST_OVERHEAD_BYTES + byteCount;
     if (heldBytes + chargedBytes <= loop.getLimit(MAX_BYTES)) {
-      ParticipantRequest copy = ParticipantRequest.decode(new ByteReader(request.toBytes()));
+      ParticipantRequest copy =
+          new ParticipantRequest.Decoder().decode(new ByteReader(request.toBytes()));
       holdRequest(new Held(senderNodeId, copy, chargedBytes, loop.nowMs() + MAX_WAIT_MS));
     }
   }

@@ -26,7 +26,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private final ByteSlice commands = new ByteSlice();
     private int requestNumber;
     private long lockToken;
-    private int modeOrdinal;
+    private Mode mode = Mode.LOCK;
     private long startTimeMs;
     private long catalogVersion;
     private int timeoutMs;
@@ -58,7 +58,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       setAttempt(attempt);
       this.requestNumber = requestNumber;
       this.lockToken = lockToken;
-      this.modeOrdinal = mode.ordinal();
+      this.mode = mode;
       this.startTimeMs = startTimeMs;
       this.catalogVersion = catalogVersion;
       this.timeoutMs = timeoutMs;
@@ -76,7 +76,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     }
 
     public Mode mode() {
-      return Mode.VALUES[modeOrdinal];
+      return mode;
     }
 
     public long startTimeMs() {
@@ -102,7 +102,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     @Override
     public void encode(ByteWriter writer) {
       LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
-          .writeByte(modeOrdinal)
+          .writeEnum(mode)
           .writeVarint(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
@@ -114,7 +114,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       decodeAttempt(reader);
       requestNumber = reader.readVarintAsInt();
       lockToken = LockToken.decode(reader);
-      modeOrdinal = reader.readByte();
+      mode = reader.readEnum(Mode.VALUES);
       startTimeMs = reader.readVarint();
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();

@@ -23,7 +23,6 @@ final class LockIndex {
   private @Nullable Lock[] buckets = new Lock[MIN_BUCKET_COUNT];
   private long[] usedBuckets = new long[MIN_BUCKET_COUNT / Long.SIZE];
   private int size;
-  private int additionCount;
 
   static int hashKey(byte[] array, int offset, int length) {
     long hash = length;
@@ -63,9 +62,6 @@ final class LockIndex {
     // A collision reads another lock, which has usually left the CPU cache too.
     if (++size > buckets.length / 8) {
       resize(2 * buckets.length);
-    } else if ((++additionCount & (2 * buckets.length - 1)) == 0) {
-      // The collector needs no memory fence after a store into a young array.
-      buckets = buckets.clone();
     }
     lock.hash = hash;
     lock.key = key;

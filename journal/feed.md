@@ -21,6 +21,9 @@ its stamp is durable, and a reply until the host's term is confirmed. That costs
 
 A stamp's time stays within 2 s of the cluster's median clock. Otherwise one clock that is a year ahead would suspend retention for a year.
 
+Entries are deleted by a stored clock that follows the median at no more than twice the speed of monotonic time. It first advanced only at each deletion, every
+ten minutes, so a shard whose leader changed more often deleted nothing. Now it advances every ten seconds, and a new leader deletes at once.
+
 ## Watermarks
 
 A timer that advances idle shards writes forever, and lags by the clock skew. Here the reader raises them, to the highest watermark of any shard.

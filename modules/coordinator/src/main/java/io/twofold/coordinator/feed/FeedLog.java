@@ -38,6 +38,7 @@ public final class FeedLog {
       new InternalLimit("feed_chunk_bytes", 32 << 10, 64);
   private static final int TICK_MS = 250;
   private static final int MAX_RETENTION_CLOCK_SPEED = 2;
+  private static final long MAX_ADVANCE_INTERVAL_MS = 10_000;
   private static final long MAX_DELETE_INTERVAL_MS = 600_000;
 
   /** Bounds the effect of a wrong wall clock, which every later stamp would inherit. */
@@ -65,6 +66,7 @@ public final class FeedLog {
 
   private long clusterTimeMs;
   private long deletedAtMs;
+  private long advancedAtMs;
 
   /**
    * Follows the cluster's time from the first entry on, at a limited speed, so that a wrong clock
@@ -91,7 +93,7 @@ public final class FeedLog {
           if (isEnabled()) {
             beginEpoch();
           }
-          deletedAtMs = loop.nowMs();
+          advancedAtMs = loop.nowMs();
           onTick();
           loop.scheduleRepeating(TICK_MS, this::onTick);
           onLoaded.run();
@@ -143,7 +145,7 @@ public final class FeedLog {
     }
   }
 
-  /** Answers an encoded {@link FeedCall}. */
+  /** Calls {@code responder} with the answer to {@code call}. */
   public void handleCall(FeedCall call, Consumer<Message> responder) {
     switch (call) {
       case FeedCall.Sync sync -> {
@@ -222,15 +224,21 @@ public final class FeedLog {
     Catalog catalog = localCatalog.get();
     adoptFeed(catalog.version(), catalog.feedId());
     clusterTimeMs = policy.getTimeMs();
+    advanceRetentionClock();
     long intervalMs = Math.min(policy.getRetentionMs() / 8, MAX_DELETE_INTERVAL_MS);
     if (isEnabled() && loop.nowMs() - deletedAtMs >= intervalMs) {
-      advanceRetentionClock(loop.nowMs() - deletedAtMs);
       deletedAtMs = loop.nowMs();
       deleteChunksBelow(Math.max(0, retentionClockMs - policy.getRetentionMs()) << COUNTER_BITS);
     }
   }
 
-  private void advanceRetentionClock(long elapsedMs) {
+  /** Its interval is short, since a new leader cannot count the time since the last advance. */
+  private void advanceRetentionClock() {
+    long elapsedMs = loop.nowMs() - advancedAtMs;
+    if (elapsedMs < Math.min(policy.getRetentionMs() / 64, MAX_ADVANCE_INTERVAL_MS)) {
+      return;
+    }
+    advancedAtMs += elapsedMs;
     if (retentionClockMs != 0) {
       long maxClockMs = retentionClockMs + MAX_RETENTION_CLOCK_SPEED * elapsedMs;
       retentionClockMs = Math.clamp(clusterTimeMs, retentionClockMs, maxClockMs);

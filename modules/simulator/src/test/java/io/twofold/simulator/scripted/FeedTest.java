@@ -212,6 +212,19 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void entriesExpireWhenEachLeadershipIsShorterThanTheDeleteInterval() {
+    startFeed(StoreKind.ROWS, "feed_retention=16s");
+    commit(first.increment());
+
+    for (int termIndex = 0; termIndex < 20; termIndex++) {
+      world.runFor(1_000);
+      restartNodes(Role.COORDINATOR);
+    }
+
+    assertThat(call(new Request.ReadFeed(start, 0)).status()).isEqualTo(Status.EXPIRED);
+  }
+
+  @Test
   void wrongClockDeletesNoEntryEarly() {
     startFeed(StoreKind.ROWS, "feed_retention=30s");
     String id = commitOn(AHEAD, first.increment());

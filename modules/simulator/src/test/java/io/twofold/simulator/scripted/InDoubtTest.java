@@ -172,8 +172,8 @@ final class InDoubtTest extends ScriptedCluster {
     waitUntilCaptured(inquiries);
     loss.cancel();
     waitUntilNothingIsPrepared();
-    cluster.waitUntil(
-        "the commit is forgotten", 100, () -> countPreparedAttempts(Role.COORDINATOR) == 0);
+    world.runFor(20);
+    assertThat(countPreparedAttempts(Role.COORDINATOR)).isZero();
 
     inquiries.release();
     world.runFor(20);

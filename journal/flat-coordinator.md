@@ -12,21 +12,21 @@ messages. Medians of three runs; compare only within a column.
 
 | Version | µs, first series | µs, second series | Bytes |
 |---|--:|--:|--:|
-| Objects, with prefetching | | 6.2 | 3,170 |
+| Objects, with preloading | | 6.2 | 3,170 |
 | Flat, a new array for each attempt | 4.7 | | 520 |
 | Flat, pooled arrays | 5.5 | 4.9 | 350 |
-| Flat, new arrays, prefetching | 4.3 | 4.3 | 540 |
-| Flat, pooled arrays, prefetching (chosen) | 4.5 | 4.4 | 370 |
+| Flat, new arrays, preloading | 4.3 | 4.3 | 540 |
+| Flat, pooled arrays, preloading (chosen) | 4.5 | 4.4 | 370 |
 
 Allocation fell to a ninth, but time by only 28%, and the aim of 3 µs is missed. What remains is spread evenly: a third is encoding and copying eight messages,
 and no other step takes more than 6%.
 
 ## What was tried
 
-- **Pooling alone loses.** A new array lies next to its attempt, and a pooled one is a further dependent cache miss. Prefetching hides most of that, and the
+- **Pooling alone loses.** A new array lies next to its attempt, and a pooled one is a further dependent cache miss. Preloading hides most of that, and the
   pool stays for its 170 bytes. An attempt drops its array when it ends, so a late callback finds no participants.
-- **Prefetching the attempts** of up to 32 responses or decisions gains 10%. I had expected flat state to make it needless.
-- **Prefetching requests** before they are submitted gained nothing.
+- **Preloading the attempts** of up to 32 responses or decisions gains 10%. I had expected flat state to make it needless.
+- **Preloading requests** before they are submitted gained nothing.
 - **Keeping no commit bytes,** as a bound on reading resends back from the log, gained nothing that one run could resolve.
 - **The serial collector** was no faster in one run, so write barriers are not the cost.
 - **Attempts, transactions and calls stay objects,** about 250 bytes together. Their identity is the check in late callbacks. Reusing them would add a

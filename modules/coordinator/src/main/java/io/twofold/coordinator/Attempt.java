@@ -194,13 +194,13 @@ final class Attempt implements AttemptRef {
     close();
   }
 
-  int prefetchFields() {
+  int preloadFields() {
     return awaitedCount + participants.count() + (results == null ? 0 : 1);
   }
 
-  /** Reads what a decision needs if one more answer may cause it, for {@link Prefetcher}. */
-  int prefetchDecision() {
-    return awaitedCount == 1 ? transaction.prefetchDecision() + work.groupKey() : 0;
+  /** Reads what a decision needs if one more answer may cause it, for {@link AttemptPreloader}. */
+  int preloadDecision() {
+    return awaitedCount == 1 ? transaction.preloadDecision() + work.groupKey() : 0;
   }
 
   boolean isLastStep() {

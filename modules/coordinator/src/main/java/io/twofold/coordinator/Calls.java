@@ -49,8 +49,8 @@ final class Calls {
       return deadlineMs - request().timeoutMs();
     }
 
-    /** Reads what a reply needs, for {@link Prefetcher}. */
-    int prefetch() {
+    /** Reads what a reply needs, for {@link AttemptPreloader}. */
+    int preload() {
       return responder.getClass().getModifiers() + request().timeoutMs();
     }
 

@@ -72,7 +72,7 @@ public final class Coordinator {
   private final ReplicatedStore store;
 
   private final Calls calls;
-  private final Prefetcher prefetcher;
+  private final AttemptPreloader preloader;
   private final ParticipantResponse.Decoder decoder = new ParticipantResponse.Decoder();
   private final int maxRunningTransactions;
   private final CoordinatorReply fullRefusal;
@@ -104,8 +104,8 @@ public final class Coordinator {
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
     commitDelivery = new CommitDelivery(loop, term, decisionLog, links, preparedGauge);
-    prefetcher = new Prefetcher(table);
-    committing = new DurabilityQueue<>(store, prefetcher::handleCommitted);
+    preloader = new AttemptPreloader(table);
+    committing = new DurabilityQueue<>(store, preloader::handleCommitted);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
     admission = new Admission(minWindow, this::handle);
     participantLoad =
@@ -226,7 +226,7 @@ public final class Coordinator {
 
           @Override
           public void preload(MessageGroup messages) {
-            prefetcher.prefetchResponses(messages);
+            preloader.preloadResponses(messages);
           }
         });
     inspector.serve(store.shard());

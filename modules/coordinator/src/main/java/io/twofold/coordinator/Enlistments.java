@@ -171,8 +171,8 @@ final class Enlistments {
     return view.wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
   }
 
-  /** Reads each cache line that is in use, for {@link Prefetcher}. */
-  int prefetch() {
+  /** Reads each cache line that is in use, for {@link AttemptPreloader}. */
+  int preload() {
     int checksum = size == 0 ? 0 : bytes[size - 1];
     for (int offset = 0; offset < size; offset += CACHE_LINE_BYTES) {
       checksum += bytes[offset];

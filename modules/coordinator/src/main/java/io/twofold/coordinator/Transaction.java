@@ -222,12 +222,12 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
   }
 
-  final int prefetchDecision() {
+  final int preloadDecision() {
     return fingerprint.length + (key == null ? 0 : key.length);
   }
 
-  final int prefetchCommitted() {
-    return attempt.participants.prefetch() + (activeCall == null ? 0 : activeCall.prefetch());
+  final int preloadCommitted() {
+    return attempt.participants.preload() + (activeCall == null ? 0 : activeCall.preload());
   }
 
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {

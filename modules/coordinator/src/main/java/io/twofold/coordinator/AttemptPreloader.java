@@ -11,7 +11,7 @@ import java.util.List;
  * (journal/flat-coordinator.md). Each pass follows one more reference, and no read in a pass
  * depends on another.
  */
-final class Prefetcher {
+final class AttemptPreloader {
   private final TransactionTable table;
   private final long[] sequences = new long[MessageGroup.MAX_SIZE];
   private final Attempt[] attempts = new Attempt[MessageGroup.MAX_SIZE];
@@ -20,11 +20,11 @@ final class Prefetcher {
   @SuppressWarnings("UnusedVariable")
   private int checksum;
 
-  Prefetcher(TransactionTable table) {
+  AttemptPreloader(TransactionTable table) {
     this.table = table;
   }
 
-  void prefetchResponses(MessageGroup messages) {
+  void preloadResponses(MessageGroup messages) {
     int messageCount = 0;
     while (messages.hasNext()) {
       ByteReader response = messages.readNext();
@@ -40,13 +40,13 @@ final class Prefetcher {
     }
     int sum = 0;
     for (int index = 0; index < count; index++) {
-      sum += attempts[index].prefetchFields();
+      sum += attempts[index].preloadFields();
     }
     for (int index = 0; index < count; index++) {
-      sum += attempts[index].participants.prefetch();
+      sum += attempts[index].participants.preload();
     }
     for (int index = 0; index < count; index++) {
-      sum += attempts[index].prefetchDecision();
+      sum += attempts[index].preloadDecision();
     }
     checksum = sum;
     Arrays.fill(attempts, 0, count, null);
@@ -58,10 +58,10 @@ final class Prefetcher {
       int end = Math.min(transactions.size(), start + MessageGroup.MAX_SIZE);
       int sum = 0;
       for (int index = start; index < end; index++) {
-        sum += transactions.get(index).attempt.prefetchFields();
+        sum += transactions.get(index).attempt.preloadFields();
       }
       for (int index = start; index < end; index++) {
-        sum += transactions.get(index).prefetchCommitted();
+        sum += transactions.get(index).preloadCommitted();
       }
       checksum = sum;
       for (int index = start; index < end; index++) {

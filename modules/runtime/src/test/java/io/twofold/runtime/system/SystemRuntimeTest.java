@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -261,14 +260,18 @@ class SystemRuntimeTest {
     int taskCount = 0;
 
     for (boolean isBusy : List.of(false, true, false, true)) {
-      // Tasks that block count as load, which moves the loop off the network thread.
+      // The CPU time of its tasks moves the loop off the network thread.
       while (isBusy
           == CompletableFuture.supplyAsync(() -> Thread.currentThread().getName(), loop)
               .get()
               .equals("loop-0")) {
         int number = taskCount++;
         loop.execute(() -> executed.add(number));
-        (isBusy ? loop : (Executor) Runnable::run).execute(() -> LockSupport.parkNanos(10_000_000));
+        if (isBusy) {
+          loop.execute(() -> spinFor(100_000_000));
+        } else {
+          LockSupport.parkNanos(10_000_000);
+        }
       }
     }
 
@@ -413,5 +416,12 @@ class SystemRuntimeTest {
   private static void send(SystemRuntime sender, int nodeId, byte[] payload) {
     EventLoop loop = sender.loops().getFirst();
     loop.execute(() -> loop.send(nodeId, ADDRESS, writer -> writer.writeBytes(payload)));
+  }
+
+  private static void spinFor(long durationNs) {
+    long startNs = System.nanoTime();
+    while (System.nanoTime() - startNs < durationNs) {
+      Thread.onSpinWait();
+    }
   }
 }

@@ -266,7 +266,11 @@ class PostgresClusterTest extends TestServer {
   void rejectedFlushIsReportedAndRepeated() {
     runSql(url, "ALTER TABLE depots ADD CONSTRAINT empty CHECK (stock = 0)");
     cluster.commit(ADD_ONE);
-    cluster.world.runFor(1_000);
+    cluster.world.runFor(500);
+    assertThat(cluster.listDatabases().getFirst().problem())
+        .containsAnyOf("violates check constraint", "CHECK (stock = 0)");
+    // The next inspection of the table replaces the flush's error with its cause.
+    cluster.world.runFor(500);
     assertThat(cluster.listDatabases().getFirst().problem()).contains("CHECK (stock = 0)");
 
     runSql(url, "ALTER TABLE depots DROP CONSTRAINT empty");

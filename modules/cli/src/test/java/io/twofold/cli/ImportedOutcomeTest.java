@@ -163,6 +163,24 @@ class ImportedOutcomeTest {
     }
   }
 
+  @Test
+  void exportWithAFileThatIsTruncatedAfterALineIsRefused() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"));
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      for (String name : List.of("tables/wide.jsonl", "outcomes/ids.jsonl")) {
+        Path copy = directory.resolve("copy-" + Path.of(name).getFileName());
+        Directories.copyRecursively(export, copy);
+        List<String> lines = Files.readAllLines(copy.resolve(name));
+        Files.write(copy.resolve(name), lines.subList(0, lines.size() - 1));
+
+        run("import", "--connect", cluster.getGrpcAddress(), copy)
+            .assertFailure(
+                "%s has %d lines, expected %d".formatted(name, lines.size() - 1, lines.size()));
+        assertThat(client.getOutcome("add").status()).isEqualTo(Status.UNDECIDED);
+      }
+    }
+  }
+
   /** Sends outcomes as the command line of release 0.2.0 does. */
   private static void sendBatch(TwofoldClient client, OutcomeBatch batch) {
     client.await(client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));

@@ -69,6 +69,7 @@ public final class ExportCommand implements Callable<Integer> {
           (collection, key, json) -> files.writeLine(collection, encodeDocument(key, json)));
     }
     new OutcomeFiles(staging.resolve(OUTCOMES)).write(backup);
+    new LineCounts(staging).write();
     // Outcomes move first, because an export of release 0.1.0 is complete without them.
     for (String name : List.of(OUTCOMES, SCHEMAS, TABLES, COLLECTIONS)) {
       Directories.syncWithFiles(staging.resolve(name));

@@ -166,6 +166,7 @@ public final class ImportCommand implements Callable<Integer> {
       }
     }
     new OutcomeFiles(input.resolve(OUTCOMES)).validate();
+    new LineCounts(input).validate();
   }
 
   private void importOutcomes(TwofoldClient client, boolean isDataImported) {

@@ -1,0 +1,78 @@
+package io.twofold.cli.transfer;
+
+import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
+import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
+import static io.twofold.cli.transfer.ExportLayout.TABLES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.twofold.cli.CommandException;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The line count of each JSON Lines file of an export, since such a file is still valid if it is
+ * truncated after a line. Exports of release 0.2.0 have no counts.
+ */
+record LineCounts(Path export) {
+  private static final Pattern ENTRY = Pattern.compile("(\\d{1,18}) (.+)");
+
+  void write() throws IOException {
+    List<String> entries = new ArrayList<>();
+    for (String subdirectory : List.of(TABLES, COLLECTIONS, OUTCOMES)) {
+      for (Path file : Directories.list(export.resolve(subdirectory))) {
+        if (file.toString().endsWith(DATA_SUFFIX)) {
+          entries.add(countLines(file) + " " + export.relativize(file));
+        }
+      }
+    }
+    Files.write(getCountsFile(), entries);
+  }
+
+  /** Throws {@link CommandException} if a file is missing or has lost lines. */
+  void validate() throws IOException {
+    if (!Files.exists(getCountsFile())) {
+      return;
+    }
+    for (String line : Files.readAllLines(getCountsFile())) {
+      Matcher entry = ENTRY.matcher(line);
+      if (!entry.matches()) {
+        throw new CommandException(
+            "%s has the line '%.80s', expected a count and a path"
+                .formatted(getCountsFile(), line));
+      }
+      Path file = export.resolve(entry.group(2));
+      if (!Files.exists(file)) {
+        throw createError(file + " is missing");
+      }
+      long lineCount = countLines(file);
+      if (lineCount < Long.parseLong(entry.group(1))) {
+        throw createError(
+            "%s has %d lines, expected %s".formatted(file, lineCount, entry.group(1)));
+      }
+    }
+  }
+
+  private CommandException createError(String problem) {
+    return new CommandException(
+        "%s. Copy the export again, or if that is intended, remove the file's line from %s"
+            .formatted(problem, getCountsFile()));
+  }
+
+  private Path getCountsFile() {
+    return export.resolve(OUTCOMES).resolve("line-counts.txt");
+  }
+
+  private static long countLines(Path file) throws IOException {
+    try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
+      return lines.count();
+    }
+  }
+}

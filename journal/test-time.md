@@ -14,3 +14,6 @@ With the first three, the suite took 749 s instead of 987 s, and 852 s of proces
 two cores each of a machine so busy that both were about three times slower than usual. Only the ratio means anything.
 
 Compiling in parallel and then testing serially, in two Maven runs, was worse: the second run compiled most modules again.
+
+`DeferredWritesTest` took 125 s, mostly in linearizable reads, each of which waits for MongoDB's periodic journal commit: 101 ms by default, and 8 ms with
+`journalCommitInterval=2`. With that setting it took 46 s (one run each). Three cases wait for the driver's timeout of 5 s.

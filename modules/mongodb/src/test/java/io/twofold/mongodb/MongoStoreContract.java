@@ -79,7 +79,10 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
-    server = MongoReplicaSet.start(directory, 1, "--setParameter=enableTestCommands=1");
+    // A linearizable read waits for the next periodic journal commit, by default up to 100 ms.
+    server =
+        MongoReplicaSet.start(
+            directory, 1, "--setParameter=enableTestCommands=1", "--journalCommitInterval=2");
     client = MongoClients.create(server.getUrl());
   }
 

@@ -43,12 +43,14 @@ final class ForeignWriteDetector {
   private static final Bson POSITION_FILTER = Filters.eq("changeStream");
   private static final String FINDING_PREFIX = "changed/";
   private static final int CHANGE_STREAM_HISTORY_LOST = 286;
+  private static final List<String> REMOVAL_TYPES = List.of("drop", "rename");
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_TIMEOUT_FACTOR = 256;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final MongoConnection connection;
   private final MongoCollection<BsonDocument> metadata;
+  private final Runnable onCollectionRemoved;
   private @Nullable MongoChangeStreamCursor<ChangeStreamDocument<BsonDocument>> cursor;
   private volatile @Nullable Registration cursorRegistration;
 
@@ -60,7 +62,9 @@ final class ForeignWriteDetector {
   /** Grows while the stream times out, since it reports no progress through a long oplog. */
   private int timeoutFactor = 1;
 
-  ForeignWriteDetector(MongoConnection connection) {
+  /** Runs {@code onCollectionRemoved} after any drop or rename in the database, Twofold's too. */
+  ForeignWriteDetector(MongoConnection connection, Runnable onCollectionRemoved) {
+    this.onCollectionRemoved = onCollectionRemoved;
     this.connection = connection;
     this.metadata = Registration.getCollection(connection);
   }
@@ -203,7 +207,9 @@ final class ForeignWriteDetector {
     ChangeStreamDocument<BsonDocument> event;
     while (foreignCount < MAX_EVENT_COUNT && (event = stream.tryNext()) != null) {
       String name = requireNonNull(event.getNamespace()).getCollectionName();
-      if (name.equals(Registration.COLLECTION)) {
+      if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
+        onCollectionRemoved.run();
+      } else if (name.equals(Registration.COLLECTION)) {
         lastFlush = event;
       } else if (!isInLastFlush(event) && isAfterStart(event, registration.getCollection(name))) {
         latestByName.put(name, event);
@@ -260,7 +266,8 @@ final class ForeignWriteDetector {
                     Filters.in("operationType", "insert", "update", "replace"),
                     Filters.exists("txnNumber", false))));
     return List.of(
-        Aggregates.match(Filters.or(isDeletingFlush, mayBeForeign)),
+        Aggregates.match(
+            Filters.or(isDeletingFlush, mayBeForeign, Filters.in("operationType", REMOVAL_TYPES))),
         Aggregates.project(
             Projections.include(
                 "operationType", "ns", "documentKey", "clusterTime", "lsid", "txnNumber")));

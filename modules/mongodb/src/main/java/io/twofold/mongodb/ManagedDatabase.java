@@ -54,7 +54,7 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
-    this.detector = new ForeignWriteDetector(connection);
+    this.detector = new ForeignWriteDetector(connection, () -> verified = null);
     this.fences = new Fences(Registration.getCollection(connection));
   }
 

@@ -164,6 +164,18 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitProblem("collection trips");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{drop: 'trips'}",
+        "{aggregate: 'trips', pipeline: [{$set: {a: 7}}, {$out: 'trips'}], cursor: {}, bypassDocumentValidation: true}"
+      })
+  void droppedOrReplacedCollectionIsReportedWithoutARequest(String command) {
+    writeAndFlushArray();
+    runCommand(command);
+    awaitProblem("has lost collection trips");
+  }
+
   @Test
   void commitToADeletedDocumentIsKeptUntilTheOperatorAcceptsTheRepair() {
     writeAndFlushArray();

@@ -78,3 +78,13 @@ These rest on the profile and on arithmetic.
 - **Caching trips and extending them on append.** Half of the reads are of idle vehicles, and a busy one's trip is read five times in its life, so about 30% of the reads would go, for more work on the loop.
 - **Applying a leader's batch from its uncompressed bytes.** Decompression is 45 ns of a document node's loop.
 - **A document leader that leaves applying to the worker too.** Its misses make it apply on the loop, for 300 ns. Its uncommitted index would have to cover the pending batches, and its reads could wait for the worker.
+
+## Checking the workers
+
+The simulator has one thread, so `LocalStoreConcurrencyTest` compares a store with a map on real threads and RocksDB, through scans, views, checkpoints,
+snapshots, promotions and restarts.
+
+Its first version also appended to absent keys. In runs of several hundred rounds, a key that a range deletion had removed and an append had created again
+returned the deleted value in front of the suffix, several checkpoints later, and once after a restart. So the error is in the stored files, probably in how RocksDB
+compacts merge operands above a range tombstone. The cause was not found. No caller does this: only document bodies are appended to, each after a put, and their
+shards delete no range. `ReplicatedStore.append` now states the condition, and the test keeps it.

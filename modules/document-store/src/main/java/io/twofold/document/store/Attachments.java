@@ -9,7 +9,6 @@ import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Message;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
@@ -39,15 +38,11 @@ final class Attachments {
   private final TransientLog log;
   private final Map<ByteKey, Attached> attachedByKey = new HashMap<>(16, LOAD_FACTOR);
 
-  private final ByteWriter addedKey = new ByteWriter();
-  private final Message addedKeyEncoder =
-      writer -> writer.writeRaw(addedKey.array(), 0, addedKey.size());
-
   /**
    * A document that has an attachment, and so will soon be written again. Its copy of the head
-   * saves that write a lookup. As a message, it is the log's {@link Attachment} record.
+   * saves that write a lookup.
    */
-  static final class Attached extends Head implements Message {
+  static final class Attached extends Head {
     final long attachedVersion;
     final byte[] bytes;
 
@@ -61,12 +56,6 @@ final class Attachments {
       this.attachedVersion = attachedVersion;
       this.bytes = bytes;
       this.pieceHandles = pieceHandles;
-    }
-
-    @Override
-    public void encode(ByteWriter writer) {
-      Versions.encode(attachedVersion, writer)
-          .writeRaw(pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT);
     }
   }
 
@@ -118,9 +107,10 @@ final class Attachments {
     Attached attached = new Attached(version, bytes, pieceHandles);
     attached.copyFrom(head);
     attached.hasHead = true;
-    addedKey.truncate(0);
-    addedKey.writeRaw(key.bytes());
-    attached.handle = log.add(addedKeyEncoder, attached);
+    log.beginKey().writeRaw(key.bytes());
+    new Attachment(version, pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT)
+        .encode(log.beginValue());
+    attached.handle = log.endRecord();
     attachedByKey.put(key, attached);
   }
 
@@ -132,9 +122,9 @@ final class Attachments {
 
   /** Logs a part of a future attachment, and returns the piece's handle. */
   long stagePiece(ByteKey key, long version, byte[] bytes, int start, int end) {
-    return log.add(
-        writer -> writer.writeRaw(toPieceKey(key, version, start).bytes()),
-        writer -> writer.writeRaw(bytes, start, end - start));
+    log.beginKey().writeRaw(toPieceKey(key, version, start).bytes());
+    log.beginValue().writeRaw(bytes, start, end - start);
+    return log.endRecord();
   }
 
   void removePieces(LongList pieceHandles) {

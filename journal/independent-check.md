@@ -3,7 +3,7 @@
 The simulator, the history checker and `verify` share their authors' assumptions with the code. This check took its promises from the
 requirements, the README, [the guarantees](../docs/guarantees.md) and [the API](../docs/api.md), and tested them from outside: over HTTP,
 with a Python client and checker that share no code with Twofold and are not in the repository. For 0.1.0 it ran twice: first on nine processes of
-`local start`, then on the final code, also on separate machines. [The check of 0.2.0](#release-020) is at the end.
+`local start`, then on the final code, also on separate machines. The checks of [0.2.0](#release-020) and [0.3.0](#release-030) are at the end.
 
 ## Method
 
@@ -248,3 +248,62 @@ A reader who wrote none of them read the fixes for scans, snapshots, imports, bo
 
 Each scan still visits all of its transaction's keys on the shard: after 60,000 gets, 5,000 document scans took 8 s, with no election.
 The Java client, external databases and faults on real processes were not covered.
+
+## Release 0.3.0
+
+The transaction path had just been rewritten, and review fixes were still arriving, so each run names its commit. The checker's author wrote none of that code.
+Every cluster had nine processes on one machine of 8 cores. Except for seed 30905 and the HTTP client's runs, that was a virtual machine of its own, where `javac`
+compiled the commit into one jar. *Small* means 8 MiB of memtables, 16 MiB of log, and 4 MiB each of read cache and log cache.
+
+| `verify` seed | Code | Setup | Rate | Transactions | Faults | Violations |
+|--:|---|---|--:|--:|--:|--:|
+| 30905 | `e6e64bb0` | `--databases` | 300 | 192,094 | 15 | 0 |
+| 30901 | `2a16d68f` | Defaults | 2,000 | 525,467 | 29 | 0 |
+| 30902 | `2a16d68f` | Small, coordinator placement | 2,000 | 475,016 | 25 | 0 |
+| 30903 | `2a16d68f` | Small | 15,000 | 2,592,808 | 29 | 0 |
+| 30904 | `2a16d68f` | Coordinator placement | 8,000 | 1,798,779 | 28 | 0 |
+| 30931 | `9252a59d` | Small | 5,000 | 798,672 | 19 | 0 |
+| 30932 | `9252a59d` | Small; only empty and old disks, pauses and isolation | 5,000 | 1,059,864 | 20 | 0 |
+| 30933 | `9252a59d` | Small, coordinator placement; only kills, pauses and cut links | 5,000 | 1,019,074 | 40 | 0 |
+| 30934 | `9252a59d` | One shard of each role | 2,000 | 428,357 | 32 | 0 |
+
+| `bench`, small | Code | Rate | Audited readings | Failed check-ins | Audits |
+|---|---|--:|--:|--:|---|
+| `failover`: a coordinator killed, paused, isolated and cut | `2a16d68f` | 15,000 | 766,284 to 768,056 each | None in the first three; not read for the fourth | Pass |
+| `failover`: a row node and a document node killed | `9252a59d` | 15,000 | 767,807 and 765,958 | None | Pass |
+| `mixed` | `2a16d68f` | 10,000 | 5,665,718 | None | Pass |
+| `mixed`, coordinator placement | `2a16d68f` | 6,000 | 5,362,161 | None | Pass |
+| `hot-depot` and `deadlock` | `9252a59d` | 3,000 | 108,013 and 120,726 | None | Pass |
+| `exclusive`, 200,000 vehicles | `9252a59d` | 3,000 | 77,190 | 26% | Pass |
+
+| First simulator seed | Seeds | Code | Failed |
+|--:|--:|---|--:|
+| 930000000 and 930100000 | 10,000 each | `2a16d68f` | 0 |
+
+`verify` has no stale majority and no long pause, does not use HTTP, and does not time a resolve. So a new Python client recorded 16 HTTP sessions on 120 skewed keys, beside 1,000 audited
+check-ins a second, with 8 MiB of memtables. The faults were a 20 s pause of a coordinator, a pause of two row nodes, a stale majority of each role with an old or an empty disk,
+and a kill of all nodes. In each run, one read made stale on purpose gave a cycle.
+
+| Seed | Code | Placement | Calls | Committed ids | Resent ids | Resolves | Slowest resolve | Violations |
+|--:|---|---|--:|--:|--:|--:|--:|--:|
+| 30960 | `9252a59d` | Store | 57,054 | 8,950 | 10,213 | 7,524 | 16.8 s | 0 |
+
+| Promise | What the client's record shows |
+|---|---|
+| Durable | Each COMMITTED id is in all of its final lists, and no other id is in any |
+| Never partial | In every read, each counter equals its list's length and the list is a prefix of the final one, also in transactions that did not commit |
+| Strictly serializable | The graph of write, read and real-time dependencies has no cycle. It includes snapshots. Only `verify` and the simulator scanned. |
+| At most once for each id | Every one-shot write was resent after the load. No id is listed twice, has two outcomes, or has two replies without `duplicate`. |
+| Resolvable within 30 s | Each open id was resolved at once, during the faults. The slowest time includes the outage itself. |
+| Refusals, never wrong answers | No write got INVALID, ID_CONFLICT or EXPIRED. With two of three row nodes paused, 40 of 40 document transactions committed. |
+| Faults cost only time; old and empty disks catch up first | All of the above, through the stale majorities |
+| The feed has each commit once, in order | For each key, the feed's ids equal the final list |
+
+Only the simulator covered power loss, wrong clocks, expiry and membership changes. No run had nodes on separate machines.
+
+No answer was wrong, so nothing was fixed. Three things cost time:
+
+- In seed 30905, other work shared the cores, and for a minute so did a second cluster that was starting. After the kill of all nodes, `verify` waited about two minutes for every node to be healthy.
+  When sampled, the status said that MongoDB gave no answer within 2 s and that its flushes were 34 s behind. Commits had resumed after 27 s. That second cluster (seed 30906) was stopped before it served.
+- At 15,000/s on 8 cores, `in_doubt_free_ms` was 3.1 to 3.7 s after a coordinator was killed, paused or isolated.
+- `exclusive` failed a quarter of its check-ins with no fault. Its 40 depots each got 75 exclusive locks a second, which is the probable cause; it was not examined.

@@ -187,11 +187,13 @@ public final class SnapshotService {
     }
   }
 
+  /**
+   * Takes the catalog from a view, which only a node of the cut's lineage can reach. This node's
+   * own catalog may be another cluster's, with the same version.
+   */
   private CompletableFuture<Catalog> getCatalog(Cut cut, int timeoutMs) {
-    for (Catalog known : List.of(context.catalog().get(), fetchedCatalog)) {
-      if (known.version() == cut.catalogVersion()) {
-        return CompletableFuture.completedFuture(known);
-      }
+    if (fetchedCatalog.version() == cut.catalogVersion()) {
+      return CompletableFuture.completedFuture(fetchedCatalog);
     }
     return client
         .callView(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -33,6 +34,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Mistakes with directories and files cost time, and never change an answer (R20, R21, R23). */
 class OperatorMistakeTest extends ScriptedCluster {
   private static final String RETENTION = "outcome_retention";
+  private static final int FOREIGN_CATALOG_VERSION = 20;
 
   private final List<String> haltMessages = new ArrayList<>();
 
@@ -62,6 +64,22 @@ class OperatorMistakeTest extends ScriptedCluster {
 
     assertThat(getWarnings(0, 3)).contains("refused", "founding id is");
     assertCommitIsIntact();
+  }
+
+  @Test
+  void foreignNodeDoesNotReadASnapshotWithItsOwnCatalogOfTheSameVersion() {
+    // The tallies' table and collection are the first two changes.
+    for (int index = 2; index < FOREIGN_CATALOG_VERSION; index++) {
+      cluster.changeSchema(new SchemaChange.CreateCollection("own-" + index));
+    }
+    Host.Image foreign = createForeignDirectory(2, "simulated");
+    restartAfter(host -> host.restoreImage(foreign), 2);
+    String snapshot = call(new Request.OpenSnapshot(LONG_TIMEOUT_MS)).handle();
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), SHORT_TIMEOUT_MS);
+
+    assertThat(waitFor(getHost(2).node().transactions().submit(read)).status())
+        .isEqualTo(Status.RETRY);
+    assertThat(call(read).status()).isEqualTo(Status.COMMITTED);
   }
 
   @Test
@@ -291,7 +309,7 @@ class OperatorMistakeTest extends ScriptedCluster {
     SimulatedCluster foreign =
         new SimulatedCluster(new SimulatedWorld(2), createConfig(clusterId, 2), 1);
     foreign.waitUntilHealthy();
-    for (int index = 0; index < 20; index++) {
+    for (int index = 0; index < FOREIGN_CATALOG_VERSION; index++) {
       foreign.changeSchema(new SchemaChange.CreateCollection("foreign-" + index));
     }
     return foreign.hosts().get(nodeId).takeImage();

@@ -224,8 +224,8 @@ public final class SnapshotService {
             Cut.decode(
                 new ByteReader(
                     Base64.getUrlDecoder().decode(name.substring(NAME_PREFIX.length()))));
-        if (cut.lease().durationMs() <= Limits.MAX_TIMEOUT_MS
-            && cut.views().stream().map(ViewAddress::shard).toList().equals(shards)) {
+        if (cut.lease().durationMs() <= Limits.MAX_TIMEOUT_MS) {
+          requireSameShards(cut);
           return cut;
         }
       }
@@ -234,6 +234,16 @@ public final class SnapshotService {
     }
     throw TwofoldException.invalid(
         ErrorCode.MALFORMED, "snapshot is not one that this cluster opened");
+  }
+
+  /** A mismatch is not INVALID, because this node's shard counts may be the wrong ones (R23). */
+  private void requireSameShards(Cut cut) {
+    if (!cut.views().stream().map(ViewAddress::shard).toList().equals(shards)) {
+      throw new TwofoldException(
+          Status.RETRY,
+          new TransactionError(
+              ErrorCode.SNAPSHOT_LOST, "the snapshot's shards differ from this node's shards"));
+    }
   }
 
   private static Reply createReply(Status status, List<Result> results, @Nullable String name) {

@@ -68,18 +68,22 @@ class OperatorMistakeTest extends ScriptedCluster {
 
   @Test
   void foreignNodeDoesNotReadASnapshotWithItsOwnCatalogOfTheSameVersion() {
-    // The tallies' table and collection are the first two changes.
-    for (int index = 2; index < FOREIGN_CATALOG_VERSION; index++) {
-      cluster.changeSchema(new SchemaChange.CreateCollection("own-" + index));
-    }
     Host.Image foreign = createForeignDirectory(2, "simulated");
     restartAfter(host -> host.restoreImage(foreign), 2);
-    String snapshot = call(new Request.OpenSnapshot(LONG_TIMEOUT_MS)).handle();
-    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), SHORT_TIMEOUT_MS);
 
-    assertThat(waitFor(getHost(2).node().transactions().submit(read)).status())
-        .isEqualTo(Status.RETRY);
-    assertThat(call(read).status()).isEqualTo(Status.COMMITTED);
+    // The cluster's catalog takes each version that the foreign directory may have stored.
+    for (int index = 0; index < FOREIGN_CATALOG_VERSION; index++) {
+      assertSnapshotReadIsRetryable(2);
+      cluster.changeSchema(new SchemaChange.CreateCollection("own-" + index));
+    }
+  }
+
+  @Test
+  void emptyNodeWithOtherShardCountsDoesNotCallASnapshotMalformed() {
+    getHost(2).setClusterConfig(createConfig("simulated", 3));
+    restartAfter(Host::eraseDisk, 2);
+
+    assertSnapshotReadIsRetryable(2);
   }
 
   @Test
@@ -348,6 +352,16 @@ class OperatorMistakeTest extends ScriptedCluster {
     hosts.forEach(change);
     hosts.forEach(host -> host.machine().start());
     world.runFor(5_000);
+  }
+
+  /** Asserts that a read of a new snapshot gets RETRY on {@code nodeId}, and commits on node 0. */
+  private void assertSnapshotReadIsRetryable(int nodeId) {
+    String snapshot = call(new Request.OpenSnapshot(LONG_TIMEOUT_MS)).handle();
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), SHORT_TIMEOUT_MS);
+    assertThat(waitFor(getHost(nodeId).node().transactions().submit(read)).status())
+        .isEqualTo(Status.RETRY);
+    assertThat(call(read).status()).isEqualTo(Status.COMMITTED);
+    call(new Request.CloseSnapshot(snapshot));
   }
 
   private void changeCluster(ClusterChange change) {

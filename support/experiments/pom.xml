@@ -11,6 +11,11 @@
   <artifactId>twofold-experiments</artifactId>
   <description>Measurements of single components.</description>
 
+  <properties>
+    <!-- Allocation depends on the optimizing compiler's escape analysis. -->
+    <test.jvm.options/>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.twofold</groupId>

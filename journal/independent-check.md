@@ -251,7 +251,7 @@ The Java client, external databases and faults on real processes were not covere
 
 ## Release 0.3.0
 
-The transaction path had just been rewritten, and review fixes were still arriving, so each run names its commit. The checker's author wrote none of that code.
+The transaction path had just been rewritten, and review fixes were still arriving, so each run names its commit. Whoever ran this check wrote none of that code.
 Every cluster had nine processes on one machine of 8 cores. Except for seed 30905 and the HTTP client's runs, that was a virtual machine of its own, where `javac`
 compiled the commit into one jar. *Small* means 8 MiB of memtables, 16 MiB of log, and 4 MiB each of read cache and log cache.
 
@@ -266,6 +266,11 @@ compiled the commit into one jar. *Small* means 8 MiB of memtables, 16 MiB of lo
 | 30932 | `9252a59d` | Small; only empty and old disks, pauses and isolation | 5,000 | 1,059,864 | 20 | 0 |
 | 30933 | `9252a59d` | Small, coordinator placement; only kills, pauses and cut links | 5,000 | 1,019,074 | 40 | 0 |
 | 30934 | `9252a59d` | One shard of each role | 2,000 | 428,357 | 32 | 0 |
+| 30971 | `2d721397` | Defaults | 2,000 | 372,389 | 20 | 0 |
+| 30972 | `2d721397` | Small | 10,000 | 1,358,126 | 13 | 0 |
+| 30973 | `2d721397` | Small, coordinator placement | 5,000 | 551,902 | 16 | 0 |
+| 30981 | `9b7b1b20` | Small | 5,000 | 394,064 | 9 | 0 |
+| 30982 | `9b7b1b20` | Small, coordinator placement | 2,000 | 158,680 | 7 | 0 |
 
 | `bench`, small | Code | Rate | Audited readings | Failed check-ins | Audits |
 |---|---|--:|--:|--:|---|
@@ -279,6 +284,9 @@ compiled the commit into one jar. *Small* means 8 MiB of memtables, 16 MiB of lo
 | First simulator seed | Seeds | Code | Failed |
 |--:|--:|---|--:|
 | 930000000 and 930100000 | 10,000 each | `2a16d68f` | 0 |
+| 932000000 | 15,000 | `2d2393bb` | 1: finding 1 |
+| 933000000 | 13,500 | `2d721397` | 1: finding 2 |
+| 934000000 | 13,200 | `9b7b1b20`, with both fixes | 0 |
 
 `verify` has no stale majority and no long pause, does not use HTTP, and does not time a resolve. So a new Python client recorded 16 HTTP sessions on 120 skewed keys, beside 1,000 audited
 check-ins a second, with 8 MiB of memtables. The faults were a 20 s pause of a coordinator, a pause of two row nodes, a stale majority of each role with an old or an empty disk,
@@ -287,6 +295,7 @@ and a kill of all nodes. In each run, one read made stale on purpose gave a cycl
 | Seed | Code | Placement | Calls | Committed ids | Resent ids | Resolves | Slowest resolve | Violations |
 |--:|---|---|--:|--:|--:|--:|--:|--:|
 | 30960 | `9252a59d` | Store | 57,054 | 8,950 | 10,213 | 7,524 | 16.8 s | 0 |
+| 30961 | `2d721397` | Coordinator | 35,296 | 3,767 | 5,903 | 5,801 | 20.0 s | 0 |
 
 | Promise | What the client's record shows |
 |---|---|
@@ -301,7 +310,15 @@ and a kill of all nodes. In each run, one read made stale on purpose gave a cycl
 
 Only the simulator covered power loss, wrong clocks, expiry and membership changes. No run had nodes on separate machines.
 
-No answer was wrong, so nothing was fixed. Three things cost time:
+### Findings
+
+Both were valid snapshot reads that a misconfigured node refused as INVALID, from its own state alone (R20, R23). Neither returned or lost data.
+
+1. **A node on another cluster's directory used its own catalog** (seed 932003832), because its version happened to equal the snapshot's. The answer was `UNKNOWN_TABLE`. A node now takes
+   a snapshot's catalog only from its views, once for each change of version. The first test of this passed without the fix, since it guessed the version that the directory had stored. It now tries each.
+2. **An empty node with wrong shard counts called the snapshot's name malformed** (seed 933002518). It now answers RETRY with `SNAPSHOT_LOST`.
+
+Both tests in `OperatorMistakeTest` fail without the fixes. Three other things cost time:
 
 - In seed 30905, other work shared the cores, and for a minute so did a second cluster that was starting. After the kill of all nodes, `verify` waited about two minutes for every node to be healthy.
   When sampled, the status said that MongoDB gave no answer within 2 s and that its flushes were 34 s behind. Commits had resumed after 27 s. That second cluster (seed 30906) was stopped before it served.

@@ -70,8 +70,9 @@ and the second implementation of them is gone.
 seldom flushed between two edits. The elements are still in that field, so a read merges them. A test of all wrappers also found that the server replaces a
 top-level timestamp of zero, unless the command has `bypassEmptyTsReplacement`.
 
-**Open: retryable writes.** The change stream's filter omits events with a `txnNumber`, so that the server discards Twofold's own flushes early. A driver's
-`updateOne` with `bypassDocumentValidation` goes undetected too, probably because the server applies the filter to the oplog, where a retryable write has that field.
+**Retryable writes.** The change stream's filter omits events with a `txnNumber`, so that the server discards Twofold's own flushes. A driver's `updateOne` with
+`bypassDocumentValidation` went undetected too: the server seems to apply a plain filter to the oplog, where a retryable write has that field. An expression with `$getField`
+detects it. What that costs the server under load has not been measured. A bypassing write inside a transaction is still missed.
 Filtering by the flush sessions' ids would be exact, but reopens the stream at each change of leader. Its cost under load has not been measured.
 
 ## Deferred writes

@@ -255,6 +255,10 @@ final class ForeignWriteDetector {
         Filters.and(
             Filters.eq("ns.coll", Registration.COLLECTION),
             Filters.exists("updateDescription.updatedFields." + Fences.DELETION_FENCE));
+    // The server would apply a plain filter to the oplog, where a retryable write has the field
+    // too.
+    Bson isOutsideTransaction =
+        BsonDocument.parse("{$expr: {$eq: [{$type: {$getField: 'txnNumber'}}, 'missing']}}");
     Bson mayBeForeign =
         Filters.and(
             Filters.in(
@@ -264,7 +268,7 @@ final class ForeignWriteDetector {
                 Filters.eq("operationType", "delete"),
                 Filters.and(
                     Filters.in("operationType", "insert", "update", "replace"),
-                    Filters.exists("txnNumber", false))));
+                    isOutsideTransaction)));
     return List.of(
         Aggregates.match(
             Filters.or(isDeletingFlush, mayBeForeign, Filters.in("operationType", REMOVAL_TYPES))),

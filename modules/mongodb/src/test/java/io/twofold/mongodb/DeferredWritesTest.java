@@ -8,6 +8,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.InsertOneOptions;
+import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.json.Edit;
@@ -174,6 +175,18 @@ final class DeferredWritesTest extends MongoStoreContract {
     writeAndFlushArray();
     runCommand(command);
     awaitProblem("has lost collection trips");
+  }
+
+  @Test
+  void retryableWriteThatBypassesTheValidatorIsDetected() {
+    writeAndFlushArray();
+
+    trips.updateOne(
+        new BsonDocument(),
+        BsonDocument.parse("{$set: {a: [7]}}"),
+        new UpdateOptions().bypassDocumentValidation(true));
+
+    awaitProblem("document \"1234567/12\" of collection trips");
   }
 
   @Test

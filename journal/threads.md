@@ -45,3 +45,5 @@ Reused records were no faster than fresh ones wherever they were tried. Parallel
   or the gRPC threads. One earlier build had 23 to 36 ms in 13 of 16 seconds, so a later change may be the cause.
 - A loop iteration has a fixed cost. Going from 1.2 to 1.8 ms saved 1.5 cores on the loops at 200,000/s, which puts that cost near a third of their time.
 - Overload is still metastable: it costs more for each commit, starts elections, and takes many seconds to drain.
+- At 100,000/s a node's only thread is near saturation, and may split too late. On the development machine, with a 50 ms window and that thread's wall time as its load, p99 was 50 and 74 ms.
+  It was 156 ms without that change, under more steal, and 73 ms for 0.2.0. These single runs decide nothing, so the change is not kept.

@@ -85,6 +85,23 @@ The simulator has one thread, so `LocalStoreConcurrencyTest` compares a store wi
 snapshots, promotions and restarts.
 
 Its first version also appended to absent keys. In runs of several hundred rounds, a key that a range deletion had removed and an append had created again
-returned the deleted value in front of the suffix, several checkpoints later, and once after a restart. So the error is in the stored files, probably in how RocksDB
-compacts merge operands above a range tombstone. The cause was not found. No caller does this: only document bodies are appended to, each after a put, and their
-shards delete no range. `ReplicatedStore.append` now states the condition, and the test keeps it.
+returned the deleted value in front of the suffix, several checkpoints later, and once after a restart. The first guess was that RocksDB mishandles merge operands above a range tombstone, and
+that no caller was affected, because document shards delete no range. Both were wrong.
+
+## A snapshot with sequence number 0
+
+Random puts, appends, deletes and range deletions directly on a `Database` found nothing in 18,000 checkpoints. The store's test failed for six of six seeds, and a log of
+each key's records showed what the failures shared: the old value had always come with an installed snapshot.
+
+Files that are ingested into an empty RocksDB get sequence number 0 and leave the database at 0, so the next checkpoint is a RocksDB snapshot with that number. When a compaction
+collects a key's merge operands (`MergeHelper::MergeUntil`), it stops at the previous snapshot, but takes 0 to mean that there is none. It then folds the old value into the
+newer operands. That has two effects while the snapshot is open:
+
+- The snapshot loses the key. This needs no range deletion, and it had callers: a view or an outgoing state transfer of a document shard that began before the replica's first
+  checkpoint after a restore or a transfer, and lasted until a compaction.
+- A range tombstone does not apply across the snapshot, so the deleted value returns. The test saw this because its restarts keep the database, and so the old snapshots, open.
+
+Keys without appends were safe, which covers dropped tables, the feed and outcomes.
+
+An instance that opens at sequence number 0 now deletes an empty range, which takes a number and writes nothing, and an invariant checks every snapshot's number.
+Holding a snapshot during the first ingestion would also force a number, but would not help a directory that an earlier release left at 0.

@@ -68,10 +68,7 @@ public interface ReplicatedStore {
    */
   void writeAtBatchEnd(Runnable writer);
 
-  /**
-   * Appends to a value, or creates it, at a cost independent of the value's size. A key that {@link
-   * #deleteRange} has deleted must be created by a put (journal/flat-storage.md).
-   */
+  /** Appends to a value, or creates it, at a cost independent of the value's size. */
   void append(byte[] key, byte[] suffix);
 
   default void append(ByteSlice key, ByteSlice suffix) {

@@ -1,5 +1,6 @@
 package io.twofold.storage;
 
+import io.twofold.runtime.Invariants;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.FileSystemException;
@@ -61,9 +62,23 @@ final class RocksInstance {
     this.options = options;
     try (Options instanceOptions = options.createInstanceOptions(directory)) {
       this.rocksDb = RocksDB.open(instanceOptions, directory.toString());
+      skipSequenceZero();
       measureSize();
     } catch (RocksDBException e) {
       throw translateException(e);
+    }
+  }
+
+  /**
+   * Ingesting into an empty database leaves its sequence number at 0, and a compaction merges
+   * appends across a snapshot with that number. Deleting an empty range takes a number and stores
+   * nothing (journal/flat-storage.md).
+   */
+  private void skipSequenceZero() throws RocksDBException {
+    if (rocksDb.getLatestSequenceNumber() == 0) {
+      try (WriteOptions writeOptions = new WriteOptions()) {
+        rocksDb.deleteRange(writeOptions.setDisableWAL(true), new byte[1], new byte[1]);
+      }
     }
   }
 
@@ -329,6 +344,7 @@ final class RocksInstance {
     RocksCheckpoint(Snapshot snapshot) {
       this.snapshot = snapshot;
       this.sequence = snapshot.getSequenceNumber();
+      Invariants.check(sequence > 0, "a RocksDB snapshot has a positive sequence number");
       this.pointReadOptions = new ReadOptions().setSnapshot(snapshot);
     }
 

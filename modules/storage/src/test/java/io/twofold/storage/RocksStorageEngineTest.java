@@ -13,6 +13,7 @@ import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RocksStorageEngineTest {
@@ -56,6 +58,32 @@ class RocksStorageEngineTest {
       assertThat(first.getAll(List.of(KEY))).containsExactly("a".getBytes(UTF_8));
     }
     assertThat(Directories.list(directory.resolve(NAME))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, true, false", "true, false, false", "true, false, true", "true, true, true"})
+  void compactionOfAppendsRespectsACheckpointOfTheFirstFiles(
+      boolean isReplaced, boolean isReopened, boolean deletesRange) throws IOException {
+    appendAndCommit(
+        isReplaced ? database.beginReplacement() : database.beginUpdate(List.of(), false), "a");
+    if (isReopened) {
+      engine.close();
+      openDatabase();
+    }
+    Path firstFile = findFiles(".sst").getFirst();
+    try (Checkpoint first = database.openCheckpoint()) {
+      List<KeyRange> ranges = deletesRange ? List.of(KeyRange.USER_KEYS) : List.of();
+      appendAndCommit(database.beginUpdate(ranges, false), "b");
+      StringBuilder expected = new StringBuilder(deletesRange ? "b" : "ab");
+      while (Files.exists(firstFile)) {
+        assertThat(expected).as("appends before a compaction").hasSizeLessThan(10_000);
+        appendAndCommit(database.beginUpdate(List.of(), false), "c");
+        expected.append("c");
+      }
+
+      assertThat(Arrays.asList(readValue(first), readValue()))
+          .containsExactly("a", expected.toString());
+    }
   }
 
   @Test
@@ -220,9 +248,13 @@ class RocksStorageEngineTest {
 
   private String readValue() throws IOException {
     try (Checkpoint checkpoint = database.openCheckpoint()) {
-      byte[] value = checkpoint.getAll(List.of(KEY)).getFirst();
-      return value == null ? null : new String(value, UTF_8);
+      return readValue(checkpoint);
     }
+  }
+
+  private static String readValue(Checkpoint checkpoint) throws IOException {
+    byte[] value = checkpoint.getAll(List.of(KEY)).getFirst();
+    return value == null ? null : new String(value, UTF_8);
   }
 
   private List<Path> findFiles(String namePart) throws IOException {

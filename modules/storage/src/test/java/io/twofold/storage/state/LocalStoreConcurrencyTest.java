@@ -148,8 +148,8 @@ class LocalStoreConcurrencyTest {
         if (leader != null) {
           leader.delete(keySlice);
         }
-      } else if (choice < 500 && expected.containsKey(key)) {
-        byte[] oldValue = requireNonNull(expected.get(key));
+      } else if (choice < 500) {
+        byte[] oldValue = expected.getOrDefault(key, new byte[0]);
         expected.put(key, new ByteWriter().writeRaw(oldValue).writeRaw(value).toByteArray());
         batch.append(keySlice, ByteSlice.of(value));
         if (leader != null) {

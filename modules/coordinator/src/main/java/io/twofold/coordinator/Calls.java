@@ -72,11 +72,11 @@ final class Calls {
     this.keyHasher = keyHasher;
   }
 
-  Call add(CoordinatorRequest request, Consumer<CoordinatorReply> responder, long nowMs) {
+  Call add(CoordinatorRequest request, Consumer<CoordinatorReply> responder, long arrivalTimeMs) {
     String id = request.id();
     byte[] key = id == null ? null : CoordinatorKeys.encodeOutcomeKey(id);
     int keyHash = key == null ? 0 : keyHasher.applyAsInt(key);
-    Call call = new Call(request, key, keyHash, responder, nowMs + request.timeoutMs());
+    Call call = new Call(request, key, keyHash, responder, arrivalTimeMs + request.timeoutMs());
     call.previous = head.previous;
     call.next = head;
     head.previous.next = call;

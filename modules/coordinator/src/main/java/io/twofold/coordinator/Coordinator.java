@@ -162,12 +162,17 @@ public final class Coordinator {
     return decisionGate;
   }
 
-  /** Handles a request on the shard's loop. {@code responder} is called exactly once. */
-  public void submit(CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+  /**
+   * Handles a request on the shard's loop. Its timeout counts from {@code arrivalTimeMs}, and
+   * {@code responder} is called exactly once.
+   */
+  public void submit(
+      CoordinatorRequest request, Consumer<CoordinatorReply> responder, long arrivalTimeMs) {
     if (isClosed) {
       responder.accept(NOT_LEADER);
     } else {
-      handle(calls.add(request, responder, loop.nowMs()));
+      // The loop may have sampled its clock before the request arrived.
+      handle(calls.add(request, responder, Math.min(arrivalTimeMs, loop.nowMs())));
     }
   }
 

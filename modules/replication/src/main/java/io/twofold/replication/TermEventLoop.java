@@ -38,6 +38,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public long readClockMs() {
+    return loop.readClockMs();
+  }
+
+  @Override
   public long wallClockMs() {
     return loop.wallClockMs();
   }

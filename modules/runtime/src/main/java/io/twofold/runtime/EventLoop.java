@@ -6,8 +6,8 @@ import java.util.random.RandomGenerator;
 /**
  * One thread that runs messages, timers and tasks in iterations.
  *
- * <p>Only {@link #execute}, {@link #register} and {@link #getLimit} may be called from other
- * threads. A callback that throws stops the node.
+ * <p>Only {@link #execute}, {@link #register}, {@link #readClockMs} and {@link #getLimit} may be
+ * called from other threads. A callback that throws stops the node.
  */
 public interface EventLoop extends Executor {
   /** Returns the id of the node that this loop belongs to. */
@@ -15,6 +15,9 @@ public interface EventLoop extends Executor {
 
   /** Returns monotonic time, sampled at least once in each iteration. */
   long nowMs();
+
+  /** Samples the clock of {@link #nowMs} now. */
+  long readClockMs();
 
   /** Returns Unix time. It can be wrong and can jump, so no safety property may depend on it. */
   long wallClockMs();

@@ -43,6 +43,11 @@ final class SimulatedLoop implements EventLoop {
   }
 
   @Override
+  public long readClockMs() {
+    return nowMs();
+  }
+
+  @Override
   public long wallClockMs() {
     return process.wallClockMs();
   }

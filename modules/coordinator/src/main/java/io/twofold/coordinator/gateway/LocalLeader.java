@@ -27,6 +27,7 @@ final class LocalLeader {
 
   /** The call gets its reply on the leader's loop. */
   void submit(RoutedCall call) {
+    call.arrivalTimeMs = loop.readClockMs();
     backlog.add(1);
     if (addArrival(call) == 1) {
       loop.execute(submitter);
@@ -54,7 +55,7 @@ final class LocalLeader {
 
   private void submitAll(List<RoutedCall> calls) {
     for (RoutedCall call : calls) {
-      coordinator.submit(call.getCoordinatorRequest(), call);
+      coordinator.submit(call.getCoordinatorRequest(), call, call.arrivalTimeMs);
     }
     backlog.add(-calls.size());
   }

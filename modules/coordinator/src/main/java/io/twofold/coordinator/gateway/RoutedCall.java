@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A request on its way to a coordinator leader, and the receiver of its reply. */
 abstract class RoutedCall implements Consumer<CoordinatorReply> {
+  /** When the request joined the queue of a {@link LocalLeader}, on the clock of its loop. */
+  long arrivalTimeMs;
+
   private @Nullable CoordinatorRequest request;
   private ShardId shard = ShardId.METADATA;
 

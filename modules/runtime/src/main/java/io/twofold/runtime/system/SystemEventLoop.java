@@ -52,7 +52,7 @@ final class SystemEventLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(SECURE_RANDOM.nextLong());
 
   private final AtomicLong busyNs = new AtomicLong();
-  private long nowMs = LoopThread.readClockNs() / NS_PER_MS;
+  private long nowMs = readClockMs();
   private final TimerWheel timers = new TimerWheel(nowMs);
 
   /** The end of the last slice if that left a backlog, or else 0. */
@@ -87,6 +87,11 @@ final class SystemEventLoop implements EventLoop {
   @Override
   public long nowMs() {
     return nowMs;
+  }
+
+  @Override
+  public long readClockMs() {
+    return LoopThread.readClockNs() / NS_PER_MS;
   }
 
   @Override

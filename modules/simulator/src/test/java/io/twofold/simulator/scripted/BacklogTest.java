@@ -95,6 +95,21 @@ class BacklogTest extends ScriptedCluster {
   }
 
   @Test
+  void timeInTheQueueOfALocalLeaderCountsTowardTheTimeout() {
+    startCluster(StoreKind.ROWS);
+    Host leader = getLeader(COORDINATOR);
+    leader.machine().pause();
+    CompletableFuture<Reply> reply =
+        leader.node().transactions().submit(createOneShot(ID, 50, first.increment()));
+    world.runFor(60);
+    leader.machine().resume();
+
+    assertThat(waitFor(reply).status()).isEqualTo(Status.RETRY);
+    assertThat(reply.join().error().message()).contains("the timeout passed in the queue");
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
   void requestThatStaysStaleEndsAfterItsTimeout() {
     startCluster(StoreKind.ROWS);
     Gateway gateway = (Gateway) getLeader(COORDINATOR).node().transactions();

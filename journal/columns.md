@@ -32,6 +32,10 @@ On a loaded machine the command took 10.5 s for 1,000,000 rows, which is past th
 At first only the requesting node knew that the second scan was due, so its crash, or a lock timeout in that scan, left a row outside the bounds for good. The catalog now keeps the
 old bounds until a scan has passed, and the metadata shard's leader repeats the scan. They are in the catalog because a backup holds that, and not the rest of the metadata.
 
+While the scan is due, a write must satisfy the old and the new bounds. That intersection was a `Column`, which cannot have `min` above `max`, so disjoint bounds were refused
+even on an empty table. Enforcing only the new ones would let a failed scan restore bounds that newer rows violate, and widening first would leave the wider ones after a failure.
+The intersection is now a `Bounds`, which may be empty: only null can be written until the scan ends.
+
 ## The size of a row
 
 The limit applied to the encoded row. A new column's default, or an add that lengthens a number, could take a stored row past it, and its export could not be imported.

@@ -7,10 +7,13 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /** Converts schemas, their changes and the catalog. */
 public final class SchemaProtos {
@@ -19,7 +22,7 @@ public final class SchemaProtos {
   public static Proto.SchemaChange toProto(SchemaChange change) {
     Proto.SchemaChange.Builder proto = Proto.SchemaChange.newBuilder();
     if (change instanceof SchemaChange.CreateTable create) {
-      proto.setCreateTable(toProto(create.schema()));
+      proto.setCreateTable(toProto(create.schema(), false));
     } else if (change instanceof SchemaChange.CreateCollection create) {
       proto.setCreateCollection(create.name());
     } else if (change instanceof SchemaChange.AttachTable attach) {
@@ -28,7 +31,9 @@ public final class SchemaProtos {
       proto.setAttachCollection(attach.name());
     } else if (change instanceof SchemaChange.AddColumn add) {
       proto.setAddColumn(
-          Proto.AddColumn.newBuilder().setTable(add.table()).setColumn(toProto(add.column())));
+          Proto.AddColumn.newBuilder()
+              .setTable(add.table())
+              .setColumn(toProto(add.column(), false)));
     } else if (change instanceof SchemaChange.RenameColumn rename) {
       proto
           .getRenameColumnBuilder()
@@ -68,11 +73,11 @@ public final class SchemaProtos {
       proto
           .addTablesBuilder()
           .setId(table.id())
-          .setSchema(toProto(table.schema()))
+          .setSchema(toProto(table.schema(), true))
           .addAllDroppedIndexes(table.droppedIndexes())
           .setAlteredVersion(table.alteredVersion())
           .addAllCheckedColumns(
-              table.checkedColumns().stream().map(SchemaProtos::toProto).toList());
+              table.checkedColumns().stream().map(column -> toProto(column, true)).toList());
     }
     for (Catalog.DocumentCollection collection : catalog.collections().values()) {
       proto.addCollectionsBuilder().setId(collection.id()).setName(collection.name());
@@ -80,16 +85,19 @@ public final class SchemaProtos {
     return proto.build();
   }
 
-  private static Proto.TableSchema toProto(TableSchema schema) {
+  private static Proto.TableSchema toProto(TableSchema schema, boolean isStored) {
     return Proto.TableSchema.newBuilder()
         .setName(schema.name())
         .addAllPartitionKey(schema.partitionKey())
         .addAllClusteringKey(schema.clusteringKey())
-        .addAllColumns(schema.columns().stream().map(SchemaProtos::toProto).toList())
+        .addAllColumns(schema.columns().stream().map(column -> toProto(column, isStored)).toList())
         .build();
   }
 
-  private static Proto.Column toProto(Column column) {
+  /** Only a stored column has extended years as they are. A change must mark them. */
+  private static Proto.Column toProto(Column column, boolean isStored) {
+    Function<Value, Proto.Value> encoder =
+        value -> ValueWire.toProto(isStored ? value : column.type().allowExtendedYear(value));
     Proto.Column.Builder proto =
         Proto.Column.newBuilder()
             .setName(column.name())
@@ -97,21 +105,19 @@ public final class SchemaProtos {
             .setNullable(column.nullable())
             .setPrecision(column.precision())
             .setScale(column.scale());
-    Optional.ofNullable(column.defaultValue())
-        .map(ValueWire::toProto)
-        .ifPresent(proto::setDefaultValue);
-    Optional.ofNullable(column.min()).map(ValueWire::toProto).ifPresent(proto::setMin);
-    Optional.ofNullable(column.max()).map(ValueWire::toProto).ifPresent(proto::setMax);
+    Optional.ofNullable(column.defaultValue()).map(encoder).ifPresent(proto::setDefaultValue);
+    Optional.ofNullable(column.min()).map(encoder).ifPresent(proto::setMin);
+    Optional.ofNullable(column.max()).map(encoder).ifPresent(proto::setMax);
     return proto.build();
   }
 
   public static SchemaChange fromProto(Proto.SchemaChange proto) {
     return switch (proto.getKindCase()) {
-      case CREATE_TABLE -> new SchemaChange.CreateTable(fromProto(proto.getCreateTable()));
+      case CREATE_TABLE -> new SchemaChange.CreateTable(fromProto(proto.getCreateTable(), false));
       case CREATE_COLLECTION -> new SchemaChange.CreateCollection(proto.getCreateCollection());
       case ADD_COLUMN ->
           new SchemaChange.AddColumn(
-              proto.getAddColumn().getTable(), fromProto(proto.getAddColumn().getColumn()));
+              proto.getAddColumn().getTable(), fromProto(proto.getAddColumn().getColumn(), false));
       case RENAME_COLUMN -> {
         Proto.RenameColumn rename = proto.getRenameColumn();
         yield new SchemaChange.RenameColumn(
@@ -143,10 +149,12 @@ public final class SchemaProtos {
           table.getSchema().getName(),
           new Catalog.Table(
               table.getId(),
-              fromProto(table.getSchema()),
+              fromProto(table.getSchema(), true),
               List.copyOf(table.getDroppedIndexesList()),
               table.getAlteredVersion(),
-              table.getCheckedColumnsList().stream().map(SchemaProtos::fromProto).toList()));
+              table.getCheckedColumnsList().stream()
+                  .map(column -> fromProto(column, true))
+                  .toList()));
     }
     Map<String, Catalog.DocumentCollection> collections = new LinkedHashMap<>();
     for (Proto.Catalog.Collection collection : proto.getCollectionsList()) {
@@ -169,27 +177,29 @@ public final class SchemaProtos {
             .toList());
   }
 
-  private static TableSchema fromProto(Proto.TableSchema proto) {
+  private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {
     return new TableSchema(
         proto.getName(),
         proto.getPartitionKeyList(),
         proto.getClusteringKeyList(),
-        proto.getColumnsList().stream().map(SchemaProtos::fromProto).toList());
+        proto.getColumnsList().stream().map(column -> fromProto(column, isStored)).toList());
   }
 
-  private static Column fromProto(Proto.Column proto) {
+  private static Column fromProto(Proto.Column proto, boolean isStored) {
     Proto.Column.Type type = proto.getType();
     if (type == Proto.Column.Type.TYPE_UNSPECIFIED || type == Proto.Column.Type.UNRECOGNIZED) {
       throw ValueProtos.malformed("column " + proto.getName() + " has no known type");
     }
+    ColumnType columnType = ColumnType.valueOf(type.name());
+    UnaryOperator<Value> marker = isStored ? columnType::allowExtendedYear : value -> value;
     // An unset value converts to null, which a column treats as absent.
     return new Column(
         proto.getName(),
-        ColumnType.valueOf(type.name()),
+        columnType,
         proto.getNullable(),
-        ValueWire.fromProto(proto.getDefaultValue()),
-        ValueWire.fromProto(proto.getMin()),
-        ValueWire.fromProto(proto.getMax()),
+        marker.apply(ValueWire.fromProto(proto.getDefaultValue())),
+        marker.apply(ValueWire.fromProto(proto.getMin())),
+        marker.apply(ValueWire.fromProto(proto.getMax())),
         proto.getPrecision(),
         proto.getScale());
   }

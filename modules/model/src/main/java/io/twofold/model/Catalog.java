@@ -80,13 +80,14 @@ public record Catalog(
     }
 
     /**
-     * Returns the columns with the bounds that a write must satisfy. While new bounds are checked
-     * these include the old ones, so that a failed check can restore them.
+     * Returns the bounds that a write must satisfy. While new bounds are checked these include the
+     * old ones, so that a failed check can restore them. If the two are disjoint, only null fits.
      */
-    public List<Column> listEnforcedColumns() {
-      return schema.columns().stream()
-          .map(column -> column.intersectBounds(getCheckedColumn(column.name())).orElse(column))
-          .toList();
+    public Bounds getEnforcedBounds(Column column) {
+      return checkedColumns.stream()
+          .filter(checked -> checked.name().equals(column.name()))
+          .map(Column::getBounds)
+          .reduce(column.getBounds(), Bounds::intersect);
     }
 
     Table withCheckedColumns(List<Column> columns) {

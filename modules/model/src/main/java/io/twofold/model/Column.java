@@ -1,11 +1,11 @@
 package io.twofold.model;
 
+import static io.twofold.model.Bounds.isOrdered;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.LocalDate;
-import java.util.Optional;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +46,6 @@ public record Column(
                       : "cannot have precision or scale"));
     }
     ValueConverter converter = new ValueConverter(name, type, precision, scale);
-    if (defaultValue != null) {
-      converter.requireWritable(defaultValue);
-    }
     defaultValue = convertOptional(converter, defaultValue);
     min = convertOptional(converter, min);
     max = convertOptional(converter, max);
@@ -93,24 +90,58 @@ public record Column(
     return new Column(name, ColumnType.DECIMAL, false, null, null, null, precision, scale);
   }
 
+  /** Like the constructor, but accepts the extended years that earlier releases stored. */
+  public static Column ofStored(
+      String name,
+      ColumnType type,
+      boolean nullable,
+      @Nullable Value defaultValue,
+      @Nullable Value min,
+      @Nullable Value max,
+      int precision,
+      int scale) {
+    return new Column(
+        name,
+        type,
+        nullable,
+        allowExtendedYear(type, defaultValue),
+        allowExtendedYear(type, min),
+        allowExtendedYear(type, max),
+        precision,
+        scale);
+  }
+
   public Column withName(String newName) {
-    return new Column(newName, type, nullable, defaultValue, min, max, precision, scale);
+    return ofStored(newName, type, nullable, defaultValue, min, max, precision, scale);
   }
 
   public Column withNullable() {
-    return new Column(name, type, true, defaultValue, min, max, precision, scale);
+    return ofStored(name, type, true, defaultValue, min, max, precision, scale);
   }
 
   public Column withDefault(Value value) {
-    return new Column(name, type, nullable, value, min, max, precision, scale);
+    return ofStored(name, type, nullable, convertNew(value), min, max, precision, scale);
   }
 
   public Column withMin(Value value) {
-    return new Column(name, type, nullable, defaultValue, value, max, precision, scale);
+    return ofStored(name, type, nullable, defaultValue, convertNew(value), max, precision, scale);
   }
 
   public Column withMax(Value value) {
-    return new Column(name, type, nullable, defaultValue, min, value, precision, scale);
+    return ofStored(name, type, nullable, defaultValue, min, convertNew(value), precision, scale);
+  }
+
+  /** Replaces each bound that is not null. {@link Value#NULL} removes a bound. */
+  Column withBounds(@Nullable Value newMin, @Nullable Value newMax) {
+    return ofStored(
+        name,
+        type,
+        nullable,
+        defaultValue,
+        newMin == null ? min : convertNew(newMin),
+        newMax == null ? max : convertNew(newMax),
+        precision,
+        scale);
   }
 
   /** Returns the type's label, with a decimal's precision and scale. */
@@ -167,7 +198,11 @@ public record Column(
 
   /** Returns whether a value of this column's type, or null, respects the bounds. */
   public boolean isWithinBounds(Value value) {
-    return isOrdered(min, value) && isOrdered(value, max);
+    return getBounds().contains(value);
+  }
+
+  Bounds getBounds() {
+    return new Bounds(min, max);
   }
 
   /** Returns whether every value within the bounds of {@code other} is within these. */
@@ -176,19 +211,13 @@ public record Column(
         && (max == null || (other.max != null && isOrdered(other.max, max)));
   }
 
-  /** Returns this column with the bounds of {@code other} too, unless no value is within both. */
-  public Optional<Column> intersectBounds(Column other) {
-    Value lower = min == null || (other.min != null && isOrdered(min, other.min)) ? other.min : min;
-    Value upper = max == null || (other.max != null && isOrdered(other.max, max)) ? other.max : max;
-    return isOrdered(lower, upper)
-        ? Optional.of(
-            new Column(name, type, nullable, defaultValue, lower, upper, precision, scale))
-        : Optional.empty();
-  }
-
   /** Returns the length of a string or bytes default, and 0 for any other. */
   public int getDefaultByteCount() {
     return measureContent(defaultValue);
+  }
+
+  private @Nullable Value convertNew(Value value) {
+    return convertOptional(new ValueConverter(name, type, precision, scale), value);
   }
 
   private static int measureContent(@Nullable Value value) {
@@ -198,30 +227,15 @@ public record Column(
     return value instanceof Value.Bytes bytes ? bytes.value().length : 0;
   }
 
-  /** A timestamp of any year passes, because catalogs of release 0.1.0 may hold one. */
   private static @Nullable Value convertOptional(ValueConverter converter, @Nullable Value value) {
-    if (value instanceof Value.Timestamp && converter.type() == ColumnType.TIMESTAMP) {
-      return value;
+    if (value == null || value instanceof Value.Null) {
+      return null;
     }
-    return value == null || value instanceof Value.Null ? null : converter.convert(value);
+    converter.requireWritable(value);
+    return converter.convert(value);
   }
 
-  private static boolean isOrdered(@Nullable Value lower, @Nullable Value upper) {
-    if (lower instanceof Value.Int64 low && upper instanceof Value.Int64 high) {
-      return low.value() <= high.value();
-    }
-    if (lower instanceof Value.Float64 low && upper instanceof Value.Float64 high) {
-      return low.value() <= high.value();
-    }
-    if (lower instanceof Value.Timestamp low && upper instanceof Value.Timestamp high) {
-      return !low.value().isAfter(high.value());
-    }
-    if (lower instanceof Value.Decimal low && upper instanceof Value.Decimal high) {
-      return low.value().compareTo(high.value()) <= 0;
-    }
-    if (lower instanceof Value.Date low && upper instanceof Value.Date high) {
-      return !low.value().isAfter(high.value());
-    }
-    return true;
+  private static @Nullable Value allowExtendedYear(ColumnType type, @Nullable Value value) {
+    return value == null ? null : type.allowExtendedYear(value);
   }
 }

@@ -102,24 +102,9 @@ final class ColumnChanges {
         change.min() != null || change.max() != null,
         schema.name(),
         "a change of bounds needs min, max or both");
-    Column changed =
-        new Column(
-            old.name(),
-            old.type(),
-            old.nullable(),
-            old.defaultValue(),
-            change.min() == null ? old.min() : change.min(),
-            change.max() == null ? old.max() : change.max(),
-            old.precision(),
-            old.scale());
+    Column changed = old.withBounds(change.min(), change.max());
     List<Column> checkedColumns = new ArrayList<>(table.listCheckedColumnsExcept(old.name()));
     Column checked = table.getCheckedColumn(old.name());
-    TableSchema.require(
-        changed.intersectBounds(checked).isPresent(),
-        schema.name(),
-        "the new bounds of column "
-            + old.name()
-            + " do not overlap the old ones; widen those first");
     if (!changed.isAsWideAs(checked)) {
       checkedColumns.add(checked);
     }

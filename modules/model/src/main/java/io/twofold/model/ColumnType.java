@@ -39,8 +39,13 @@ public enum ColumnType {
     return parsed != null ? parsed : Value.of(text);
   }
 
-  /** Returns an exported value in a form that can be written, even if its year is extended. */
+  /**
+   * Returns a stored or exported value in a form that can be written, even if its year is extended.
+   */
   public Value allowExtendedYear(Value value) {
+    if (value instanceof Value.Timestamp time && !ValueText.hasFourDigitYear(time.value())) {
+      return this == TIMESTAMP ? allowExtendedYear(Value.of(time.describe())) : value;
+    }
     return this == TIMESTAMP && ValueText.hasExtendedYear(value)
         ? Value.of(value.asString() + ValueText.EXTENDED_YEAR_SUFFIX)
         : value;

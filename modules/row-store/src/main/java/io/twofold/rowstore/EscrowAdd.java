@@ -1,6 +1,6 @@
 package io.twofold.rowstore;
 
-import io.twofold.model.Column;
+import io.twofold.model.Bounds;
 import io.twofold.model.Value;
 import io.twofold.rowstore.EscrowColumn.BoundCheck;
 import io.twofold.rowstore.format.EncodedValues;
@@ -66,7 +66,7 @@ final class EscrowAdd {
         row.getOrAddEscrowColumn(index, columns)
             .holdRejection(hold.getOrAddReservation(index), check);
         throw RowEvaluator.rejectAdd(
-            layout, add, position, describeViolation(layout.getValueColumns().get(index), check));
+            layout, add, position, describeViolation(layout, index, check));
       }
     }
     for (int position = 0; position < deltas.count(); position++) {
@@ -139,10 +139,11 @@ final class EscrowAdd {
     return own != null ? own : NO_RESERVATION;
   }
 
-  private static String describeViolation(Column column, BoundCheck check) {
-    Value bound = check == BoundCheck.BELOW_MIN ? column.min() : column.max();
+  private static String describeViolation(TableLayout layout, int valueIndex, BoundCheck check) {
+    Bounds bounds = layout.getValueBounds(valueIndex);
+    Value bound = check == BoundCheck.BELOW_MIN ? bounds.min() : bounds.max();
     if (bound == null) {
-      return "would overflow " + column.describeType();
+      return "would overflow " + layout.getValueColumns().get(valueIndex).describeType();
     }
     return (check == BoundCheck.BELOW_MIN ? "would go below its min " : "would go above its max ")
         + bound.describe();

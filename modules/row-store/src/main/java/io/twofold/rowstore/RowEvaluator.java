@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.Bounds;
 import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -43,8 +44,9 @@ final class RowEvaluator {
       Column column = layout.getValueColumns().get(index);
       if (values.isInteger(position)
           ? !layout.allowsInteger(index, values.getInteger(position))
-          : hasBounds(column)) {
-        requireWithinBounds(layout, write, column, values.decodeValue(position));
+          : !layout.getValueBounds(index).isUnbounded()) {
+        requireWithinBounds(
+            layout, write, column, layout.getValueBounds(index), values.decodeValue(position));
       }
       values.copyValue(position, editor.replaceColumn(index));
     }
@@ -90,7 +92,7 @@ final class RowEvaluator {
       Column column = layout.getValueColumns().get(index);
       Value sum = addValues(columns.decodeValue(index), deltas.decodeValue(position));
       if (sum != null) {
-        requireWithinBounds(layout, add, column, sum);
+        requireWithinBounds(layout, add, column, layout.getValueBounds(index), sum);
       }
       if (sum == null
           || (sum instanceof Value.Int64(long number) && !layout.allowsInteger(index, number))) {
@@ -215,23 +217,19 @@ final class RowEvaluator {
       throws Rejection {
     List<Column> columns = layout.getKeyColumns();
     for (int index = 0; index < columns.size(); index++) {
-      if (hasBounds(columns.get(index))) {
+      if (!layout.getKeyBounds(index).isUnbounded()) {
         Value value = layout.decodeKey(write.getKey().toByteArray()).get(index);
-        requireWithinBounds(layout, write, columns.get(index), value);
+        requireWithinBounds(layout, write, columns.get(index), layout.getKeyBounds(index), value);
       }
     }
   }
 
-  private static boolean hasBounds(Column column) {
-    return column.min() != null || column.max() != null;
-  }
-
   private static void requireWithinBounds(
-      TableLayout layout, RowCommand command, Column column, Value stored) throws Rejection {
+      TableLayout layout, RowCommand command, Column column, Bounds bounds, Value stored)
+      throws Rejection {
     Value value = column.fromStored(stored);
-    if (!column.isWithinBounds(value)) {
-      boolean isBelowMin =
-          column.min() != null && KeyCodec.compareValues(stored, column.toStored(column.min())) < 0;
+    if (!bounds.contains(value)) {
+      boolean isBelowMin = bounds.isBelowMin(value);
       throw new Rejection(
           ErrorCode.BOUND_VIOLATED,
           "column %s of %s would be %s, %s %s"
@@ -240,7 +238,7 @@ final class RowEvaluator {
                   describeRow(layout, command),
                   value.describe(),
                   isBelowMin ? "below its min" : "above its max",
-                  requireNonNull(isBelowMin ? column.min() : column.max()).describe()));
+                  requireNonNull(isBelowMin ? bounds.min() : bounds.max()).describe()));
     }
   }
 

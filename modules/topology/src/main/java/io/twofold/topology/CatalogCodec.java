@@ -74,7 +74,7 @@ public final class CatalogCodec {
   }
 
   private static Column decodeFormat1Column(ByteReader reader) {
-    return new Column(
+    return Column.ofStored(
         reader.readString(),
         reader.readEnum(ColumnType.values()),
         reader.readBoolean(),

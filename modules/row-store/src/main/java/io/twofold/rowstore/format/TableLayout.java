@@ -2,6 +2,7 @@ package io.twofold.rowstore.format;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.Bounds;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -41,6 +42,8 @@ public final class TableLayout {
   private final Map<String, Integer> keyIndexes = new HashMap<>();
   private final Map<String, Integer> valueIndexes;
   private final BitSet droppedIndexes = new BitSet();
+  private final List<Bounds> keyBounds;
+  private final List<Bounds> valueBounds;
   private final long[] minIntegers;
   private final long[] maxIntegers;
   private final Value[] defaults;
@@ -52,7 +55,7 @@ public final class TableLayout {
     this.schema = table.schema();
     this.prefix = new ByteKey(RowKeys.encodeTablePrefix(table.id()));
     Map<String, Column> columns = new LinkedHashMap<>();
-    table.listEnforcedColumns().forEach(column -> columns.put(column.name(), column));
+    schema.columns().forEach(column -> columns.put(column.name(), column));
     for (List<String> names : List.of(schema.partitionKey(), schema.clusteringKey())) {
       for (String name : names) {
         keyIndexes.put(name, keyColumns.size());
@@ -65,14 +68,15 @@ public final class TableLayout {
         Collections.nCopies(columns.size() + table.droppedIndexes().size(), DROPPED));
     columns.forEach(
         (name, column) -> valueColumns.set(requireNonNull(valueIndexes.get(name)), column));
-    this.minIntegers =
-        valueColumns.stream()
-            .mapToLong(column -> toIntegerBound(column, column.min(), Long.MIN_VALUE))
-            .toArray();
-    this.maxIntegers =
-        valueColumns.stream()
-            .mapToLong(column -> toIntegerBound(column, column.max(), Long.MAX_VALUE))
-            .toArray();
+    this.keyBounds = keyColumns.stream().map(table::getEnforcedBounds).toList();
+    this.valueBounds = valueColumns.stream().map(table::getEnforcedBounds).toList();
+    this.minIntegers = new long[valueColumns.size()];
+    this.maxIntegers = new long[valueColumns.size()];
+    for (int index = 0; index < valueColumns.size(); index++) {
+      Column column = valueColumns.get(index);
+      minIntegers[index] = toIntegerBound(column, valueBounds.get(index).min(), Long.MIN_VALUE);
+      maxIntegers[index] = toIntegerBound(column, valueBounds.get(index).max(), Long.MAX_VALUE);
+    }
     this.defaults =
         valueColumns.stream()
             .map(
@@ -148,6 +152,15 @@ public final class TableLayout {
 
   public boolean isDropped(int valueIndex) {
     return droppedIndexes.get(valueIndex);
+  }
+
+  /** See {@link Catalog.Table#getEnforcedBounds}. */
+  public Bounds getKeyBounds(int keyIndex) {
+    return keyBounds.get(keyIndex);
+  }
+
+  public Bounds getValueBounds(int valueIndex) {
+    return valueBounds.get(valueIndex);
   }
 
   /** Returns the lowest stored value that an int64 or decimal column's min and type allow. */

@@ -13,6 +13,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes schemas. What it writes for a table, it can read again. */
 public final class SchemaJson {
@@ -22,7 +24,7 @@ public final class SchemaJson {
     return readTable(input, false);
   }
 
-  /** Also accepts the defaults that only release 0.1.0 could store. */
+  /** Also accepts the defaults and bounds with extended years that earlier releases could store. */
   public static TableSchema readExportedTable(JsonInput input) {
     return readTable(input, true);
   }
@@ -49,17 +51,20 @@ public final class SchemaJson {
             .asObject()
             .allowOnly("name", "type", "precision", "scale", "nullable", "default", "min", "max");
     ColumnType type = parseType(fields.getString("type"));
+    Function<String, @Nullable Value> reader =
+        name ->
+            fields
+                .find(name)
+                .map(JsonInput::asColumnValue)
+                .map(value -> isExport ? type.allowExtendedYear(value) : value)
+                .orElse(null);
     return new Column(
         fields.getString("name"),
         type,
         fields.getBooleanOrFalse("nullable"),
-        fields
-            .find("default")
-            .map(JsonInput::asColumnValue)
-            .map(value -> isExport ? type.allowExtendedYear(value) : value)
-            .orElse(null),
-        fields.find("min").map(JsonInput::asColumnValue).orElse(null),
-        fields.find("max").map(JsonInput::asColumnValue).orElse(null),
+        reader.apply("default"),
+        reader.apply("min"),
+        reader.apply("max"),
         fields.getIntOrZero("precision"),
         fields.getIntOrZero("scale"));
   }

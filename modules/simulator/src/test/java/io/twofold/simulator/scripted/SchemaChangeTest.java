@@ -11,19 +11,21 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
-import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -33,6 +35,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class SchemaChangeTest extends ScriptedCluster {
   private static final SchemaChange MAX_OF_ONE =
       new SchemaChange.SetBounds(StoreKind.TABLE, "count", null, Value.of(1));
+  private static final SchemaChange DISJOINT_BOUNDS =
+      new SchemaChange.SetBounds(StoreKind.TABLE, "level", Value.of(10), Value.of(20));
 
   @ParameterizedTest
   @EnumSource
@@ -145,15 +149,50 @@ final class SchemaChangeTest extends ScriptedCluster {
   }
 
   @Test
-  void boundsThatExcludeEveryOldValueAreRefused() {
-    Column column = Column.of("count", ColumnType.INT64).withMax(Value.of(5));
-    Column key = Column.of("key", ColumnType.INT64);
-    Catalog catalog =
-        Catalog.EMPTY.apply(
-            new SchemaChange.CreateTable(
-                new TableSchema(StoreKind.TABLE, List.of("key"), List.of(), List.of(key, column))));
+  void disjointBoundsApplyOnceNoRowViolatesThem() {
+    startCluster(StoreKind.ROWS);
+    addLevelColumn();
+    commit(setLevel(first, Value.of(5)));
+    assertThatThrownBy(() -> waitFor(getGateway().node().cluster().changeSchema(DISJOINT_BOUNDS)))
+        .hasMessageContaining("is 5, outside the new bounds");
+    commit(setLevel(first, Value.NULL));
 
-    assertThatThrownBy(() -> catalog.apply(createBounds(10, 20))).hasMessageContaining("overlap");
+    waitFor(getGateway().node().cluster().changeSchema(DISJOINT_BOUNDS));
+
+    commit(setLevel(first, Value.of(15)));
+    assertThat(waitFor(submit(ID, setLevel(first, Value.of(5)))).status())
+        .isEqualTo(Status.ABORTED);
+  }
+
+  @Test
+  void failedChangeToDisjointBoundsLeavesNoRowOutsideTheOldOnes() {
+    startCluster(StoreKind.ROWS);
+    addLevelColumn();
+    Interceptor replication =
+        network.hold(
+            matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
+                .and(envelope -> envelope.payload().length > 200));
+    CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(DISJOINT_BOUNDS);
+    waitUntilCaptured(replication);
+    commit(setLevel(first, Value.of(5)), setLevel(second, Value.of(5)));
+    Interceptor secondScan =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    replication.release();
+    waitUntilCaptured(secondScan);
+
+    List<CompletableFuture<Reply>> writes =
+        Stream.of(
+                setLevel(second, Value.of(15)),
+                setLevel(second, Value.of(4)),
+                new Operation.RowAdd(StoreKind.TABLE, toKey(second), Map.of("level", Value.of(10))))
+            .map(write -> submit(createId(), write))
+            .toList();
+    world.runFor(20);
+    secondScan.release();
+
+    assertThat(writes).allMatch(write -> waitFor(write).status() == Status.ABORTED);
+    assertThatThrownBy(() -> waitFor(change)).hasMessageContaining("is 5, outside the new bounds");
+    commit(setLevel(second, Value.of(4)));
   }
 
   @ParameterizedTest
@@ -198,6 +237,21 @@ final class SchemaChangeTest extends ScriptedCluster {
 
   private static SchemaChange createBounds(long min, long max) {
     return new SchemaChange.SetBounds(StoreKind.TABLE, "count", Value.of(min), Value.of(max));
+  }
+
+  private void addLevelColumn() {
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE,
+            Column.of("level", ColumnType.INT64).withNullable().withMax(Value.of(5))));
+  }
+
+  private static Operation setLevel(Tally tally, Value level) {
+    return new Operation.RowUpdate(StoreKind.TABLE, toKey(tally), Map.of("level", level));
+  }
+
+  private static Map<String, Value> toKey(Tally tally) {
+    return Map.of("key", Value.of(tally.key()));
   }
 
   private void recreateStore() {

@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
+import io.twofold.storage.memory.ReadResult;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -48,7 +49,7 @@ final class DecisionLog {
   /** Returns whether memory alone shows that {@code key} has no outcome. */
   boolean isKnownUndecided(byte[] key) {
     outcomeBytes.truncate(0);
-    return store.readFromMemory(keyView.wrap(key), outcomeBytes) == ReplicatedStore.Presence.ABSENT;
+    return store.readFromMemory(keyView.wrap(key), outcomeBytes) == ReadResult.ABSENT;
   }
 
   /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */

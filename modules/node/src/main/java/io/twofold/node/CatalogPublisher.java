@@ -4,7 +4,6 @@ import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
 import io.twofold.replication.LeaderService;
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
 import java.util.concurrent.CompletableFuture;
@@ -16,17 +15,12 @@ import java.util.concurrent.CompletableFuture;
  * <p>The fence ends the writes under the old schema, and gateways hold back those under the new one
  * while the change is pending. So the change's record in the feed separates the two.
  */
-record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShards)
-    implements LeaderService {
+record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShards) {
   private static final int POLL_INTERVAL_MS = 200;
 
-  @Override
-  public void start(ReplicatedStore store) {
-    store
-        .loop()
-        .schedule(
-            POLL_INTERVAL_MS,
-            () -> publishIfPending().whenCompleteAsync((_, _) -> start(store), store.loop()));
+  /** Returns the service of the metadata shard's leader. */
+  LeaderService createService() {
+    return LeaderService.createPeriodic(POLL_INTERVAL_MS, this::publishIfPending);
   }
 
   /** Fails if a change could not reach the feed now, and would only hold writes back. */

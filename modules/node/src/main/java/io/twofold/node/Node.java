@@ -296,8 +296,8 @@ public final class Node implements AutoCloseable {
                       externalDocuments, topology.getDatabaseMonitor(), views));
       case METADATA -> {
         services.add(topology.createMetadataService());
-        services.add(new PendingBounds(topology, gateway, catalogPublisher));
-        services.add(catalogPublisher);
+        services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());
+        services.add(catalogPublisher.createService());
       }
       case COORDINATOR -> {
         services.add(

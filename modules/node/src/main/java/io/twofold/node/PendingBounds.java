@@ -6,7 +6,6 @@ import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Value;
 import io.twofold.replication.LeaderService;
-import io.twofold.replication.ReplicatedStore;
 import io.twofold.topology.Topology;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -17,17 +16,12 @@ import java.util.function.UnaryOperator;
  * restores the old ones. The node that set them does so at once. In case it fails, the metadata
  * shard's leader does so too. Thread-safe.
  */
-record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publisher)
-    implements LeaderService {
+record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publisher) {
   private static final int POLL_INTERVAL_MS = 5_000;
 
-  @Override
-  public void start(ReplicatedStore store) {
-    store
-        .loop()
-        .schedule(
-            POLL_INTERVAL_MS,
-            () -> settleAllColumns().whenCompleteAsync((_, _) -> start(store), store.loop()));
+  /** Returns the service of the metadata shard's leader. */
+  LeaderService createService() {
+    return LeaderService.createPeriodic(POLL_INTERVAL_MS, this::settleAllColumns);
   }
 
   /** Fails with BOUND_VIOLATED if it has restored the old bounds. */
@@ -42,8 +36,10 @@ record PendingBounds(Topology topology, Gateway gateway, CatalogPublisher publis
         new SchemaChange.SetBounds(
             tableName,
             columnName,
-            Objects.requireNonNullElse(checked.min(), Value.NULL),
-            Objects.requireNonNullElse(checked.max(), Value.NULL));
+            checked.type().allowExtendedYear(Objects.requireNonNullElse(checked.min(), Value.NULL)),
+            checked
+                .type()
+                .allowExtendedYear(Objects.requireNonNullElse(checked.max(), Value.NULL)));
     return gateway
         .requireCatalogVersion(catalog.version())
         .thenCompose(_ -> new BoundsCheck(gateway, table.schema(), column).run())

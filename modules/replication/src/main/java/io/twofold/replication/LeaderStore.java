@@ -191,12 +191,8 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
-  public Presence readFromMemory(ByteSlice key, ByteWriter output) {
-    return switch (closed ? ReadResult.UNKNOWN : state.readFromMemory(key, output)) {
-      case PRESENT -> Presence.PRESENT;
-      case ABSENT -> Presence.ABSENT;
-      case UNKNOWN -> Presence.UNKNOWN;
-    };
+  public ReadResult readFromMemory(ByteSlice key, ByteWriter output) {
+    return closed ? ReadResult.UNKNOWN : state.readFromMemory(key, output);
   }
 
   @Override

@@ -4,6 +4,7 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.storage.memory.ReadResult;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,13 +23,6 @@ import org.jspecify.annotations.Nullable;
 public interface ReplicatedStore {
   /** A key and its value. */
   record Entry(byte[] key, byte[] value) {}
-
-  /** What memory alone shows of a key. */
-  enum Presence {
-    PRESENT,
-    ABSENT,
-    UNKNOWN
-  }
 
   ShardId shard();
 
@@ -101,10 +95,10 @@ public interface ReplicatedStore {
 
   /**
    * Appends a value to {@code output} if it is in memory, without allocating. After {@link
-   * Presence#UNKNOWN} the caller uses {@link #get}.
+   * ReadResult#UNKNOWN} the caller uses {@link #get}.
    */
-  default Presence readFromMemory(ByteSlice key, ByteWriter output) {
-    return Presence.UNKNOWN;
+  default ReadResult readFromMemory(ByteSlice key, ByteWriter output) {
+    return ReadResult.UNKNOWN;
   }
 
   /**

@@ -3,7 +3,6 @@ package io.twofold.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.replication.ReplicatedStore.Entry;
-import io.twofold.replication.ReplicatedStore.Presence;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
@@ -12,6 +11,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.StorageEngine;
+import io.twofold.storage.memory.ReadResult;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -159,12 +159,12 @@ class ReplicatedStoreModelTest {
   private void checkReadFromMemory(byte[] key) {
     byte[] paddedKey = new ByteWriter().writeByte(7).writeRaw(key).writeByte(7).toByteArray();
     ByteWriter output = new ByteWriter().writeByte(7);
-    Presence presence =
+    ReadResult readResult =
         replica.getStore().readFromMemory(new ByteSlice().wrap(paddedKey, 1, key.length), output);
-    if (presence != Presence.UNKNOWN) {
-      assertThat(presence == Presence.PRESENT).isEqualTo(model.containsKey(key));
+    if (readResult != ReadResult.UNKNOWN) {
+      assertThat(readResult == ReadResult.PRESENT).isEqualTo(model.containsKey(key));
     }
-    byte[] expected = presence == Presence.PRESENT ? model.get(key) : new byte[0];
+    byte[] expected = readResult == ReadResult.PRESENT ? model.get(key) : new byte[0];
     assertThat(output.toByteArray())
         .isEqualTo(new ByteWriter().writeByte(7).writeRaw(expected).toByteArray());
   }

@@ -102,10 +102,7 @@ public final class ExternalDocumentStore
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> callback) {
-    Consumer<Document> deliver =
-        consistency == Consistency.POSSIBLY_STALE
-            ? callback
-            : document -> log.confirmLeadership(() -> callback.accept(document));
+    Consumer<Document> deliver = consistency.wrapCallback(log, callback);
     read(key, projection != null, state -> project(key, state, projection, deliver));
   }
 

@@ -2,6 +2,7 @@ package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.Patch;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import java.util.List;
@@ -39,7 +40,16 @@ public interface DocumentStore {
      * The result may be outdated or may never become durable. It is a fact once a linearizable get
      * returns the same version, or a compare-and-set that expects that version succeeds.
      */
-    POSSIBLY_STALE
+    POSSIBLY_STALE;
+
+    /**
+     * Returns {@code callback}, delayed until {@code store} has confirmed what this level needs.
+     */
+    public Consumer<Document> wrapCallback(ReplicatedStore store, Consumer<Document> callback) {
+      return this == POSSIBLY_STALE
+          ? callback
+          : document -> store.confirmLeadership(() -> callback.accept(document));
+    }
   }
 
   /** Which documents a {@link #scanKeys} lists. */

@@ -116,10 +116,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> callback) {
-    Consumer<Document> deliver =
-        consistency == Consistency.POSSIBLY_STALE
-            ? callback
-            : document -> records.confirmLeadership(() -> callback.accept(document));
+    Consumer<Document> deliver = consistency.wrapCallback(records, callback);
     if (projection != null) {
       reader.processBody(
           key,

@@ -8,6 +8,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.storage.memory.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -147,17 +148,17 @@ public final class SimulatedStore implements ReplicatedStore {
 
   /** Misses as often as {@link #get} is asynchronous. */
   @Override
-  public Presence readFromMemory(ByteSlice key, ByteWriter output) {
+  public ReadResult readFromMemory(ByteSlice key, ByteWriter output) {
     if (loop.random().nextBoolean()) {
-      return Presence.UNKNOWN;
+      return ReadResult.UNKNOWN;
     }
     readCountsByKeyspace[Byte.toUnsignedInt(key.array()[key.offset()])]++;
     byte[] value = visible.get(new ByteKey(key.toByteArray()));
     if (value == null) {
-      return Presence.ABSENT;
+      return ReadResult.ABSENT;
     }
     output.writeRaw(value);
-    return Presence.PRESENT;
+    return ReadResult.PRESENT;
   }
 
   @Override

@@ -15,6 +15,20 @@ ended in `transaction.commit(malformed)` was followed by an empty commit of its 
 An exception in the body used to roll back, which logs ABORTED, so a transient failure made the redelivered event a no-op. Sending
 nothing would leave the id open but hold the locks for the lease. Hence the request `abandon`, which ends the attempt as a deadlock would.
 
+## Refusals that knew too little
+
+The client and the forwarder each turned a refusal into UNKNOWN after a send without a reply. Five other paths also repeat or continue work, and forgot what came before.
+
+| Path | Now |
+|---|---|
+| A gateway binds a call again, after an unanswered send or after an outcome that needs a newer catalog. The catalog fetch or the second run is refused. | The call remembers that it is in doubt, and `CallResponder` turns each refusal into UNKNOWN. |
+| A step or commit finds no leader or no catalog. RETRY would say that its attempt has ended. | UNKNOWN |
+| A change is in the metadata, and a later step such as its entry in the feed is refused. | UNKNOWN |
+| The client loses the reply to a schema or cluster change. | UNKNOWN, unless the connection was never made |
+| The client loses the reply to a `resolve`, a rollback or a change to the feed. | UNKNOWN, as for a commit |
+
+Answering UNKNOWN to every one-shot request whose catalog fetch fails was rejected. A gateway knows nothing of the caller's earlier sends at any refusal, so the caller must track those anyway.
+
 ## One unavailable shard
 
 Refused calls kept their share of `maxInFlight` through 10 s of resends. At 40,000/s they filled it in about two seconds.

@@ -8,7 +8,9 @@ import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import java.net.ConnectException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Carries a {@link TwofoldException} through a failed gRPC call. */
 public final class GrpcErrors {
@@ -41,19 +43,31 @@ public final class GrpcErrors {
     return status.withDescription(message).asRuntimeException(trailers);
   }
 
+  /** Returns whether a failed call had no effect: the node refused it, or never received it. */
+  public static boolean isRefusal(Throwable failure) {
+    Reply reply = findReply(failure);
+    return reply != null
+        ? reply.status() != Status.UNKNOWN
+        : io.grpc.Status.fromThrowable(failure).getCause() instanceof ConnectException;
+  }
+
   /**
    * Returns the node's own error if it sent one, and otherwise UNAVAILABLE naming {@code address}.
    */
   public static TwofoldException fromGrpc(Throwable failure, String address) {
-    Metadata trailers = io.grpc.Status.trailersFromThrowable(failure);
-    byte[] encodedReply = trailers == null ? null : trailers.get(ERROR_KEY);
-    if (encodedReply != null) {
-      Reply reply = ReplyWire.decode(encodedReply);
+    Reply reply = findReply(failure);
+    if (reply != null) {
       return new TwofoldException(reply.status(), Objects.requireNonNull(reply.error()));
     }
     io.grpc.Status status = io.grpc.Status.fromThrowable(failure);
     String cause =
         status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
     return TwofoldException.unavailable("call to " + address + " failed: " + cause);
+  }
+
+  private static @Nullable Reply findReply(Throwable failure) {
+    Metadata trailers = io.grpc.Status.trailersFromThrowable(failure);
+    byte[] encodedReply = trailers == null ? null : trailers.get(ERROR_KEY);
+    return encodedReply == null ? null : ReplyWire.decode(encodedReply);
   }
 }

@@ -40,7 +40,7 @@ final class Call extends CompletableFuture<Reply> {
 
   final int permitCount;
   private final long timeoutEndNanos;
-  private final boolean canCommit;
+  private final boolean canApply;
   private byte[] encodedRequest;
 
   /** The timeout that a node reads in {@code encodedRequest}, or 0 if its kind has none. */
@@ -52,7 +52,7 @@ final class Call extends CompletableFuture<Reply> {
   long sendNanos;
 
   private int backoffCount;
-  private boolean mayHaveCommitted;
+  private boolean mayHaveApplied;
   private @Nullable TransactionError lastError;
 
   /** Encodes a request, or throws an INVALID {@link TwofoldException}. */
@@ -68,7 +68,7 @@ final class Call extends CompletableFuture<Reply> {
     }
     permitCount = 1 + encodedRequest.length / BYTES_PER_PERMIT;
     isStep = Requests.getHandle(request) != null;
-    canCommit = id != null && canCommit(request);
+    canApply = canApply(request) && (id != null || !isStep);
     int timeoutMs = Requests.getTimeoutMs(request);
     boolean hasOperations =
         request instanceof Request.OneShot
@@ -81,9 +81,14 @@ final class Call extends CompletableFuture<Reply> {
             + TimeUnit.MILLISECONDS.toNanos(timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis());
   }
 
-  static boolean canCommit(Request request) {
-    return request instanceof Request.Commit
-        || (request instanceof Request.OneShot oneShot && oneShot.id() != null);
+  /** Returns whether a request can give its id an outcome, or change the feed. */
+  static boolean canApply(Request request) {
+    return (request instanceof Request.OneShot oneShot && oneShot.id() != null)
+        || request instanceof Request.Commit
+        || request instanceof Request.Rollback
+        || request instanceof Request.Resolve
+        || request instanceof Request.EnableFeed
+        || request instanceof Request.DisableFeed;
   }
 
   int getRequestSize() {
@@ -115,7 +120,7 @@ final class Call extends CompletableFuture<Reply> {
   boolean recordReply(Reply reply) {
     lastError = reply.error();
     if (reply.status() == Status.UNKNOWN) {
-      mayHaveCommitted |= canCommit;
+      mayHaveApplied |= canApply;
       return true;
     }
     // A refused step needs a new Begin, and a lost snapshot a new OpenSnapshot.
@@ -126,7 +131,7 @@ final class Call extends CompletableFuture<Reply> {
 
   /** Records that a send will get no reply. */
   void recordLostReply(TransactionError cause) {
-    mayHaveCommitted |= canCommit;
+    mayHaveApplied |= canApply;
     lastError = cause;
   }
 
@@ -140,21 +145,15 @@ final class Call extends CompletableFuture<Reply> {
   /** Returns what to report for the last reply: a refusal says nothing about an earlier send. */
   Reply toFinalReply(Reply reply) {
     boolean isRefusal = reply.status() == Status.RETRY || reply.status() == Status.INVALID;
-    return isRefusal && mayHaveCommitted ? toFailureReply() : reply;
+    return isRefusal && mayHaveApplied ? toFailureReply() : reply;
   }
 
   /** Returns what to report when the client stops without a final reply. */
   Reply toFailureReply() {
     TransactionError error = requireNonNull(lastError);
-    if (!mayHaveCommitted) {
-      return Reply.ofError(id, Status.RETRY, error);
-    }
-    return Reply.ofError(
-        id,
-        Status.UNKNOWN,
-        new TransactionError(
-            ErrorCode.UNAVAILABLE,
-            "the transaction may have committed; last error: " + error.message()));
+    return mayHaveApplied
+        ? Reply.ofError(id, Status.UNKNOWN, error.toInDoubtError())
+        : Reply.ofError(id, Status.RETRY, error);
   }
 
   long computeBackoffNanos() {

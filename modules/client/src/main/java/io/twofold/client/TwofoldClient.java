@@ -135,7 +135,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     try {
       return await(reply);
     } catch (TwofoldException interrupted) {
-      Status status = Call.canCommit(request) ? Status.UNKNOWN : Status.RETRY;
+      Status status = Call.canApply(request) ? Status.UNKNOWN : Status.RETRY;
       reply.complete(Reply.ofError(Requests.getId(request), status, interrupted.getError()));
       return reply.join();
     }

@@ -9,6 +9,7 @@ import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.GrpcErrors;
+import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
@@ -19,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Makes unary calls to the node that answered last, and fails over to the others. Thread-safe. */
@@ -28,6 +30,8 @@ final class UnaryCaller {
 
   private static final Duration LONG_FIRST_TRY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration TABLE_READ_TIMEOUT = Duration.ofMinutes(15);
+  private static final Set<MethodDescriptor<?, ?>> CHANGE_METHODS =
+      Set.of(TwofoldGrpc.getChangeSchemaMethod(), TwofoldGrpc.getChangeClusterMethod());
 
   private final EventLoop loop;
   private final ClientOptions options;
@@ -74,7 +78,7 @@ final class UnaryCaller {
       isClosed = true;
       openChannels = List.copyOf(channels.values());
     }
-    pendingCalls.forEach(call -> call.result.completeExceptionally(createClosedException()));
+    pendingCalls.forEach(call -> call.fail(createClosedException()));
     openChannels.forEach(ManagedChannel::shutdownNow);
   }
 
@@ -119,6 +123,10 @@ final class UnaryCaller {
     private final MethodDescriptor<Q, R> method;
     private final Q request;
     private final long deadlineNanos;
+
+    /** The sends that are in flight, or that failed without a refusal. */
+    private final AtomicInteger inDoubtCount = new AtomicInteger();
+
     private long tryTimeoutNanos;
     private int failureCount;
 
@@ -136,12 +144,13 @@ final class UnaryCaller {
     void send() {
       Target target = chooseTarget();
       if (target == null) {
-        result.completeExceptionally(createClosedException());
+        fail(createClosedException());
         return;
       }
       long timeoutNanos = Math.min(tryTimeoutNanos, deadlineNanos - System.nanoTime());
       CallOptions callOptions =
           CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
+      inDoubtCount.incrementAndGet();
       ClientCalls.asyncUnaryCall(
           target.channel.newCall(method, callOptions),
           request,
@@ -161,7 +170,19 @@ final class UnaryCaller {
           });
     }
 
+    /** A change is RETRY only if none of its sends can have applied. */
+    void fail(TwofoldException cause) {
+      boolean isInDoubt = CHANGE_METHODS.contains(method) && inDoubtCount.get() > 0;
+      result.completeExceptionally(
+          isInDoubt && cause.getStatus() == Status.RETRY
+              ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())
+              : cause);
+    }
+
     private void retryOrFail(Target target, Throwable failure) {
+      if (GrpcErrors.isRefusal(failure)) {
+        inDoubtCount.decrementAndGet();
+      }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
       if (cause.getStatus() == Status.INVALID || result.isDone()) {
         result.completeExceptionally(cause);
@@ -176,7 +197,7 @@ final class UnaryCaller {
       }
       long backoffNanos = Backoff.computeNanos(failureCount++, cause.getError());
       if (System.nanoTime() + 2 * backoffNanos - deadlineNanos >= 0) {
-        result.completeExceptionally(lastRefusal != null ? lastRefusal : cause);
+        fail(lastRefusal != null ? lastRefusal : cause);
       } else {
         loop.schedule(this::send, backoffNanos, TimeUnit.NANOSECONDS);
       }

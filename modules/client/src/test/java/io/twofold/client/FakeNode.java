@@ -35,6 +35,10 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   private static final String HOST = "127.0.0.1";
 
   final Queue<Request> received = new ConcurrentLinkedQueue<>();
+
+  /** The failures of schema changes, in order. The last one repeats. */
+  final Queue<Throwable> changeFailures = new ConcurrentLinkedQueue<>();
+
   final AtomicInteger pingCount = new AtomicInteger();
   volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
   volatile int shardCount = 4;
@@ -118,6 +122,12 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     }
     observer.onNext(status.build());
     observer.onCompleted();
+  }
+
+  @Override
+  public void changeSchema(Proto.SchemaChange request, StreamObserver<Proto.Catalog> observer) {
+    observer.onError(
+        changeFailures.size() > 1 ? changeFailures.remove() : changeFailures.element());
   }
 
   @Override

@@ -6,12 +6,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.twofold.api.GrpcErrors;
 import io.twofold.api.Requests;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
@@ -33,6 +36,7 @@ class TwofoldClientTest {
   private static final Duration LONG_TIMEOUT = Duration.ofMinutes(5);
 
   private static final String HANDLE = new Handle(0, 1, 1, "id").format();
+  private static final ChangeToken TOKEN = new ChangeToken(1, 1, 1);
 
   private FakeNode node;
 
@@ -89,6 +93,42 @@ class TwofoldClientTest {
         answer.complete(FakeNode.fail(Status.ABORTED, ErrorCode.CHECK_FAILED).join());
         assertThat(reply.join().status()).isEqualTo(Status.ABORTED);
         assertThat(client.getStatistics().resends()).isZero();
+      }
+    }
+  }
+
+  @Test
+  void refusalAfterAnUnknownSendOfAnyChangingRequestIsUnknown() {
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      node.script =
+          request ->
+              node.received.size() % 2 == 1
+                  ? FakeNode.fail(Status.UNKNOWN, ErrorCode.UNAVAILABLE)
+                  : FakeNode.fail(Status.INVALID, ErrorCode.UNAUTHENTICATED);
+      for (Request request :
+          List.of(
+              new Request.Resolve("id"),
+              new Request.Rollback(HANDLE),
+              new Request.EnableFeed(TOKEN),
+              new Request.DisableFeed(TOKEN))) {
+        assertThat(client.call(request).status()).as("%s", request).isEqualTo(Status.UNKNOWN);
+      }
+      assertThat(client.getOutcome("id").status()).isEqualTo(Status.INVALID);
+    }
+  }
+
+  @Test
+  void schemaChangeIsRetryOnlyIfEverySendWasRefused() {
+    Throwable refusal = GrpcErrors.toGrpc(TwofoldException.unavailable("scripted"));
+    Throwable lostReply = io.grpc.Status.UNAVAILABLE.asRuntimeException();
+    try (TwofoldClient client =
+        node.createClientBuilder().timeout(Duration.ofSeconds(2)).connect()) {
+      node.changeFailures.addAll(List.of(lostReply, refusal));
+      for (Status expected : List.of(Status.UNKNOWN, Status.RETRY)) {
+        assertThatThrownBy(
+                () -> client.await(client.changeSchema(new SchemaChange.DropTable("t"), TOKEN)))
+            .isInstanceOfSatisfying(
+                TwofoldException.class, e -> assertThat(e.getStatus()).isEqualTo(expected));
       }
     }
   }

@@ -65,7 +65,7 @@ public record CoordinatorReply(
         : new CoordinatorReply(status, results, null, false, null, null);
   }
 
-  static CoordinatorReply ofError(Status status, TransactionError error) {
+  public static CoordinatorReply ofError(Status status, TransactionError error) {
     return new CoordinatorReply(status, List.of(), error, false, null, null);
   }
 

@@ -22,4 +22,10 @@ public record TransactionError(ErrorCode code, String message, int operationInde
   public TransactionError(ErrorCode code, String message) {
     this(code, message, NO_OPERATION);
   }
+
+  /** Returns the error of UNKNOWN, for a refusal that follows a send which may have applied. */
+  public TransactionError toInDoubtError() {
+    return new TransactionError(
+        ErrorCode.UNAVAILABLE, "the request may have applied; last error: " + message);
+  }
 }

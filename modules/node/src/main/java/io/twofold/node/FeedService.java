@@ -1,6 +1,9 @@
 package io.twofold.node;
 
+import static io.twofold.node.RecordedChanges.finishChange;
+
 import io.twofold.backup.cut.ShardResponse;
+import io.twofold.coordinator.feed.FeedCursor;
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -50,14 +53,19 @@ final class FeedService {
     return switch (request) {
       case Request.EnableFeed(ChangeToken token) ->
           setEnabled(true, token)
-              // A change that was made without the feed may have left its fence unfinished.
-              .thenCompose(catalog -> publisher.publishCatalog(catalog).thenApply(_ -> catalog))
-              .thenCompose(shards::startFeed)
+              .thenCompose(catalog -> finishChange(catalog, this::startFeed))
               .thenApply(cursor -> List.of(new Result.Feed(List.of(), cursor.format())));
       case Request.DisableFeed(ChangeToken token) ->
-          setEnabled(false, token).thenCompose(shards::announceCatalog).thenApply(_ -> List.of());
+          setEnabled(false, token)
+              .thenCompose(catalog -> finishChange(catalog, shards::announceCatalog))
+              .thenApply(_ -> List.of());
       case Request.ReadFeed read -> readPage(read).thenApply(List::of);
     };
+  }
+
+  private CompletableFuture<FeedCursor> startFeed(Catalog catalog) {
+    // A change that was made without the feed may have left its fence unfinished.
+    return publisher.publishCatalog(catalog).thenCompose(_ -> shards.startFeed(catalog));
   }
 
   private CompletableFuture<Catalog> setEnabled(boolean isEnabled, @Nullable ChangeToken token) {

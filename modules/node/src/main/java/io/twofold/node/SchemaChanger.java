@@ -1,5 +1,7 @@
 package io.twofold.node;
 
+import static io.twofold.node.RecordedChanges.finishChange;
+
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -50,7 +52,12 @@ record SchemaChanger(
                     metadata ->
                         metadata.withCatalog(
                             CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
-        .thenCompose(metadata -> publisher.publishCatalog(metadata.catalog()))
+        .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
+  }
+
+  private CompletableFuture<Catalog> activateCatalog(Catalog recorded) {
+    return publisher
+        .publishCatalog(recorded)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
 
@@ -99,7 +106,11 @@ record SchemaChanger(
         .thenCompose(_ -> recordChange(request, change))
         .thenApply(recorded -> requireBounds(recorded, change))
         .thenCompose(
-            recorded -> pendingBounds.settleColumn(recorded, change.table(), change.column()))
+            recorded ->
+                finishChange(
+                    recorded,
+                    pending ->
+                        pendingBounds.settleColumn(pending, change.table(), change.column())))
         .thenApply(settled -> requireBounds(settled, change));
   }
 

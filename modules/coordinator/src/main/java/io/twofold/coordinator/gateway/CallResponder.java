@@ -1,5 +1,7 @@
 package io.twofold.coordinator.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.api.wire.RequestView;
 import io.twofold.coordinator.CoordinatorReply;
@@ -56,8 +58,9 @@ final class CallResponder {
       refuse(call, Status.ABORTED, OperationCodec.OVERSIZE_RESULTS);
       return true;
     }
-    getCounters(call).count(reply.status(), reply.error());
-    call.complete(
+    answer(
+        call,
+        getCounters(call),
         new Reply(
             call.id,
             reply.status(),
@@ -77,14 +80,24 @@ final class CallResponder {
     RequestView request = call.openRequest();
     RequestView.Kind kind = request.kind();
     boolean isLookup = kind == RequestView.Kind.GET_OUTCOME || kind == RequestView.Kind.RESOLVE;
-    (isLookup ? lookupCounters : replyCounters).count(status, error);
     String id = kind == RequestView.Kind.TRANSACT ? request.id().toOptionalString() : null;
-    call.complete(Reply.ofError(id, status, error));
+    answer(call, isLookup ? lookupCounters : replyCounters, Reply.ofError(id, status, error));
   }
 
   /** Answers a transaction or a step. */
   void complete(ClientCall call, Reply reply) {
-    replyCounters.count(reply.status(), reply.error());
+    answer(call, replyCounters, reply);
+  }
+
+  /** A refusal says nothing about the call's earlier deliveries. */
+  private static void answer(ClientCall call, ReplyCounters counters, Reply latest) {
+    boolean isRefusal = latest.status() == Status.RETRY || latest.status() == Status.INVALID;
+    Reply reply =
+        isRefusal && call.isInDoubt
+            ? Reply.ofError(
+                latest.id(), Status.UNKNOWN, requireNonNull(latest.error()).toInDoubtError())
+            : latest;
+    counters.count(reply.status(), reply.error());
     call.complete(reply);
   }
 

@@ -78,6 +78,9 @@ final class CallRunner {
       responder.reportCommit(call);
     } else if (reply.status() == Status.RETRY && reply.equals(Coordinator.STALE_CATALOG)) {
       timerLoop.execute(() -> restartStaleCall(call));
+    } else if (reply.equals(Forwarder.STALE_CATALOG_IN_DOUBT)) {
+      call.isInDoubt = true;
+      timerLoop.execute(() -> restartStaleCall(call));
     } else if (reply.importedOutcome() != null) {
       matchImportedOutcome(call, reply.importedOutcome(), reply);
     } else {
@@ -146,7 +149,7 @@ final class CallRunner {
     List<Catalog> sources = ImportedOutcomeMatcher.listSources(outcome, call.catalog);
     boolean isSourceFound = requireNonNull(outcome.origin()).isCatalogKnown() && !sources.isEmpty();
     if (!isSourceFound && !call.isCatalogFetched) {
-      restartWithNewestCatalog(call);
+      restartAnsweredCall(call);
       return;
     }
     ImportedOutcomeMatcher.Match match =
@@ -161,8 +164,15 @@ final class CallRunner {
 
   private void decodeReply(ClientCall call, CoordinatorReply reply) {
     if (!responder.tryDecodeReply(call, reply, call.catalog)) {
-      restartWithNewestCatalog(call);
+      restartAnsweredCall(call);
     }
+  }
+
+  /** Runs a call again whose reply cannot be read without a newer catalog. */
+  private void restartAnsweredCall(ClientCall call) {
+    CoordinatorRequest sent = call.getCoordinatorRequest();
+    call.isInDoubt |= sent.canDecide() && sent.attempt() == null;
+    restartWithNewestCatalog(call);
   }
 
   /**
@@ -288,10 +298,12 @@ final class CallRunner {
   }
 
   private void refuseAsUnavailable(ClientCall call, String message) {
-    // To a commit, RETRY would say that no earlier copy of it has applied (R14).
+    // To a step, RETRY would say that its attempt has ended and that no copy has committed (R14).
+    RequestView.Kind kind = call.openRequest().kind();
+    boolean isStep = kind == RequestView.Kind.EXECUTE || kind == RequestView.Kind.COMMIT;
     responder.refuse(
         call,
-        call.openRequest().kind() == RequestView.Kind.COMMIT ? Status.UNKNOWN : Status.RETRY,
+        isStep ? Status.UNKNOWN : Status.RETRY,
         new TransactionError(ErrorCode.UNAVAILABLE, message));
   }
 }

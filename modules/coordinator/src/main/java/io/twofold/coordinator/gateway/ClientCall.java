@@ -29,6 +29,10 @@ public abstract class ClientCall extends RoutedCall {
   @Nullable CallRunner runner;
   Catalog catalog = Catalog.EMPTY;
   boolean isCatalogFetched;
+
+  /** Whether an earlier delivery of this call has an outcome, or may still get one. */
+  boolean isInDoubt;
+
   long rebindDeadlineMs = Long.MAX_VALUE;
   @Nullable String id;
   int operationCount;

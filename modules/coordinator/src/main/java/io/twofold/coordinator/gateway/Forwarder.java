@@ -19,6 +19,10 @@ import java.util.function.Consumer;
  * leader changes or stays silent, which every request allows.
  */
 final class Forwarder {
+  /** Replaces {@link Coordinator#STALE_CATALOG} if an earlier send got no reply. */
+  static final CoordinatorReply STALE_CATALOG_IN_DOUBT =
+      CoordinatorReply.ofError(Status.UNKNOWN, requireNonNull(Coordinator.STALE_CATALOG.error()));
+
   private static final int POLL_INTERVAL_MS = 25;
 
   /** Polls become rarer as deliveries pile up, so that their timers cannot take over the loop. */
@@ -91,7 +95,9 @@ final class Forwarder {
       boolean isUnavailable =
           route == null && router.getAvailability(shard) == ShardRouter.Availability.UNAVAILABLE;
       if (isUnavailable || loop.nowMs() >= deadlineMs) {
-        Status status = sendCount > 0 && request.canDecide() ? Status.UNKNOWN : Status.RETRY;
+        // To a request with a handle, RETRY would say that no copy of it has applied (R14).
+        boolean isInDoubt = request.canDecide() && (sendCount > 0 || request.attempt() != null);
+        Status status = isInDoubt ? Status.UNKNOWN : Status.RETRY;
         answer(
             CoordinatorReply.ofError(
                 status, ErrorCode.UNAVAILABLE, "no leader of shard " + shard + " answered"));
@@ -143,13 +149,10 @@ final class Forwarder {
         sentInTerm = NOT_SENT;
       } else if (isRefusal && refusalCount < sendCount) {
         answer(
-            CoordinatorReply.ofError(
-                Status.UNKNOWN,
-                ErrorCode.UNAVAILABLE,
-                "an earlier send to shard "
-                    + shard
-                    + " got no reply, and the latest was refused: "
-                    + requireNonNull(reply.error()).message()));
+            reply.equals(Coordinator.STALE_CATALOG)
+                ? STALE_CATALOG_IN_DOUBT
+                : CoordinatorReply.ofError(
+                    Status.UNKNOWN, requireNonNull(reply.error()).toInDoubtError()));
       } else {
         answer(reply);
       }
@@ -164,8 +167,7 @@ final class Forwarder {
         return false;
       }
       return reply.status() == Status.RETRY
-          ? !reply.equals(Coordinator.STALE_CATALOG)
-          : reply.status() == Status.INVALID && request.isBatched();
+          || (reply.status() == Status.INVALID && request.isBatched());
     }
 
     private void answer(CoordinatorReply reply) {

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -14,16 +15,22 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.ByteReader;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.topology.ClusterMetadata;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -322,6 +329,49 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void noSnapshotOpensWhileAChangeIsPending() {
+    startFeed(StoreKind.ROWS);
+    Interceptor completion = holdCompletionOfChanges();
+    CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(RENAME);
+    waitUntilCaptured(completion);
+
+    Reply refusal = call(new Request.OpenSnapshot(0));
+    completion.release();
+
+    assertThat(refusal.status()).isEqualTo(Status.RETRY);
+    assertThat(refusal.error().message()).contains("a schema changed");
+    waitFor(change);
+    start = readPage(new Request.OpenSnapshot(0)).cursor();
+    assertThat(readContents()).isEmpty();
+  }
+
+  @Test
+  void recordedChangeWhoseCompletionFailsIsUnknown() {
+    startFeed(StoreKind.ROWS);
+    Host changer = getGateway();
+    CompletableFuture<Catalog> change = changer.node().cluster().changeSchema(RENAME);
+    network.drop(
+        Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
+            .and(Messages.matchSender(changer))
+            .and(
+                new Predicate<>() {
+                  private boolean hasProposed;
+
+                  @Override
+                  public boolean test(Envelope envelope) {
+                    boolean isDropped = hasProposed;
+                    hasProposed |= readProposal(envelope) != null;
+                    return isDropped;
+                  }
+                }));
+
+    Throwable failure = waitFor(change.handle((_, thrown) -> thrown.getCause()));
+
+    assertThat(((TwofoldException) failure).getStatus()).isEqualTo(Status.UNKNOWN);
+    cluster.waitUntil("the feed has the change", 5_000, () -> readContents().contains(RENAME));
+  }
+
+  @Test
   void cursorThatIsAheadOfARolledBackClusterExpires() {
     startFeed(StoreKind.ROWS);
     String kept = commitOn(AHEAD, first.increment());
@@ -370,6 +420,24 @@ final class FeedTest extends ScriptedCluster {
     getLeader(AHEAD).machine().setWallClockOffsetMs(60_000);
     getLeader(BEHIND).machine().setWallClockOffsetMs(-60_000);
     start = readPage(new Request.EnableFeed(null)).cursor();
+  }
+
+  /** Holds the metadata updates that would leave no schema change pending. */
+  private Interceptor holdCompletionOfChanges() {
+    return network.hold(
+        Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
+            .and(
+                envelope ->
+                    readProposal(envelope) instanceof ClusterMetadata proposal
+                        && proposal.catalog().pendingChanges().isEmpty()));
+  }
+
+  /** Returns the metadata that a request proposes, or null for a read. */
+  private static ClusterMetadata readProposal(Envelope envelope) {
+    ByteReader reader = envelope.openReader();
+    reader.readVarint(); // The response address.
+    reader.readLong(); // The call id.
+    return reader.readOptional(ClusterMetadata::decode);
   }
 
   private String createIdOn(ShardId shard) {

@@ -10,7 +10,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,14 +59,18 @@ final class RocksDatabase implements Database {
     }
   }
 
-  /** The first generation is marked while it is empty, so data without any marker is damage. */
+  /**
+   * The first generation is marked while it is empty, so data without any marker is damage. Reads
+   * only names, because the engine may still be deleting the obsolete files of a closed instance.
+   */
   private static void checkMarkerExists(Path directory) throws IOException {
-    try (Stream<Path> files = Files.walk(directory)) {
-      List<String> names = files.map(file -> String.valueOf(file.getFileName())).toList();
-      if (!names.contains(MARKER_FILE) && names.stream().anyMatch(name -> name.endsWith(".sst"))) {
-        throw new DamagedDataException(
-            "database " + directory + " is damaged: file " + MARKER_FILE + " is missing");
-      }
+    List<String> names = new ArrayList<>();
+    for (Path generation : Directories.list(directory)) {
+      Directories.list(generation).forEach(file -> names.add(String.valueOf(file.getFileName())));
+    }
+    if (!names.contains(MARKER_FILE) && names.stream().anyMatch(name -> name.endsWith(".sst"))) {
+      throw new DamagedDataException(
+          "database " + directory + " is damaged: file " + MARKER_FILE + " is missing");
     }
   }
 

@@ -28,8 +28,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares a store with a map while real workers apply its batches, which the single-threaded
@@ -38,14 +39,16 @@ import org.junit.jupiter.api.io.TempDir;
 class LocalStoreConcurrencyTest {
   private static final int ROUND_COUNT = 60;
   private static final int KEY_COUNT = 2_000;
+  private static final int TRANSIENT_KEYSPACE = 3;
   private static final Settings SETTINGS =
       Settings.DEFAULTS.with("memtable_memory", "256KiB").with("read_cache_memory", "64KiB");
 
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
-  @Test
-  void readsMatchAMapDuringCheckpointsSnapshotsPromotionsAndRestarts(@TempDir Path directory)
-      throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void readsMatchAMapDuringCheckpointsSnapshotsPromotionsAndRestarts(
+      int seed, @TempDir Path directory) throws Exception {
     String clusterId = UUID.randomUUID().toString();
     SystemRuntime.Options options =
         new SystemRuntime.Options(
@@ -54,7 +57,8 @@ class LocalStoreConcurrencyTest {
         SystemRuntime runtime = SystemRuntime.start(options, completion::completeExceptionally)) {
       EventLoop loop = runtime.loops().getFirst();
       Replica replica =
-          new Replica(loop, engine.openDatabase("shard"), new StorageResources(runtime, SETTINGS));
+          new Replica(
+              seed, loop, engine.openDatabase("shard"), new StorageResources(runtime, SETTINGS));
       loop.execute(replica::runIteration);
       completion.get(5, TimeUnit.MINUTES);
     } finally {
@@ -64,7 +68,7 @@ class LocalStoreConcurrencyTest {
 
   /** Writes in every loop iteration, and runs one asynchronous operation in each round. */
   private final class Replica {
-    final SplittableRandom random = new SplittableRandom(1);
+    final SplittableRandom random;
     final EventLoop loop;
     final Database database;
     final StorageResources resources;
@@ -73,13 +77,16 @@ class LocalStoreConcurrencyTest {
     NavigableMap<byte[], byte[]> checkpointed = new TreeMap<>(expected);
     LocalStore store;
     @Nullable LeaderState leader;
+    @Nullable StoreView view;
+    NavigableMap<byte[], byte[]> expectedInView = new TreeMap<>(expected);
     int roundCount;
     boolean isRoundRunning;
 
-    /** While a scan reads keyspace 2, only keyspace 1 is written. */
+    /** While a scan reads keyspaces 2 and 3, only keyspace 1 is written. */
     boolean isScanRunning;
 
-    Replica(EventLoop loop, Database database, StorageResources resources) {
+    Replica(int seed, EventLoop loop, Database database, StorageResources resources) {
+      this.random = new SplittableRandom(seed);
       this.loop = loop;
       this.database = database;
       this.resources = resources;
@@ -115,7 +122,7 @@ class LocalStoreConcurrencyTest {
     void writeBatch() {
       MutationBatch batch = new MutationBatch();
       for (int count = random.nextInt(1, 30); count > 0; count--) {
-        byte[] key = drawKey(isScanRunning ? 1 : random.nextInt(1, 3));
+        byte[] key = drawKey(isScanRunning ? 1 : random.nextInt(1, 4));
         byte[] value = new byte[random.nextInt(500) == 0 ? 30_000 : random.nextInt(60)];
         random.nextBytes(value);
         writeMutation(key, value, batch);
@@ -141,6 +148,18 @@ class LocalStoreConcurrencyTest {
         batch.deleteRange(range);
         if (leader != null) {
           leader.deleteRange(range);
+        }
+      } else if (key[0] == TRANSIENT_KEYSPACE && choice < 500) {
+        expected.remove(key);
+        batch.deleteTransient(keySlice);
+        if (leader != null) {
+          leader.deleteTransient(keySlice);
+        }
+      } else if (key[0] == TRANSIENT_KEYSPACE) {
+        expected.put(key, value);
+        batch.putTransient(keySlice, ByteSlice.of(value));
+        if (leader != null) {
+          leader.putTransient(keySlice, ByteSlice.of(value));
         }
       } else if (choice < 200) {
         expected.remove(key);
@@ -209,7 +228,7 @@ class LocalStoreConcurrencyTest {
 
     void checkScan() {
       isScanRunning = true;
-      KeyRange range = KeyRange.ofKeyspace(2);
+      KeyRange range = new KeyRange(new byte[] {2}, KeyRange.USER_KEYS.to());
       store.scan(
           range,
           ScanOrder.ASCENDING,
@@ -221,21 +240,34 @@ class LocalStoreConcurrencyTest {
           });
     }
 
-    /** Reads the view after a checkpoint has retired its memtables. */
+    /** Reads a view after a checkpoint has retired its memtables. It may stay for later rounds. */
     void checkView() {
-      StoreView view = store.openView();
+      if (view == null) {
+        view = store.openView();
+        expectedInView = new TreeMap<>(expected);
+      }
       writeCheckpoint(
           () ->
-              view.scan(
-                  KeyRange.USER_KEYS,
-                  ScanOrder.ASCENDING,
-                  Integer.MAX_VALUE,
-                  Integer.MAX_VALUE,
-                  page -> {
-                    checkPage(page, checkpointed);
-                    view.close();
-                    finishRound();
-                  }));
+              requireNonNull(view)
+                  .scan(
+                      KeyRange.USER_KEYS,
+                      ScanOrder.ASCENDING,
+                      Integer.MAX_VALUE,
+                      Integer.MAX_VALUE,
+                      page -> {
+                        checkPage(page, expectedInView);
+                        if (random.nextBoolean()) {
+                          closeView();
+                        }
+                        finishRound();
+                      }));
+    }
+
+    void closeView() {
+      if (view != null) {
+        view.close();
+        view = null;
+      }
     }
 
     void checkPage(Page page, Map<byte[], byte[]> entries) {
@@ -272,6 +304,7 @@ class LocalStoreConcurrencyTest {
 
     void restartStore() {
       endLeadership();
+      closeView();
       store.stop();
       store = openStore();
       checkRollback();

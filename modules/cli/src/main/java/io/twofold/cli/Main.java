@@ -20,8 +20,12 @@ import io.twofold.topology.ProductVersions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.IParameterExceptionHandler;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/twofold}. */
@@ -57,6 +61,9 @@ import picocli.CommandLine.ScopeType;
       ImportCommand.class,
     })
 public final class Main {
+  /** Ends at the last quote, because a password may contain quotes and spaces. */
+  private static final Pattern QUOTED_URL_TAIL = Pattern.compile("://.*'");
+
   private Main() {}
 
   public static void main(String[] arguments) {
@@ -64,10 +71,22 @@ public final class Main {
   }
 
   static CommandLine createCommandLine() {
-    return new CommandLine(new Main())
-        .setCaseInsensitiveEnumValuesAllowed(true)
+    CommandLine root = new CommandLine(new Main());
+    IParameterExceptionHandler usageHandler = root.getParameterExceptionHandler();
+    return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setParameterExceptionHandler(
+            (failure, arguments) ->
+                usageHandler.handleParseException(redactUrls(failure), arguments))
         .setExecutionExceptionHandler((failure, commandLine, _) -> report(failure, commandLine));
+  }
+
+  /** A usage error quotes the offending arguments, and a database's URL may hold a password. */
+  private static ParameterException redactUrls(ParameterException failure) {
+    Matcher url = QUOTED_URL_TAIL.matcher(String.valueOf(failure.getMessage()));
+    return url.find()
+        ? new ParameterException(failure.getCommandLine(), url.replaceAll("://...'"))
+        : failure;
   }
 
   /** Prints one line for a failure that the user can act on, and a stack trace for a defect. */

@@ -33,6 +33,21 @@ class DatabaseUrlsTest {
             });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "local start --dir d --rowstore postgresql://user:secret@127.0.0.1/data",
+        "local start --dir d --documentstore=mongodb://user:secret@127.0.0.1/data",
+        "local start --dir d --row-nodes postgresql://127.0.0.1/data?password=secret",
+        "local start --dir d postgresql://user:secret@127.0.0.1/data"
+      })
+  void usageErrorDoesNotPrintAPassword(String arguments) {
+    CommandRun run = CommandRun.run((Object[]) arguments.split(" "));
+
+    assertThat(run.exitStatus()).isEqualTo(CommandLine.ExitCode.USAGE);
+    assertThat(run.errorOutput()).contains("://").doesNotContain("secret");
+  }
+
   @Test
   void optionMayContainAnAtSign() {
     String url = "postgresql://127.0.0.1/data?user=name@example.com&sslrootcert=/ca.pem";

@@ -72,8 +72,7 @@ top-level timestamp of zero, unless the command has `bypassEmptyTsReplacement`.
 
 **Retryable writes.** The change stream's filter omits events with a `txnNumber`, so that the server discards Twofold's own flushes. A driver's `updateOne` with
 `bypassDocumentValidation` went undetected too: the server seems to apply a plain filter to the oplog, where a retryable write has that field. An expression with `$getField`
-detects it. What that costs the server under load has not been measured. A bypassing write inside a transaction is still missed.
-Filtering by the flush sessions' ids would be exact, but reopens the stream at each change of leader. Its cost under load has not been measured.
+detected it, but not a bypassing write inside a transaction. The last section replaces that filter.
 
 ## Deferred writes
 
@@ -135,3 +134,20 @@ A finding has a time and a flag, and is not deleted, since a node that lags woul
 The first run of `verify --databases` left three shards unavailable after a failover, each failing with "Remaining timeoutMS is less than or equal to the server's minimum round trip time".
 The driver keeps a transaction's deadline in its session until it sends the next command, which it never does once that has passed. Taking a new session after a failed
 transaction was not enough, as the second run showed: a successful one just before an outage does the same. The fence alone is now raised outside the session.
+
+## Recognizing flushes, and the window before detection
+
+The filter above missed an insert or update that bypassed the validator in a transaction. A flush is now recognized by its first event, the fence's update.
+
+| Option | Why not, or why |
+|---|---|
+| Send every flush to every node | The traffic grows with the load times the number of nodes. |
+| Store the ids of all sessions that ever flushed | The list needs a rule for deletion, and must roll back with the data. |
+| Let the server omit the sessions that the fences name, and recognize any other flush by its fence update | Chosen. It needs no new state, and covers earlier leaders. A node that receives a flush reopens its stream. |
+
+The saved position is a cluster time, taken from the resume token, because a token can name an event that the next filter omits.
+
+Detection was periodic, and tests showed three faults in the half second before it. A read that missed the cache returned the foreign state, beside cached documents
+in the old one. A flush appended to a changed document whose version was intact, so the commit left the log and the repair erased it. And a shard that polled only after
+an operator had accepted the finding kept its cache for ever. Now a read returns, and a flush commits, only after the stream has been checked up to the time that it saw.
+A flush waits inside its transaction, where its writes exclude other writers. A node's shards share each poll. Each shard is told of each finding at least once.

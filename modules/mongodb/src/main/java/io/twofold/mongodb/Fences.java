@@ -6,30 +6,27 @@ import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
- * deletionFence}} in the collection {@link Registration#COLLECTION}.
+ * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session}} in the
+ * collection {@link Registration#COLLECTION}.
  */
 record Fences(MongoCollection<BsonDocument> collection) {
-  private static final String FENCE = "fence";
+  static final String FENCE = "fence";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 
   /** The id of the session that last raised the fence, in which its leader flushes. */
   static final String SESSION = "session";
-
-  /**
-   * Set by each flush that deletes, which tells {@link ForeignWriteDetector} whose deletes follow.
-   */
-  static final String DELETION_FENCE = "deletionFence";
 
   /** Below every fence, so that a database without the document has lost data. */
   static final long MISSING = -1;
@@ -70,14 +67,15 @@ record Fences(MongoCollection<BsonDocument> collection) {
         .append(MIN_CATALOG_VERSION, new BsonDocument("$lte", new BsonInt64(catalogVersion)));
   }
 
-  static BsonDocument createRaise(long newFence, BsonDocument sessionId, boolean hasDeletions) {
-    BsonDocument fields =
-        new BsonDocument(FENCE, new BsonInt64(newFence)).append(SESSION, sessionId);
+  static BsonDocument createRaise(long newFence, BsonDocument sessionId) {
     return new BsonDocument(
-        "$set", hasDeletions ? fields.append(DELETION_FENCE, new BsonInt64(newFence)) : fields);
+        "$set", new BsonDocument(FENCE, new BsonInt64(newFence)).append(SESSION, sessionId));
   }
 
   void createIfMissing(String foundingId, List<Integer> shardIndexes) {
+    if (shardIndexes.isEmpty()) {
+      return;
+    }
     Bson update =
         Updates.combine(
             Updates.setOnInsert(FENCE, 0L), Updates.setOnInsert(MIN_CATALOG_VERSION, 0L));
@@ -94,6 +92,10 @@ record Fences(MongoCollection<BsonDocument> collection) {
   /** Stops every leader whose catalog is older than {@code version}, until it has the newer one. */
   void requireCatalogVersion(long version) {
     collection.updateMany(Filters.exists(FENCE), Updates.max(MIN_CATALOG_VERSION, version));
+  }
+
+  List<BsonValue> readSessionIds() {
+    return collection.distinct(SESSION + ".id", BsonValue.class).into(new ArrayList<>());
   }
 
   long readLinearizably(BsonDocument filter) {

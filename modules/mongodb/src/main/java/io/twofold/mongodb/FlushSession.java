@@ -14,6 +14,7 @@ import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -30,13 +31,13 @@ final class FlushSession {
   private static final BsonDocument ID_PATTERN = BsonDocument.parse("{_id: 1}");
 
   private final MongoConnection connection;
-  private final ForeignWriteDetector detector;
+  private final Findings findings;
   private final ClientSession session;
   private boolean mayHaveOpenTransaction;
 
-  FlushSession(MongoConnection connection, ForeignWriteDetector detector) {
+  FlushSession(MongoConnection connection, Findings findings) {
     this.connection = connection;
-    this.detector = detector;
+    this.findings = findings;
     this.session =
         connection
             .client()
@@ -46,19 +47,18 @@ final class FlushSession {
   /**
    * Applies {@code writes} and sets the fence to {@code newFence}, if it matches {@code
    * raiseFilter}.
+   *
+   * @param findForeignWrites describes the collections that are stopped as of a cluster time
    */
   synchronized WriteResult write(
       Map<Integer, ManagedCollection> collections,
       List<Write> writes,
       BsonDocument raiseFilter,
-      long newFence) {
+      long newFence,
+      LongFunction<Map<Integer, String>> findForeignWrites) {
     BsonDocument sessionId = session.getServerSession().getIdentifier();
-    boolean hasDeletions = writes.stream().anyMatch(write -> write.version() == NO_RECORD);
     BulkWrite raise = new BulkWrite(connection.database().getName());
-    raise.addUpdate(
-        Registration.COLLECTION,
-        raiseFilter,
-        Fences.createRaise(newFence, sessionId, hasDeletions));
+    raise.addUpdate(Registration.COLLECTION, raiseFilter, Fences.createRaise(newFence, sessionId));
     if (writes.isEmpty()) {
       endOpenTransaction(raiseFilter, sessionId);
       BsonDocument command =
@@ -82,6 +82,10 @@ final class FlushSession {
                   isRaised(runInSession(raise))
                       ? runWrites(collections, ordered)
                       : new WriteResult.Fenced();
+              if (result == null) {
+                // From here on, another program's write to these documents waits for the commit.
+                result = findStoppedWrite(ordered, findForeignWrites.apply(getOperationTime()));
+              }
               if (result != null) {
                 session.abortTransaction();
               }
@@ -132,11 +136,23 @@ final class FlushSession {
       }
       if (result.getNumber("n").intValue() != 1) {
         // The fence has matched, so no other leader has written the record.
-        detector.recordWrite(
+        findings.recordWrite(
             getCollection(collections, write),
             new BsonString(DocumentKeys.getName(write.key())),
             requireNonNull(session.getOperationTime()));
         return new WriteResult.Rejected(write, "another program has changed or deleted it");
+      }
+    }
+    return null;
+  }
+
+  /** A commit on top of a foreign write would leave the log, and be lost in the repair. */
+  private static WriteResult.@Nullable Rejected findStoppedWrite(
+      List<Write> writes, Map<Integer, String> foreignWrites) {
+    for (Write write : writes) {
+      String problem = foreignWrites.get(DocumentKeys.getCollectionId(write.key()));
+      if (problem != null) {
+        return new WriteResult.Rejected(write, problem);
       }
     }
     return null;

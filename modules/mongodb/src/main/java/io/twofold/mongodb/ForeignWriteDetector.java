@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
 import com.mongodb.MongoTimeoutException;
-import com.mongodb.client.ChangeStreamIterable;
 import com.mongodb.client.MongoChangeStreamCursor;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Aggregates;
@@ -13,48 +12,59 @@ import com.mongodb.client.model.Projections;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import com.mongodb.client.model.changestream.ChangeStreamDocument;
+import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
-import io.twofold.mongodb.bson.BsonToJson;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.bson.BsonDocument;
-import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
-import org.bson.BsonValue;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows a database's change stream for the writes that pass the validator: deletes, and those
- * that bypass it outside a transaction. Every node does so. They share two kinds of documents in
- * {@link Registration#COLLECTION}. Thread-safe.
+ * Follows a database's change stream, and records as {@link Findings} all writes but those of
+ * flushes. A flush is a transaction that starts by raising a fence. The server omits the sessions
+ * that the fences name, so only a new or an earlier leader's flushes are sent.
  *
- * <ul>
- *   <li>{@code {_id: "changeStream", catalogVersion, startTime, token}} is a position up to which
- *       all writes are recorded.
- *   <li>{@code {_id: "changed/NAME", collectionId, time, documentId, accepted}} is the latest write
- *       to a collection. It stops that until an operator sets {@code accepted}.
- * </ul>
+ * <p>Every node does so. They share {@code {_id: "changeStream", catalogVersion, checkedTime}} in
+ * {@link Registration#COLLECTION}: all writes up to that time are recorded. Thread-safe.
  */
 final class ForeignWriteDetector {
   private static final Bson POSITION_FILTER = Filters.eq("changeStream");
-  private static final String FINDING_PREFIX = "changed/";
+  private static final String CHECKED_TIME = "checkedTime";
   private static final int CHANGE_STREAM_HISTORY_LOST = 286;
   private static final List<String> REMOVAL_TYPES = List.of("drop", "rename");
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_TIMEOUT_FACTOR = 256;
+  private static final int POLLS_PER_OPLOG_WRITE = 20;
   private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** The findings have each write to {@code registration}'s collections up to {@code time}. */
+  private record Position(Registration registration, long time) {
+    boolean covers(Registration required, long requiredTime) {
+      return registration.catalogVersion() >= required.catalogVersion() && time >= requiredTime;
+    }
+  }
 
   private final MongoConnection connection;
   private final MongoCollection<BsonDocument> metadata;
+  private final Findings findings;
   private final Runnable onCollectionRemoved;
-  private @Nullable MongoChangeStreamCursor<ChangeStreamDocument<BsonDocument>> cursor;
-  private volatile @Nullable Registration cursorRegistration;
+  private final AtomicBoolean isRestartRequested = new AtomicBoolean();
 
-  /** The fence update of the latest flush with deletions, whose events follow it. */
+  /** Guards the fields below. It is fair, since a thread may poll in a loop. */
+  private final Lock lock = new ReentrantLock(true);
+
+  private volatile @Nullable Position position;
+  private @Nullable MongoChangeStreamCursor<ChangeStreamDocument<BsonDocument>> cursor;
+
+  /** The fence update of the cursor's latest flush, whose other events follow it. */
   private @Nullable ChangeStreamDocument<BsonDocument> lastFlush;
 
   private long lastSaveNanos = System.nanoTime();
@@ -63,9 +73,11 @@ final class ForeignWriteDetector {
   private int timeoutFactor = 1;
 
   /** Runs {@code onCollectionRemoved} after any drop or rename in the database, Twofold's too. */
-  ForeignWriteDetector(MongoConnection connection, Runnable onCollectionRemoved) {
+  ForeignWriteDetector(
+      MongoConnection connection, Findings findings, Runnable onCollectionRemoved) {
     this.onCollectionRemoved = onCollectionRemoved;
     this.connection = connection;
+    this.findings = findings;
     this.metadata = Registration.getCollection(connection);
   }
 
@@ -78,59 +90,80 @@ final class ForeignWriteDetector {
         POSITION_FILTER,
         Updates.combine(
             Updates.max("catalogVersion", catalogVersion),
-            Updates.setOnInsert("startTime", connection.readClusterTime())),
+            Updates.setOnInsert(CHECKED_TIME, connection.readClusterTime())),
         new UpdateOptions().upsert(true));
   }
 
-  /**
-   * Records a write, unless a later one is known. Null stands for an unknown {@code documentId}.
-   */
-  void recordWrite(
-      ManagedCollection collection, @Nullable BsonValue documentId, BsonTimestamp time) {
-    Bson filter = Filters.eq(FINDING_PREFIX + collection.name());
-    metadata.updateOne(
-        filter, Updates.setOnInsert("time", new BsonTimestamp()), new UpdateOptions().upsert(true));
-    metadata.updateOne(
-        Filters.and(filter, Filters.lt("time", time)),
-        Updates.combine(
-            Updates.set("collectionId", collection.id()),
-            Updates.set("time", time),
-            Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
-            Updates.set("accepted", false)));
+  /** Reads the stream to its end, and reloads the findings. */
+  void refreshFindings(Registration registration) {
+    lock.lock();
+    try {
+      pollStream(registration);
+      findings.reload();
+    } finally {
+      lock.unlock();
+    }
   }
 
-  /** Reads the stream to its end, and describes each stopped collection, by its id. */
-  synchronized Map<Integer, String> findWrites(Registration registration) {
-    try {
-      if (cursor == null || !registration.equals(cursorRegistration)) {
-        reopenStream(registration);
-      } else {
-        readEvents(cursor, registration);
+  /** Returns once the findings have each write up to {@code clusterTime}. Callers share polls. */
+  void awaitFindings(Registration registration, long clusterTime) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(getTimeoutMs());
+    for (int pollCount = 1; !hasChecked(registration, clusterTime); pollCount++) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        // The cursor may be on a former primary.
+        requestRestart();
+        throw TwofoldException.unavailable("its change stream is behind its data");
       }
-    } catch (RuntimeException e) {
-      closeStream();
-      throw e;
-    }
-    Map<Integer, String> problems = new HashMap<>();
-    Bson isOpen =
-        Filters.and(
-            Filters.regex(RecordFormat.ID, "^" + FINDING_PREFIX), Filters.eq("accepted", false));
-    for (BsonDocument finding : metadata.find(isOpen)) {
-      for (ManagedCollection collection : registration.collections()) {
-        if (collection.id() == finding.getNumber("collectionId").intValue()) {
-          problems.put(
-              collection.id(), describeFinding(collection.name(), finding.get("documentId")));
+      if (pollCount % POLLS_PER_OPLOG_WRITE == 0) {
+        // The stream's time advances only with majority-committed oplog entries.
+        metadata.updateOne(POSITION_FILTER, Updates.inc("writeCount", 1L));
+      }
+      lock.lock();
+      try {
+        if (!hasChecked(registration, clusterTime)) {
+          pollStream(registration);
         }
+      } finally {
+        lock.unlock();
       }
     }
-    return problems;
   }
 
   /**
    * Makes the next call start from the saved position, since the database may have been replaced.
    */
   void requestRestart() {
-    cursorRegistration = null;
+    isRestartRequested.set(true);
+  }
+
+  private boolean hasChecked(Registration registration, long clusterTime) {
+    Position current = position;
+    return current != null && current.covers(registration, clusterTime);
+  }
+
+  private long getTimeoutMs() {
+    return requireNonNull(connection.database().getTimeout(TimeUnit.MILLISECONDS));
+  }
+
+  private void pollStream(Registration registration) {
+    boolean isRestart = isRestartRequested.getAndSet(false) || !hasChecked(registration, 0);
+    try {
+      if (isRestart) {
+        loadPosition(registration);
+      }
+      readEvents(requireNonNull(position));
+    } catch (RuntimeException e) {
+      position = null;
+      closeStream();
+      timeoutFactor =
+          e instanceof MongoTimeoutException ? Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR) : 1;
+      if (!isRestart
+          || !(e instanceof MongoException error)
+          || error.getCode() != CHANGE_STREAM_HISTORY_LOST) {
+        throw e;
+      }
+      skipToPresent(registration);
+    }
   }
 
   private void closeStream() {
@@ -138,140 +171,121 @@ final class ForeignWriteDetector {
       cursor.close();
       cursor = null;
     }
+    lastFlush = null;
   }
 
-  private static String describeFinding(String name, @Nullable BsonValue documentId) {
-    String cause =
-        documentId == null || documentId.isNull()
-            ? "the oplog no longer shows whether another program has changed collection " + name
-            : "another program has changed or deleted document %.200s of collection %s"
-                .formatted(BsonToJson.format(documentId), name);
-    return "%s; check its contents, then run db.getCollection('%s').updateOne({_id: '%s'}, {$set: {accepted: true}})"
-        .formatted(cause, Registration.COLLECTION, FINDING_PREFIX + name);
-  }
-
-  private void reopenStream(Registration registration) {
+  private void loadPosition(Registration registration) {
     closeStream();
-    BsonDocument position = metadata.find(POSITION_FILTER).first();
-    if (position == null) {
-      skipToPresent(registration);
-      return;
-    }
-    long timeoutMs =
-        timeoutFactor * requireNonNull(connection.database().getTimeout(TimeUnit.MILLISECONDS));
-    ChangeStreamIterable<BsonDocument> stream =
-        connection
-            .database()
-            .withTimeout(timeoutMs, TimeUnit.MILLISECONDS)
-            .watch(createPipeline(registration), BsonDocument.class)
-            .maxAwaitTime(1, TimeUnit.MILLISECONDS);
-    try {
-      cursor =
-          position.get("token") instanceof BsonDocument token
-              ? stream.startAfter(token).cursor()
-              : stream.startAtOperationTime(position.getTimestamp("startTime")).cursor();
-      cursorRegistration = registration;
-      readEvents(cursor, registration);
-    } catch (MongoException e) {
-      if (e.getCode() == CHANGE_STREAM_HISTORY_LOST) {
-        skipToPresent(registration);
-        return;
-      }
-      timeoutFactor =
-          e instanceof MongoTimeoutException ? Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR) : 1;
-      throw e;
-    }
-    if (timeoutFactor > 1) {
-      savePosition(cursor, registration);
-      closeStream();
-      timeoutFactor = 1;
-    }
+    BsonDocument saved = metadata.find(POSITION_FILTER).first();
+    Position loaded =
+        saved != null && saved.get(CHECKED_TIME) instanceof BsonTimestamp time
+            ? new Position(registration, time.getValue())
+            : skipToPresent(registration);
+    findings.reload();
+    position = loaded;
   }
 
   /** Stops every collection, because any may have lost documents in the gap (R26). */
-  private void skipToPresent(Registration registration) {
-    closeStream();
+  private Position skipToPresent(Registration registration) {
     BsonTimestamp now = connection.readClusterTime();
-    registration.collections().forEach(collection -> recordWrite(collection, null, now));
+    registration.collections().forEach(collection -> findings.recordWrite(collection, null, now));
     prepareCatalog(registration.catalogVersion());
-    metadata.updateOne(
-        createPositionFilter(registration),
-        Updates.combine(Updates.set("startTime", now), Updates.unset("token")));
+    Position present = new Position(registration, now.getValue());
+    savePosition(present);
+    return present;
   }
 
-  private void readEvents(
-      MongoChangeStreamCursor<ChangeStreamDocument<BsonDocument>> stream,
-      Registration registration) {
+  private void readEvents(Position start) {
+    Registration registration = start.registration;
+    if (cursor == null) {
+      cursor =
+          connection
+              .database()
+              .withTimeout(timeoutFactor * getTimeoutMs(), TimeUnit.MILLISECONDS)
+              .watch(createPipeline(registration), BsonDocument.class)
+              .maxAwaitTime(1, TimeUnit.MILLISECONDS)
+              .startAtOperationTime(new BsonTimestamp(start.time))
+              .cursor();
+    }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
     int foreignCount = 0;
     ChangeStreamDocument<BsonDocument> event;
-    while (foreignCount < MAX_EVENT_COUNT && (event = stream.tryNext()) != null) {
+    while (foreignCount < MAX_EVENT_COUNT && (event = cursor.tryNext()) != null) {
       String name = requireNonNull(event.getNamespace()).getCollectionName();
+      long time = requireNonNull(event.getClusterTime()).getValue();
       if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
         onCollectionRemoved.run();
       } else if (name.equals(Registration.COLLECTION)) {
-        lastFlush = event;
-      } else if (!isInLastFlush(event) && isAfterStart(event, registration.getCollection(name))) {
+        lastFlush = event.getTxnNumber() != null ? event : lastFlush;
+      } else if (!isInLastFlush(event)
+          && time > Math.max(start.time, registration.getCollection(name).startTime())) {
         latestByName.put(name, event);
         foreignCount++;
       }
     }
     latestByName.forEach(
         (name, latest) ->
-            recordWrite(
+            findings.recordWrite(
                 registration.getCollection(name),
                 requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID),
                 requireNonNull(latest.getClusterTime())));
-    if (foreignCount < MAX_EVENT_COUNT && System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS) {
-      savePosition(stream, registration);
+    if (foreignCount > 0) {
+      findings.reload();
     }
+    if (foreignCount < MAX_EVENT_COUNT) {
+      advancePosition(
+          new Position(registration, decodeTime(requireNonNull(cursor.getResumeToken()))));
+    }
+  }
+
+  /** Follows the end of the stream, which is never inside a transaction. */
+  private void advancePosition(Position end) {
+    position = end;
+    if (timeoutFactor > 1 || System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS) {
+      savePosition(end);
+    }
+    if (timeoutFactor > 1 || lastFlush != null) {
+      // The next cursor has the normal timeout, and omits the new leader's session.
+      closeStream();
+      timeoutFactor = 1;
+    }
+  }
+
+  /** A resume token is hexadecimal, and starts with the type byte 0x82 and a cluster time. */
+  private static long decodeTime(BsonDocument resumeToken) {
+    return Long.parseUnsignedLong(resumeToken.getString("_data").getValue(), 2, 18, 16);
   }
 
   private boolean isInLastFlush(ChangeStreamDocument<BsonDocument> event) {
     return lastFlush != null
-        && event.getTxnNumber() != null
-        && event.getTxnNumber().equals(lastFlush.getTxnNumber())
+        && Objects.equals(event.getTxnNumber(), lastFlush.getTxnNumber())
         && Objects.equals(event.getLsid(), lastFlush.getLsid());
   }
 
-  private static boolean isAfterStart(
-      ChangeStreamDocument<BsonDocument> event, ManagedCollection collection) {
-    return requireNonNull(event.getClusterTime()).getValue() > collection.startTime();
-  }
-
-  private void savePosition(MongoChangeStreamCursor<?> stream, Registration registration) {
+  private void savePosition(Position end) {
     metadata.updateOne(
-        createPositionFilter(registration), Updates.set("token", stream.getResumeToken()));
+        Filters.and(
+            POSITION_FILTER, Filters.lte("catalogVersion", end.registration.catalogVersion())),
+        Updates.set(CHECKED_TIME, new BsonTimestamp(end.time)));
     lastSaveNanos = System.nanoTime();
   }
 
-  private static Bson createPositionFilter(Registration registration) {
-    return Filters.and(
-        POSITION_FILTER, Filters.lte("catalogVersion", registration.catalogVersion()));
-  }
-
-  private static List<Bson> createPipeline(Registration registration) {
-    Bson isDeletingFlush =
+  private List<Bson> createPipeline(Registration registration) {
+    Bson isFenceUpdate =
         Filters.and(
             Filters.eq("ns.coll", Registration.COLLECTION),
-            Filters.exists("updateDescription.updatedFields." + Fences.DELETION_FENCE));
-    // The server would apply a plain filter to the oplog, where a retryable write has the field
-    // too.
-    Bson isOutsideTransaction =
-        BsonDocument.parse("{$expr: {$eq: [{$type: {$getField: 'txnNumber'}}, 'missing']}}");
-    Bson mayBeForeign =
+            Filters.exists("updateDescription.updatedFields." + Fences.FENCE));
+    Bson isWrite =
         Filters.and(
             Filters.in(
                 "ns.coll",
                 registration.collections().stream().map(ManagedCollection::name).toList()),
-            Filters.or(
-                Filters.eq("operationType", "delete"),
-                Filters.and(
-                    Filters.in("operationType", "insert", "update", "replace"),
-                    isOutsideTransaction)));
+            Filters.in("operationType", "insert", "update", "replace", "delete"));
     return List.of(
         Aggregates.match(
-            Filters.or(isDeletingFlush, mayBeForeign, Filters.in("operationType", REMOVAL_TYPES))),
+            Filters.and(
+                Filters.nin("lsid.id", new Fences(metadata).readSessionIds()),
+                Filters.or(isFenceUpdate, isWrite, Filters.in("operationType", REMOVAL_TYPES)))),
         Aggregates.project(
             Projections.include(
                 "operationType", "ns", "documentKey", "clusterTime", "lsid", "txnNumber")));

@@ -40,6 +40,7 @@ final class ManagedDatabase {
   private final List<Integer> shardIndexes;
   private final MongoCollections collections;
   private final Fences fences;
+  private final Findings findings;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
@@ -54,7 +55,8 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
-    this.detector = new ForeignWriteDetector(connection, () -> verified = null);
+    this.findings = new Findings(Registration.getCollection(connection));
+    this.detector = new ForeignWriteDetector(connection, findings, () -> verified = null);
     this.fences = new Fences(Registration.getCollection(connection));
   }
 
@@ -95,11 +97,15 @@ final class ManagedDatabase {
   }
 
   FlushSession getFlushSession(int shardIndex) {
-    return flushSessions.computeIfAbsent(shardIndex, _ -> new FlushSession(connection, detector));
+    return flushSessions.computeIfAbsent(shardIndex, _ -> new FlushSession(connection, findings));
   }
 
-  Map<Integer, String> findForeignWrites(Catalog catalog) {
-    return detector.findWrites(applyCatalog(catalog));
+  Findings getFindings() {
+    return findings;
+  }
+
+  ForeignWriteDetector getDetector() {
+    return detector;
   }
 
   String getFoundingId() {

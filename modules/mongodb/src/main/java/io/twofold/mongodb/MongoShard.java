@@ -45,6 +45,7 @@ record MongoShard(
 
   @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
+    database.getFindings().resetShard(shard.index());
     return call(catalog, _ -> database.getFences().readLinearizably(getFenceFilter()));
   }
 
@@ -53,7 +54,12 @@ record MongoShard(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     return call(
         catalog,
-        collections -> createReader(collections, snapshotTime).read(getFenceFilter(), keys));
+        collections ->
+            createReader(collections, snapshotTime)
+                .read(
+                    getFenceFilter(),
+                    keys,
+                    time -> awaitForeignWrites(catalog, time, snapshotTime)));
   }
 
   @Override
@@ -83,7 +89,8 @@ record MongoShard(
                           .toList(),
                       Fences.createRaiseFilter(
                           getFenceFilter(), minFence, newFence, catalog.version()),
-                      newFence);
+                      newFence,
+                      time -> awaitForeignWrites(catalog, time, LATEST));
           if (!(result instanceof WriteResult.Committed)) {
             database.forgetCatalog();
           }
@@ -93,7 +100,21 @@ record MongoShard(
 
   @Override
   public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
-    return call(catalog, _ -> database.findForeignWrites(catalog));
+    return call(
+        catalog,
+        _ -> {
+          Registration registration = database.applyCatalog(catalog);
+          database.getDetector().refreshFindings(registration);
+          return registration.selectManaged(database.getFindings().report(shard.index()));
+        });
+  }
+
+  /** Is {@link #findForeignWrites} for a call that has seen the state at {@code clusterTime}. */
+  private Map<Integer, String> awaitForeignWrites(
+      Catalog catalog, long clusterTime, long snapshotTime) {
+    Registration registration = database.applyCatalog(catalog);
+    database.getDetector().awaitFindings(registration, clusterTime);
+    return registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime));
   }
 
   private BsonDocument getFenceFilter() {
@@ -107,27 +128,29 @@ record MongoShard(
   /** Runs a task that gets the collections by id. */
   private <T> CompletableFuture<T> call(
       Catalog catalog, Function<Map<Integer, ManagedCollection>, T> task) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          try {
-            Map<Integer, ManagedCollection> collections = new HashMap<>();
-            database
-                .applyCatalog(catalog)
-                .collections()
-                .forEach(each -> collections.put(each.id(), each));
-            for (Catalog.DocumentCollection expected : catalog.collections().values()) {
-              if (!collections.containsKey(expected.id())) {
-                throw TwofoldException.unavailable(
-                    "collection " + expected.name() + " has been dropped");
+    // Unlike supplyAsync, this fails the future, and not the caller, once the store is closed.
+    return CompletableFuture.completedFuture(catalog)
+        .thenApplyAsync(
+            _ -> {
+              try {
+                Map<Integer, ManagedCollection> collections = new HashMap<>();
+                database
+                    .applyCatalog(catalog)
+                    .collections()
+                    .forEach(each -> collections.put(each.id(), each));
+                for (Catalog.DocumentCollection expected : catalog.collections().values()) {
+                  if (!collections.containsKey(expected.id())) {
+                    throw TwofoldException.unavailable(
+                        "collection " + expected.name() + " has been dropped");
+                  }
+                }
+                collections.keySet().removeIf(id -> id >= catalog.nextId());
+                return task.apply(collections);
+              } catch (MongoException e) {
+                database.forgetCatalog();
+                throw TwofoldException.unavailable(MongoConnection.describeFailure(e));
               }
-            }
-            collections.keySet().removeIf(id -> id >= catalog.nextId());
-            return task.apply(collections);
-          } catch (MongoException e) {
-            database.forgetCatalog();
-            throw TwofoldException.unavailable(MongoConnection.describeFailure(e));
-          }
-        },
-        executor);
+            },
+            executor);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonToJson;
 import java.util.Arrays;
 import org.bson.BsonArray;
@@ -57,6 +58,10 @@ final class RecordFormat {
     BsonDocument metadata =
         record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
     long version = metadata.getNumber("version", new BsonInt64(ATTACHED_VERSION)).longValue();
+    if (metadata.containsKey("version") && version <= ATTACHED_VERSION) {
+      throw TwofoldException.unavailable(
+          "its version is %d, expected more than %d".formatted(version, ATTACHED_VERSION));
+    }
     byte[] attachment =
         metadata.getBinary("intent", new BsonBinary(DocumentStore.NO_ATTACHMENT)).getData();
     if (metadata.containsKey("absent")) {

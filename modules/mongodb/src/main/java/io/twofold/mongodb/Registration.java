@@ -5,6 +5,8 @@ import com.mongodb.client.MongoCollection;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
@@ -59,6 +61,13 @@ record Registration(
 
   ManagedCollection getCollection(String name) {
     return collections.stream().filter(each -> each.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Returns the entries of {@code problemsById} whose collections have not been dropped. */
+  Map<Integer, String> selectManaged(Map<Integer, String> problemsById) {
+    return problemsById.entrySet().stream()
+        .filter(entry -> collections.stream().anyMatch(each -> each.id == entry.getKey()))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   /** Returns a filter that matches until this registration is replaced. */

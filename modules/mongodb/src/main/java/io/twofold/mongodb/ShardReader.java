@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -46,7 +47,11 @@ record ShardReader(
     return reply.getDocument("cursor").getArray("firstBatch");
   }
 
-  ReadResult read(BsonDocument fenceFilter, List<ByteKey> keys) {
+  /** {@code findForeignWrites} describes the collections that are stopped as of a cluster time. */
+  ReadResult read(
+      BsonDocument fenceFilter,
+      List<ByteKey> keys,
+      LongFunction<Map<Integer, String>> findForeignWrites) {
     BsonArray fenceStages = Fences.createReadStages(fenceFilter);
     Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
     Map<ByteKey, StoredDocument> documents = new HashMap<>();
@@ -61,12 +66,19 @@ record ShardReader(
     }
     if (keysByCollection.isEmpty()) {
       BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
-      return new ReadResult(Fences.decodeLast(getFirstBatch(reply)), documents, defects);
+      return new ReadResult(
+          Fences.decodeLast(getFirstBatch(reply)),
+          documents,
+          defects,
+          findForeignWrites.apply(getReadTime(reply)));
     }
     long fence = Long.MAX_VALUE;
+    long readTime = 0;
     for (List<ByteKey> group : keysByCollection.values()) {
       Map<ByteKey, StoredDocument> found = new HashMap<>();
-      long groupFence = readCollection(group, fenceStages, found, defects);
+      BsonDocument reply = readCollection(group, fenceStages, found, defects);
+      long groupFence = Fences.decodeLast(getFirstBatch(reply));
+      readTime = Math.max(readTime, getReadTime(reply));
       if (fence != Long.MAX_VALUE && groupFence != fence) {
         break;
       }
@@ -77,11 +89,15 @@ record ShardReader(
         break;
       }
     }
-    return new ReadResult(fence, documents, defects);
+    return new ReadResult(fence, documents, defects, findForeignWrites.apply(readTime));
   }
 
-  /** Adds a prefix of one collection's {@code keys} to {@code documents}, and returns the fence. */
-  private long readCollection(
+  private static long getReadTime(BsonDocument reply) {
+    return reply.getDocument("cursor").getTimestamp("atClusterTime").getValue();
+  }
+
+  /** Adds a prefix of one collection's {@code keys} to {@code documents}, and returns the reply. */
+  private BsonDocument readCollection(
       List<ByteKey> keys,
       BsonArray fenceStages,
       Map<ByteKey, StoredDocument> documents,
@@ -113,7 +129,6 @@ record ShardReader(
       return readCollection(keys.subList(0, count), fenceStages, documents, defects);
     }
     keys.forEach(key -> documents.put(key, StoredDocument.MISSING));
-    long fence = Fences.decodeLast(getFirstBatch(reply));
     for (BsonValue result : getFirstBatch(reply)) {
       if (result instanceof BsonDocument record && record.containsKey(RecordFormat.ID)) {
         ByteKey key = toKey(collection.id(), record);
@@ -125,7 +140,7 @@ record ShardReader(
         }
       }
     }
-    return fence;
+    return reply;
   }
 
   List<ByteKey> scanKeys(ByteKey fromKey, KeyFilter filter, int limit) {

@@ -8,6 +8,7 @@ import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.InsertOneOptions;
+import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
@@ -18,6 +19,7 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.replication.ShardView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -138,11 +140,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     List<Object> answers = new ArrayList<>();
     store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
     world.runFor(100);
-    byte[] firstKey =
-        DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, DocumentKeys.MIN_KEY);
-    external
-        .openView()
-        .scan(firstKey, new byte[] {DocumentFormat.BODY_KEYSPACE + 1}, 1000, answers::add, _ -> {});
+    scanBodies(external.openView(), answers, new ArrayList<>());
     write(DocumentKeys.encode(2, "k"), replace("{}"));
     awaitProblem("collection trips");
     assertThat(answers).isEmpty();
@@ -189,6 +187,106 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitProblem("document \"1234567/12\" of collection trips");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1234567/12, false", "1234567/12, true", "new, false"})
+  void transactionThatBypassesTheValidatorIsDetected(String id, boolean restartsNode) {
+    writeAndFlushArray();
+    write(KEY, append("/a", "2"));
+    awaitFlush();
+
+    try (ClientSession session = client.startSession()) {
+      session.withTransaction(
+          () ->
+              trips.updateOne(
+                  session,
+                  Filters.eq(id),
+                  BsonDocument.parse("{$set: {a: [7]}}"),
+                  new UpdateOptions().upsert(true).bypassDocumentValidation(true)));
+    }
+    if (restartsNode) {
+      restartNode();
+    }
+
+    awaitProblem("document \"" + id + "\" of collection trips");
+  }
+
+  @Test
+  void flushesOfEarlierLeadersStopNothing() {
+    for (int leaderIndex = 0; leaderIndex < 4; leaderIndex++) {
+      write(DocumentKeys.encode(1, "deleted"), replace("{}"));
+      write(KEY, append("/a", "" + leaderIndex));
+      awaitFlush();
+      write(DocumentKeys.encode(1, "deleted"), new Edit.Delete());
+      awaitFlush();
+      restartNode();
+    }
+    world.runFor(2_000);
+
+    assertThat(state.problem()).isNull();
+    assertThat(findBodies()).containsExactly(parseBody("a: [0, 1, 2, 3]"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{delete: 'trips', deletes: [{q: {}, limit: 0}]}",
+        "{update: 'trips', updates: [{q: {}, u: {$set: {a: [7]}}}], bypassDocumentValidation: true}"
+      })
+  void readBeforeThePeriodicCheckReturnsNoForeignState(String command) {
+    writeAndFlushArray();
+    startLeader();
+    world.runFor(20);
+    ShardView view = external.openView();
+    runCommand(command);
+
+    List<Object> answers = new ArrayList<>();
+    List<String> failures = new ArrayList<>();
+    scanBodies(view, answers, failures);
+    store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
+    world.runFor(100);
+
+    assertThat(answers).isEmpty();
+    assertThat(failures).singleElement().asString().contains("another program");
+    assertThat(store.findOutage(KEY)).contains("another program");
+  }
+
+  @Test
+  void commitBeforeThePeriodicCheckSurvivesTheRepair() {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    startLeader();
+    write(KEY, append("/a", "2"));
+    setArrayWithBypass("[7]");
+
+    awaitProblem("collection trips");
+    trips.replaceOne(
+        new BsonDocument(), original, new ReplaceOptions().bypassDocumentValidation(true));
+    world.runFor(2_000);
+    acceptContents();
+
+    assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
+  @Test
+  void writeThatIsAcceptedBetweenTwoChecksInvalidatesTheCacheAndOlderViews() {
+    writeAndFlushArray();
+    assertThat(read("/a")).isEqualTo("[1]");
+    ShardView view = external.openView();
+    setArrayWithBypass("[7]");
+    try (MongoStore otherNode = createStore()) {
+      DocumentDatabase shard = otherNode.getDatabase(SHARD);
+      assertThat(shard.findForeignWrites(catalog).join()).hasSize(1);
+    }
+    acceptContents();
+    world.runFor(5_000);
+
+    assertThat(read("/a")).isEqualTo("[7]");
+    List<String> failures = new ArrayList<>();
+    scanBodies(view, new ArrayList<>(), failures);
+    world.runFor(100);
+    assertThat(failures).singleElement().asString().contains("another program");
+  }
+
   @Test
   void commitToADeletedDocumentIsKeptUntilTheOperatorAcceptsTheRepair() {
     writeAndFlushArray();
@@ -224,6 +322,8 @@ final class DeferredWritesTest extends MongoStoreContract {
         "a: null",
         "_twofold: 7, a: 1",
         "_twofold: {version: 'x'}, a: [1]",
+        "_twofold: {version: 0}, a: [1]",
+        "_twofold: {version: -1}, a: [1]",
         "_twofold: {version: NumberLong('9000000000000000000')}, a: [1]",
         "_twofold: {version: 5, intent: BinData(0, 'AAAA')}, a: [1]"
       })
@@ -326,6 +426,27 @@ final class DeferredWritesTest extends MongoStoreContract {
     } finally {
       failCommand("aggregate", 0, "errorCode: 13");
     }
+  }
+
+  private static void scanBodies(ShardView view, List<Object> pages, List<String> failures) {
+    byte[] firstKey =
+        DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, DocumentKeys.MIN_KEY);
+    view.scan(
+        firstKey, new byte[] {DocumentFormat.BODY_KEYSPACE + 1}, 1000, pages::add, failures::add);
+  }
+
+  private void setArrayWithBypass(String json) {
+    runCommand(
+        "{update: 'trips', updates: [{q: {}, u: {$set: {a: %s}}}], bypassDocumentValidation: true}"
+            .formatted(json));
+  }
+
+  /** Starts a leader with new sessions and a new change stream. */
+  private void restartNode() {
+    MongoStore previous = mongo;
+    mongo = createStore();
+    startLeader();
+    previous.close();
   }
 
   private void writeAndFlushArray() {

@@ -3,14 +3,14 @@ package io.twofold.mongodb;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoDatabase;
-import com.mongodb.client.model.InsertOneOptions;
+import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.ReplaceOptions;
+import com.mongodb.client.model.Updates;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
@@ -67,11 +67,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   final MongoDatabase database = client.getDatabase("test" + databaseCount++);
   final MongoCollection<BsonDocument> trips = database.getCollection("trips", BsonDocument.class);
 
-  @AutoClose
-  final MongoStore mongo =
-      new MongoStore(
-          List.of(server.getUrl(database.getName())),
-          new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)));
+  @AutoClose MongoStore mongo = createStore();
 
   Catalog catalog = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("trips"));
   ExternalDocumentStore external;
@@ -208,12 +204,10 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   @Test
   void appendsThatAnEarlierReleasePushedBesideATopLevelArrayAreRecovered() {
     write(DocumentKeys.encode(1, "registers the database"));
-    trips
-        .withWriteConcern(WriteConcern.MAJORITY)
-        .insertOne(
-            BsonDocument.parse(
-                "{_id: '1234567/12', _twofold_value: [{readings: [1]}], '0': {readings: [2, 3]}}"),
-            new InsertOneOptions().bypassDocumentValidation(true));
+    replaceUndetected(
+        "trips",
+        BsonDocument.parse(
+            "{_id: '1234567/12', _twofold_value: [{readings: [1]}], '0': {readings: [2, 3]}}"));
 
     write(KEY, append("/0/readings", "4"));
 
@@ -421,6 +415,12 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     return keys;
   }
 
+  final MongoStore createStore() {
+    return new MongoStore(
+        List.of(server.getUrl(database.getName())),
+        new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)));
+  }
+
   static void failCommand(String name, int failureCount, String failure) {
     client
         .getDatabase("admin")
@@ -465,18 +465,28 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             (name, documents) -> documents.forEach(document -> replaceUndetected(name, document)));
   }
 
-  /** Writes in the one way that the validator admits and the change stream's filter omits. */
+  /**
+   * Changes a document as if a flush had written it: in a transaction that first changes a fence,
+   * and then puts that back.
+   */
   void replaceUndetected(String collection, BsonDocument document) {
+    MongoCollection<BsonDocument> metadata =
+        database.getCollection(Registration.COLLECTION, BsonDocument.class);
     try (ClientSession session = client.startSession()) {
       session.withTransaction(
-          () ->
-              database
-                  .getCollection(collection, BsonDocument.class)
-                  .replaceOne(
-                      session,
-                      new BsonDocument("_id", document.get("_id")),
-                      document,
-                      new ReplaceOptions().upsert(true).bypassDocumentValidation(true)));
+          () -> {
+            for (long increment : new long[] {1, -1}) {
+              metadata.updateOne(
+                  session, Filters.exists(Fences.FENCE), Updates.inc(Fences.FENCE, increment));
+            }
+            return database
+                .getCollection(collection, BsonDocument.class)
+                .replaceOne(
+                    session,
+                    new BsonDocument("_id", document.get("_id")),
+                    document,
+                    new ReplaceOptions().upsert(true).bypassDocumentValidation(true));
+          });
     }
   }
 

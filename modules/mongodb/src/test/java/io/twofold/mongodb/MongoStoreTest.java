@@ -19,7 +19,9 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import java.nio.file.Path;
 import java.util.List;
+import org.bson.BsonBinary;
 import org.bson.BsonDocument;
+import org.bson.BsonTimestamp;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -191,6 +193,36 @@ final class MongoStoreTest {
                     DocumentDatabase.LATEST)
                 ::join)
         .hasMessageContaining("CollectionUUIDMismatch");
+  }
+
+  @Test
+  void databaseWithoutAShardFollowsTheCatalog() {
+    try (MongoStore wide = createStore("founding", url, url + "b", url + "c")) {
+      wide.applyCatalog(CATALOG).join();
+    }
+    assertThat(client.getDatabase(database.getName() + "c").listCollectionNames()).contains("c");
+  }
+
+  @Test
+  void findingThatNamesAnEarlierCollectionOfTheSameNameIsReplaced() {
+    Findings findings =
+        new Findings(database.getCollection(Registration.COLLECTION, BsonDocument.class));
+    for (int collectionId : new int[] {1, 2, 1}) {
+      findings.recordWrite(
+          new Registration.ManagedCollection(
+              collectionId, "c", new BsonBinary(new byte[16]), 0, false),
+          null,
+          new BsonTimestamp(7, 1));
+    }
+    findings.reload();
+    assertThat(findings.report(0)).containsOnlyKeys(2);
+  }
+
+  @Test
+  void callAfterCloseFailsItsFuture() {
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    store.close();
+    assertThat(shard.readFence(CATALOG)).isCompletedExceptionally();
   }
 
   private void runCommand(String json) {

@@ -164,7 +164,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                 documents.put(key, state.records().getOrDefault(key, StoredDocument.MISSING));
               }
             }
-            return new ReadResult(state.fence(), documents, Map.of());
+            return new ReadResult(state.fence(), documents, Map.of(), Map.of());
           });
     }
 

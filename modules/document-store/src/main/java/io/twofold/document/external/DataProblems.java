@@ -81,14 +81,6 @@ final class DataProblems {
     return findInCollection(foreignWrites, key) != null;
   }
 
-  /** Describes a foreign write to a collection that overlaps a range, or returns null. */
-  @Nullable String findForeignWrite(ByteKey fromKey, ByteKey toKey) {
-    Map.Entry<ByteKey, String> last = foreignWrites.lowerEntry(toKey);
-    return last != null && DocumentKeys.getCollectionEnd(last.getKey()).compareTo(fromKey) > 0
-        ? last.getValue()
-        : null;
-  }
-
   /**
    * Returns whether other writes to {@code key}'s collection have failed, and are repeated first.
    */

@@ -201,11 +201,15 @@ final class DatabaseSession {
         database.findForeignWrites(collections.getCatalog()),
         found -> {
           nextForeignWriteCheckMs = loop.nowMs() + FOREIGN_WRITE_CHECK_INTERVAL_MS;
-          if (problems.updateForeignWrites(found)) {
-            cache.invalidateAll();
-          }
+          updateForeignWrites(found);
           onChecked.run();
         });
+  }
+
+  private void updateForeignWrites(Map<Integer, String> found) {
+    if (problems.updateForeignWrites(found)) {
+      cache.invalidateAll();
+    }
   }
 
   private void scheduleCalls() {
@@ -245,6 +249,7 @@ final class DatabaseSession {
       restart();
       return;
     }
+    updateForeignWrites(result.foreignWrites());
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
       String defect = document == null ? result.defects().get(key) : findDefect(document);
@@ -338,6 +343,10 @@ final class DatabaseSession {
     List<QueuedWrite> batch = new ArrayList<>();
     long byteCount = 0;
     while (!writes.isEmpty() && batch.size() < maxWriteCount) {
+      if (problems.hasForeignWrite(writes.element().write.key())) {
+        writes.remove().callback.accept(Outcome.REJECTED);
+        continue;
+      }
       byteCount += writes.element().countBytes();
       if (byteCount > MAX_BATCH_BYTES && !batch.isEmpty()) {
         break;

@@ -20,6 +20,7 @@ import io.twofold.storage.Page;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -35,7 +36,6 @@ import org.jspecify.annotations.Nullable;
 record DatabaseView(
     EventLoop loop,
     DocumentDatabase database,
-    DataProblems problems,
     Catalog catalog,
     long fence,
     long snapshotTime,
@@ -47,19 +47,11 @@ record DatabaseView(
   private static final InternalLimit PAGE_KEYS =
       new InternalLimit("database_view_key_count", 1000, 1);
 
-  /** Above every key, whose collection id is a varint of at most five bytes. */
-  private static final ByteKey END_KEY = new ByteKey(new byte[] {-1, -1, -1, -1, -1});
-
   /** The range must lie within one keyspace. */
   @Override
   public void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure) {
     if (snapshotTime == NOT_READY) {
       onFailure.accept("its leader is still connecting or restoring to " + database.getName());
-      return;
-    }
-    String foreignWrite = findForeignWrite(query);
-    if (foreignWrite != null) {
-      onFailure.accept(database.getName() + ": " + foreignWrite);
       return;
     }
     DatabaseCalls.await(
@@ -77,13 +69,19 @@ record DatabaseView(
   @Override
   public void close() {}
 
-  private @Nullable String findForeignWrite(Query query) {
-    if (query.fromKey()[0] != BODY_KEYSPACE) {
-      return null;
-    }
-    return problems.findForeignWrite(
-        DocumentFormat.toDocumentKey(query.fromKey()),
-        query.toKey()[0] == BODY_KEYSPACE ? DocumentFormat.toDocumentKey(query.toKey()) : END_KEY);
+  /** Throws if the range overlaps the bodies of a collection in {@code foreignWrites}. */
+  private static void requireNoForeignWrite(Query query, Map<Integer, String> foreignWrites) {
+    foreignWrites.forEach(
+        (collectionId, problem) -> {
+          ByteKey firstKey = DocumentKeys.encode(collectionId, "");
+          byte[] start = DocumentFormat.toRecordKey(BODY_KEYSPACE, firstKey);
+          byte[] end =
+              DocumentFormat.toRecordKey(BODY_KEYSPACE, DocumentKeys.getCollectionEnd(firstKey));
+          if (Arrays.compareUnsigned(start, query.toKey()) < 0
+              && Arrays.compareUnsigned(end, query.fromKey()) > 0) {
+            throw TwofoldException.unavailable(problem);
+          }
+        });
   }
 
   private CompletableFuture<Page> readPage(Query query, ByteKey fromKey) {
@@ -133,6 +131,7 @@ record DatabaseView(
     if (result.fence() < fence) {
       throw TwofoldException.unavailable("it has lost acknowledged writes");
     }
+    requireNoForeignWrite(query, result.foreignWrites());
     byte keyspace = query.fromKey()[0];
     long byteCount = 0;
     for (ByteKey key : keys) {

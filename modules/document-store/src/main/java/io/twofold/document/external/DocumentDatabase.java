@@ -50,9 +50,14 @@ public interface DocumentDatabase {
    * @param fence of the same moment as the documents
    * @param documents of the first key, and of as many others as fit in one reply
    * @param defects says why each of the keys that it has, in place of a document, is unreadable
+   * @param foreignWrites as from {@link #findForeignWrites}, with every write that the documents or
+   *     the keys of their snapshot can show
    */
   record ReadResult(
-      long fence, Map<ByteKey, StoredDocument> documents, Map<ByteKey, String> defects) {}
+      long fence,
+      Map<ByteKey, StoredDocument> documents,
+      Map<ByteKey, String> defects,
+      Map<Integer, String> foreignWrites) {}
 
   /** The result of {@link #write}. Only {@link Committed} has changed anything. */
   sealed interface WriteResult {
@@ -62,7 +67,10 @@ public interface DocumentDatabase {
     /** The fence or the catalog is outdated. */
     record Fenced() implements WriteResult {}
 
-    /** The database refuses {@code write}, or lacks its expected version. */
+    /**
+     * The database refuses {@code write}, lacks its expected version, or has a foreign write to its
+     * collection.
+     */
     record Rejected(Write write, String problem) implements WriteResult {}
   }
 
@@ -98,7 +106,10 @@ public interface DocumentDatabase {
   CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence);
 
-  /** Describes each collection that another program has changed, by its id. */
+  /**
+   * Describes each collection that another program has changed, by its id. A change since {@link
+   * #readFence} is in at least one result, even if an operator has accepted it.
+   */
   CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog);
 
   /** Lists up to {@code limit} keys from {@code fromKey} on, in order; fewer only at the end. */

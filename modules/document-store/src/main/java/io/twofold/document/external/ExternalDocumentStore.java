@@ -183,7 +183,6 @@ public final class ExternalDocumentStore
     return new DatabaseView(
         loop,
         database,
-        problems,
         collections.getCatalog(),
         session.getFence(),
         isReady ? session.getSnapshotTime() : DatabaseView.NOT_READY,

@@ -118,7 +118,6 @@ final class CoordinatorRouter {
     forwarder.forward(
         shard,
         request,
-        false,
         reply -> {
           forwardedCount.decrementAndGet();
           responder.accept(reply);

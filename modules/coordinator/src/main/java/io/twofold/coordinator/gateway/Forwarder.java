@@ -49,17 +49,19 @@ final class Forwarder {
     this.relays = relays;
   }
 
-  /**
-   * Forwards a request. Callable from any thread.
-   *
-   * @param wasSent whether a leader has already received the request
-   */
-  void forward(
+  /** Forwards a request that has just arrived. Callable from any thread. */
+  void forward(ShardId shard, CoordinatorRequest request, Consumer<CoordinatorReply> responder) {
+    long arrivalTimeMs = loop.readClockMs();
+    loop.execute(() -> new Delivery(shard, request, arrivalTimeMs, 0, responder).poll());
+  }
+
+  /** Like {@link #forward}, for a request that a leader on this node has not answered. */
+  void resend(
       ShardId shard,
       CoordinatorRequest request,
-      boolean wasSent,
+      long arrivalTimeMs,
       Consumer<CoordinatorReply> responder) {
-    loop.execute(() -> new Delivery(shard, request, wasSent, responder).poll());
+    loop.execute(() -> new Delivery(shard, request, arrivalTimeMs, 1, responder).poll());
   }
 
   private final class Delivery {
@@ -80,13 +82,14 @@ final class Forwarder {
     Delivery(
         ShardId shard,
         CoordinatorRequest request,
-        boolean wasSent,
+        long arrivalTimeMs,
+        int sendCount,
         Consumer<CoordinatorReply> responder) {
       this.shard = shard;
       this.request = request;
-      this.sendCount = wasSent ? 1 : 0;
+      this.sendCount = sendCount;
       this.responder = responder;
-      this.deadlineMs = loop.nowMs() + request.timeoutMs() + GRACE_MS;
+      this.deadlineMs = arrivalTimeMs + request.timeoutMs() + GRACE_MS;
       deliveryCount++;
     }
 
@@ -120,11 +123,11 @@ final class Forwarder {
               : FIRST_RESEND_DELAY_MS + request.work().parts().length / MIN_TRANSFER_BYTES_PER_MS;
       resendAtMs = loop.nowMs() + resendDelayMs;
       sentInTerm = term;
-      // A copy waits for the first one at the leader, and must not outlast it.
+      // No send outlasts the request's timeout, also while it waits for an earlier one.
       CoordinatorRequest copy =
-          sendNumber == 1
-              ? request
-              : request.withTimeoutMs((int) Math.max(1, deadlineMs - GRACE_MS - loop.nowMs()));
+          request.withTimeoutMs(
+              (int)
+                  Math.max(1, Math.min(request.timeoutMs(), deadlineMs - GRACE_MS - loop.nowMs())));
       rpcClient.call(
           route.nodeId(),
           route.address(),

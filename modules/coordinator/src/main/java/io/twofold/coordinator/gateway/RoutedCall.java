@@ -54,7 +54,7 @@ abstract class RoutedCall implements Consumer<CoordinatorReply> {
     if (reply.status() == Status.UNKNOWN
         && fallback != null
         && reply.equals(Coordinator.NOT_LEADER)) {
-      fallback.forward(shard, getCoordinatorRequest(), true, this::onCoordinatorReply);
+      fallback.resend(shard, getCoordinatorRequest(), arrivalTimeMs, this::onCoordinatorReply);
     } else {
       onCoordinatorReply(reply);
     }

@@ -65,6 +65,21 @@ final class ForwardingTest extends ScriptedCluster {
   }
 
   @Test
+  void timeBeforeTheFirstSendCountsTowardTheTimeout() {
+    startCluster(StoreKind.ROWS);
+    beginWith(createId(), first.readForUpdate());
+    Host gateway = findFollowerGateway();
+    gateway.machine().pause();
+    CompletableFuture<Reply> reply =
+        gateway.node().transactions().submit(createOneShot(ID, 200, first.increment()));
+    world.runFor(150);
+    gateway.machine().resume();
+    world.runFor(150);
+
+    assertThat(reply).isCompletedWithValueMatching(refusal -> refusal.status() == Status.RETRY);
+  }
+
+  @Test
   void refusalAfterAnUnansweredSendIsUnknown() {
     startCluster(StoreKind.ROWS);
     beginWith(createId(), first.readForUpdate());

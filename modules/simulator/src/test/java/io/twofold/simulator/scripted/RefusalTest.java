@@ -5,11 +5,15 @@ import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.coordinator.gateway.Gateway;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,29 @@ final class RefusalTest extends ScriptedCluster {
         submitTo(gateway, createOneShot(ID, LONG_TIMEOUT_MS, first.increment()));
     world.runFor(50);
     network.heal();
+
+    assertThat(waitFor(reply).error().message()).contains("cannot read the current schemas");
+    assertThat(reply.join().status()).isEqualTo(Status.UNKNOWN);
+  }
+
+  @Test
+  void failedCatalogFetchForTheResultsOfACommitIsUnknown() {
+    startCluster(StoreKind.ROWS);
+    Host gateway = findFollowerGateway();
+    Request request = createOneShot(ID, LONG_TIMEOUT_MS, first.increment(), first.read());
+    Interceptor forwarded =
+        network.hold(
+            matchSender(gateway)
+                .and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS));
+    CompletableFuture<Reply> reply = submitTo(gateway, request);
+    waitUntilCaptured(forwarded);
+    Host leader = getLeader(COORDINATOR);
+    Column added = Column.of("added", ColumnType.BOOL).withNullable();
+    waitFor(
+        leader.node().cluster().changeSchema(new SchemaChange.AddColumn(StoreKind.TABLE, added)));
+    assertThat(waitFor(submitTo(leader, request)).isCommitted()).isTrue();
+    dropMetadataRequests(gateway);
+    forwarded.release();
 
     assertThat(waitFor(reply).error().message()).contains("cannot read the current schemas");
     assertThat(reply.join().status()).isEqualTo(Status.UNKNOWN);
@@ -69,6 +96,10 @@ final class RefusalTest extends ScriptedCluster {
   /** Makes every binding stale, and drops the metadata requests of {@code gateway}. */
   private void failCatalogFetches(Host gateway) {
     waitFor(((Gateway) gateway.node().transactions()).requireCatalogVersion(1_000_000));
+    dropMetadataRequests(gateway);
+  }
+
+  private void dropMetadataRequests(Host gateway) {
     network.drop(matchEndpoint(Endpoint.METADATA, ShardId.METADATA).and(matchSender(gateway)));
   }
 

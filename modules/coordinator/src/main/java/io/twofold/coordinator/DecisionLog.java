@@ -6,7 +6,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
-import io.twofold.storage.memory.ReadResult;
+import io.twofold.runtime.ReadResult;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;

@@ -4,7 +4,7 @@ import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.storage.memory.ReadResult;
+import io.twofold.runtime.ReadResult;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

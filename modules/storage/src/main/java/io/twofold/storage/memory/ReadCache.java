@@ -4,6 +4,7 @@ import static io.twofold.storage.memory.RecordArena.NONE;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.ReadResult;
 import io.twofold.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.ReadResult;
 import io.twofold.storage.KeyRange;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -8,7 +8,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.storage.memory.ReadResult;
+import io.twofold.runtime.ReadResult;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;

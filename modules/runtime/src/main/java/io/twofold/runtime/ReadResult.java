@@ -1,4 +1,4 @@
-package io.twofold.storage.memory;
+package io.twofold.runtime;
 
 /** The result of a read that may not use the disk. */
 public enum ReadResult {

@@ -105,3 +105,6 @@ Keys without appends were safe, which covers dropped tables, the feed and outcom
 
 An instance that opens at sequence number 0 now deletes an empty range, which takes a number and writes nothing, and an invariant checks every snapshot's number.
 Holding a snapshot during the first ingestion would also force a number, but would not help a directory that an earlier release left at 0.
+
+`RocksDatabaseModelTest` keeps checkpoints open through replacements, compactions and reopenings. It failed for 24 of 33 seeds without the fix, and for none of 508 with it.
+It also found that reopening a database could fail on an obsolete file that the engine deleted between the listing and its `stat`.

@@ -12,6 +12,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.CommandResults;
@@ -61,6 +62,16 @@ final class ShardReads {
         .thenCompose(_ -> readOversizeShards());
   }
 
+  /** Returns the body of a view's response, within the deadline of the request. */
+  CompletableFuture<ByteReader> callView(ViewAddress view, ShardRequest request) {
+    long timeoutMs = Math.max(1, deadlineMs - loop.nowMs());
+    return client.callView(
+        view,
+        request,
+        timeoutMs,
+        timeoutMs < LOST_VIEW_TIMEOUT_MS ? ErrorCode.UNAVAILABLE : ErrorCode.SNAPSHOT_LOST);
+  }
+
   void releaseMemory() {
     memory.close();
   }
@@ -97,13 +108,7 @@ final class ShardReads {
         cut.createRequest(
             ShardRequest.Kind.EXECUTE,
             new ShardRequest.Reads(cut.catalogVersion(), commands, maxResultBytes));
-    long timeoutMs = Math.max(1, deadlineMs - loop.nowMs());
-    return client
-        .callView(
-            view,
-            request,
-            timeoutMs,
-            timeoutMs < LOST_VIEW_TIMEOUT_MS ? ErrorCode.UNAVAILABLE : ErrorCode.SNAPSHOT_LOST)
+    return callView(view, request)
         .thenAccept(body -> addResults(shard, commands, CommandResults.decode(body)))
         .exceptionallyCompose(this::keepRejection);
   }

@@ -130,7 +130,7 @@ public final class SnapshotService {
     renewLease(cut);
     ShardReads reads =
         new ShardReads(loop, client, cut, loop.nowMs() + timeoutMs, context.budgets().replies());
-    return getCatalog(cut, timeoutMs)
+    return getCatalog(cut, reads)
         .thenCompose(
             catalog ->
                 CompletableFuture.supplyAsync(
@@ -191,16 +191,12 @@ public final class SnapshotService {
    * Takes the catalog from a view, which only a node of the cut's lineage can reach. This node's
    * own catalog may be another cluster's, with the same version.
    */
-  private CompletableFuture<Catalog> getCatalog(Cut cut, int timeoutMs) {
+  private CompletableFuture<Catalog> getCatalog(Cut cut, ShardReads reads) {
     if (fetchedCatalog.version() == cut.catalogVersion()) {
       return CompletableFuture.completedFuture(fetchedCatalog);
     }
-    return client
-        .callView(
-            cut.views().getFirst(),
-            cut.createRequest(Kind.GET_CATALOG),
-            timeoutMs,
-            ErrorCode.SNAPSHOT_LOST)
+    return reads
+        .callView(cut.views().getFirst(), cut.createRequest(Kind.GET_CATALOG))
         .thenApply(
             body -> {
               fetchedCatalog = CatalogCodec.decode(body);

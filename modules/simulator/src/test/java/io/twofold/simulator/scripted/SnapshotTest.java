@@ -25,6 +25,7 @@ import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -113,6 +114,20 @@ final class SnapshotTest extends ScriptedCluster {
     assertLost(snapshot);
     host.machine().restart(CrashMode.PROCESS_KILL);
     assertLost(snapshot);
+  }
+
+  @Test
+  void firstReadThatExceedsAShortTimeoutDoesNotCallTheSnapshotLost() {
+    startCluster(StoreKind.ROWS);
+    String snapshot = openSnapshot(0);
+    Cut cut = Cut.decode(new ByteReader(Base64.getUrlDecoder().decode(snapshot.substring(1))));
+    Host catalogHost = pauseLeader(cut.views().getFirst().shard());
+
+    Reply reply = call(new Request.ReadSnapshot(snapshot, List.of(first.read()), SHORT_TIMEOUT_MS));
+
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
+    catalogHost.machine().resume();
+    assertThat(readCounts(snapshot, first)).containsExactly(0L);
   }
 
   @Test

@@ -427,9 +427,10 @@ final class FeedTest extends ScriptedCluster {
     return network.hold(
         Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
             .and(
-                envelope ->
-                    readProposal(envelope) instanceof ClusterMetadata proposal
-                        && proposal.catalog().pendingChanges().isEmpty()));
+                envelope -> {
+                  ClusterMetadata proposal = readProposal(envelope);
+                  return proposal != null && proposal.catalog().pendingChanges().isEmpty();
+                }));
   }
 
   /** Returns the metadata that a request proposes, or null for a read. */

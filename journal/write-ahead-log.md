@@ -41,8 +41,17 @@ resent id committed. The witness check missed it even without a power failure, b
 | Write each frame twice | Doubles the bytes, and both copies of a small frame share a block. |
 | Sync the seal before reporting the frame | Chosen, for one replica only, where it costs a second sync for each frame. |
 
-A zeroed block takes the seal with the frame, so the only copy also refuses to end before the frame that the witness saw in the same run.
-Without a witness that one case is still indistinguishable from a write that never began.
+That seal first followed its frame, so a zeroed block took both, and after a reboot the log looked as if the write had never begun.
+
+| Where the only copy's seal goes | Verdict |
+|---|---|
+| Into the block after the frame | Survives one zeroed block, but not two, nor a truncated or missing last segment. |
+| Into another block, under the frame's own sync | Proves nothing: a power failure can persist the seal without the frame. |
+| Over the start of the file `log/seal` | Chosen. The number of writes and syncs is unchanged, and a replicated log has no such file. |
+
+One slot is enough, because the seal is written only after its frame is synced: a torn or damaged seal loses no data, and the next start rewrites it.
+Two cases leave no evidence on the disk. One is the loss of both the log's end and the seal, as in an older copy of the whole directory; until a reboot,
+the witness refuses such a copy from the same run. The other is the end of a log that an earlier release wrote last.
 
 A missing `fdatasync` is invisible to a process, so `SystemDiskTest` looks for the JDK's `FileForce` event. It fails when the call is removed.
 

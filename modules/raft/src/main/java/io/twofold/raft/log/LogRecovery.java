@@ -2,6 +2,7 @@ package io.twofold.raft.log;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
+import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Witness;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the log at start-up (R19).
@@ -64,6 +66,9 @@ final class LogRecovery {
       recovery.replaySegments(segments);
       recovery.checkNothingSyncedIsMissing();
       recovery.checkDroppedFrameIsUnsynced(runtime.witness(), redundancy);
+      if (redundancy == Redundancy.ONLY_COPY) {
+        recovery.checkSealFile(disk);
+      }
       // After a process crash, what was just read may be in the page cache alone.
       recovery.chain.getActive().file().sync();
       disk.syncDirectory(Segment.DIRECTORY);
@@ -229,18 +234,32 @@ final class LogRecovery {
 
   private void checkNoLaterFrame(Segment segment, int fromOffset) throws IOException {
     readContent(segment);
+    String path = segment.path();
     for (int offset = fromOffset; offset < content.length; offset++) {
-      FrameHeader header = FrameHeader.parse(content, offset, logId);
-      if (header != null && header.number() > nextFrameNumber) {
-        throw new LogDamagedException(
-            "frame %d after offset %d of %s is unreadable, but frame %d in %s shows that it was synced"
-                .formatted(
-                    nextFrameNumber,
-                    chain.getActiveOffset(),
-                    chain.getActive().path(),
-                    header.number(),
-                    segment.path()));
-      }
+      checkHeaderIsNotLater(FrameHeader.parse(content, offset, logId), path);
+    }
+  }
+
+  /** The file is empty if an earlier release wrote the log, and invalid if its write was torn. */
+  private void checkSealFile(Disk disk) throws IOException {
+    byte[] seal = new byte[FrameHeader.SIZE];
+    try (DiskFile file = disk.open(Redundancy.SEAL_PATH)) {
+      file.read(0, ByteBuffer.wrap(seal));
+    }
+    checkHeaderIsNotLater(FrameHeader.parse(seal, 0, logId), Redundancy.SEAL_PATH);
+  }
+
+  private void checkHeaderIsNotLater(@Nullable FrameHeader header, String path)
+      throws LogDamagedException {
+    if (header != null && header.number() > nextFrameNumber) {
+      throw new LogDamagedException(
+          "frame %d after offset %d of %s is unreadable, but frame %d in %s shows that it was synced"
+              .formatted(
+                  nextFrameNumber,
+                  chain.getActiveOffset(),
+                  chain.getActive().path(),
+                  header.number(),
+                  path));
     }
   }
 

@@ -3,6 +3,7 @@ package io.twofold.raft.log;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.DiskFile;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes all waiting batches as one frame and syncs it, on one thread.
@@ -37,7 +39,10 @@ final class LogWriter {
   private final SpaceManager space;
   private final Counter syncCounter;
   private final Counter byteCounter;
-  private final Redundancy redundancy;
+
+  /** Null unless the log is the {@link Redundancy#ONLY_COPY}. */
+  private final @Nullable DiskFile sealFile;
+
   private final long logId;
   private final long runId;
 
@@ -54,7 +59,8 @@ final class LogWriter {
   private boolean sealed;
   private boolean closed;
 
-  LogWriter(NodeRuntime runtime, LogRecovery.Result log, SpaceManager space, long runId) {
+  LogWriter(NodeRuntime runtime, LogRecovery.Result log, SpaceManager space, long runId)
+      throws IOException {
     this.runtime = runtime;
     this.worker = runtime.createBatchWorker("log-writer");
     this.chain = log.chain();
@@ -63,10 +69,16 @@ final class LogWriter {
     this.space = space;
     this.syncCounter = runtime.meters().counter("twofold.log.syncs");
     this.byteCounter = runtime.meters().counter("twofold.log.written.bytes");
-    this.redundancy = log.redundancy();
+    this.sealFile = log.redundancy() == Redundancy.ONLY_COPY ? openSealFile(runtime.disk()) : null;
     this.logId = log.logId();
     this.runId = runId;
     this.nextFrameNumber = log.nextFrameNumber();
+  }
+
+  private static DiskFile openSealFile(Disk disk) throws IOException {
+    DiskFile file = disk.openLog(Redundancy.SEAL_PATH);
+    disk.syncDirectory(Segment.DIRECTORY);
+    return file;
   }
 
   /** Writes the first frame of this run on the calling thread. */
@@ -140,7 +152,8 @@ final class LogWriter {
       encodeFrame();
     }
     DiskFile file = chain.getActive().file();
-    awaitingSpace = !tryWrite(file, ByteBuffer.wrap(frame.array(), 0, frame.size()));
+    awaitingSpace =
+        !tryWrite(file, chain.getActiveOffset(), ByteBuffer.wrap(frame.array(), 0, frame.size()));
     if (awaitingSpace) {
       return;
     }
@@ -151,9 +164,9 @@ final class LogWriter {
     nextFrameNumber++;
     framesSincePoll++;
     sealed = false;
-    if (redundancy == Redundancy.ONLY_COPY) {
-      writeSeal();
-      file.sync();
+    if (sealFile != null) {
+      sealed = tryWriteSeal(sealFile, 0);
+      sealFile.sync();
     }
     updateWitness();
     reportSynced();
@@ -209,10 +222,10 @@ final class LogWriter {
     }
   }
 
-  /** Writes at the end of the log, and returns false if the disk is full. */
-  private boolean tryWrite(DiskFile file, ByteBuffer bytes) throws IOException {
+  /** Returns false if the disk is full. */
+  private boolean tryWrite(DiskFile file, long offset, ByteBuffer bytes) throws IOException {
     try {
-      file.write(chain.getActiveOffset(), bytes);
+      file.write(offset, bytes);
       return true;
     } catch (IOException e) {
       space.poll();
@@ -224,12 +237,15 @@ final class LogWriter {
   }
 
   private void writeSeal() throws IOException {
-    if (sealed || closed) {
-      return;
+    if (!sealed && !closed) {
+      sealed = tryWriteSeal(chain.getActive().file(), chain.getActiveOffset());
     }
+  }
+
+  private boolean tryWriteSeal(DiskFile file, long offset) throws IOException {
     byte[] seal = new byte[FrameHeader.SIZE];
     new FrameHeader(logId, runId, nextFrameNumber, 0, 0).writeTo(seal);
-    sealed = tryWrite(chain.getActive().file(), ByteBuffer.wrap(seal));
+    return tryWrite(file, offset, ByteBuffer.wrap(seal));
   }
 
   private void updateWitness() {
@@ -271,5 +287,8 @@ final class LogWriter {
     closed = true;
     allocator.close();
     chain.close();
+    if (sealFile != null) {
+      sealFile.close();
+    }
   }
 }

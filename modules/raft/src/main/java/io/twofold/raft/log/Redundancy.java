@@ -7,9 +7,12 @@ public enum Redundancy {
 
   /**
    * A frame is reported as synced only when its seal is synced too, so that recovery tells damage
-   * from a torn write. This costs a second sync for each frame.
+   * from a torn write. This costs a second sync for each frame. The seal is in {@link #SEAL_PATH},
+   * because one that follows the frame would be lost with the frame's block or segment.
    */
   ONLY_COPY;
+
+  static final String SEAL_PATH = Segment.DIRECTORY + "/seal";
 
   public static Redundancy fromReplicaCount(int replicaCount) {
     return replicaCount > 1 ? REPLICATED : ONLY_COPY;

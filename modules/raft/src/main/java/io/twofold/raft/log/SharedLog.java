@@ -41,7 +41,8 @@ public final class SharedLog implements AutoCloseable {
       Settings settings,
       LogRecovery.Result log,
       long runId,
-      LongSupplier workspaceBytes) {
+      LongSupplier workspaceBytes)
+      throws IOException {
     this.unopenedGroups = log.groups();
     this.space =
         new SpaceManager(runtime.disk(), settings, log, workspaceBytes, this::requestReclaim);

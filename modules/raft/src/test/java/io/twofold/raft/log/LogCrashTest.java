@@ -14,6 +14,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -44,14 +45,16 @@ class LogCrashTest {
   private RandomGenerator random;
   private long nextTerm = 1;
 
-  static IntStream listSeeds() {
-    return IntStream.range(0, 30);
+  static Stream<Arguments> listRuns() {
+    return Stream.of(Redundancy.values())
+        .flatMap(
+            redundancy -> IntStream.range(0, 30).mapToObj(seed -> Arguments.of(seed, redundancy)));
   }
 
   @ParameterizedTest
-  @MethodSource("listSeeds")
-  void recoversEverythingThatWasReportedSynced(int seed) {
-    fixture = new LogFixture(seed);
+  @MethodSource("listRuns")
+  void recoversEverythingThatWasReportedSynced(int seed, Redundancy redundancy) {
+    fixture = new LogFixture(seed, redundancy);
     random = new SplittableRandom(seed);
     for (int round = 0; round < 25; round++) {
       CrashMode mode = random.nextBoolean() ? CrashMode.POWER_LOSS : CrashMode.PROCESS_KILL;

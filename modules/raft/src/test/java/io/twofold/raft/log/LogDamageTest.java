@@ -17,6 +17,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** R19: damage to synced data is reported, never silently truncated. */
 class LogDamageTest {
@@ -90,6 +91,47 @@ class LogDamageTest {
     single.node.start();
 
     assertThat(single.openFailure).hasMessageContaining("the witness shows that it was synced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 1_000})
+  void onlyCopyReportsAZeroedEndWithoutAWitness(int earlierByteCount) throws IOException {
+    LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
+    Frame frame = crashWhileBusy(single, CrashMode.POWER_LOSS);
+
+    int start = Math.max(0, frame.start() - earlierByteCount);
+    single.node.disk().open(frame.path()).write(start, ByteBuffer.allocate(4096));
+    single.node.start();
+
+    assertThat(single.openFailure).hasMessageContaining("log/seal shows that it was synced");
+  }
+
+  @Test
+  void onlyCopyReportsMissingLastSegmentsWithoutAWitness() throws IOException {
+    LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
+    single.appendAndSync(1, 30, PAYLOAD_SIZE);
+    single.node.crash(CrashMode.POWER_LOSS);
+
+    List<Long> sequences = Segment.listSequences(single.node.disk());
+    for (long sequence : sequences.subList(1, sequences.size())) {
+      single.node.disk().delete(Segment.formatPath(sequence));
+    }
+    single.node.start();
+
+    assertThat(single.openFailure).hasMessageContaining("log/seal shows that it was synced");
+  }
+
+  @Test
+  void onlyCopySurvivesAZeroedSealFile() throws IOException {
+    LogFixture single = new LogFixture(1, Redundancy.ONLY_COPY);
+    single.appendAndSync(1, ENTRY_COUNT, PAYLOAD_SIZE);
+    single.node.crash(CrashMode.POWER_LOSS);
+
+    single.node.disk().open("log/seal").write(0, ByteBuffer.allocate(4096));
+    single.node.start();
+
+    assertThat(single.openFailure).isNull();
+    assertThat(single.readAll(1)).hasSize(ENTRY_COUNT);
   }
 
   @Test

@@ -73,4 +73,23 @@ A directory matches nobody until peers with its history make a majority of each 
 refutes at once. Otherwise the equal shards must outnumber the different ones, since an uncommitted tail differs in one cluster too, and the
 same setup script writes equal entries in two. The cost is a false refusal of a replica that is far behind, which is then emptied.
 
-Not covered after a reboot: a majority of a shard's replicas from one foreign cluster, and with one replica a foreign directory with an equal catalog.
+That rule let the majority win. Two foreign replicas confirmed each other, and the warning advised emptying the third, the only true copy. Three
+foreign row nodes of nine confirmed each other's catalog and joined. So each node now evaluates the rule for *every* member, and requires a chain of
+agreeing histories that links them all. A chain, because a node that missed a schema change agrees only with the other replicas of its shards.
+One misfit stops the whole upgrade before any directory takes a lineage, and the warning names both sides. The cost is that an absent member
+delays all shards and not just its own, until it starts, if need be empty.
+
+That leaves a foreign directory with an equal catalog that shares no shard with a true one: the only replica, or all of them.
+
+| Evidence | Why it cannot decide |
+|---|---|
+| Ids of the log, of a run or of a checkpoint | Each node draws its own, and no peer stores them. |
+| Attempt ids in the coordinator's and the participant's logs | They are (shard, term, sequence), with nothing random, so two clusters issue the same ones. Logs are also truncated independently, so an idle shard has none. |
+| Terms | Those of different shards are unrelated. A participant's attempt above the coordinator's term would refute, but only some foreign directories have one. |
+| File times | A copy changes them, and a node that failed earlier has older ones. |
+
+Take two clusters that ran one setup script and as many transactions, with other values. Swap their row shards: the result is what a cluster would
+hold whose clients had sent those rows, except for the hash of each request, which the coordinator keeps and nobody can recompute from a checkpoint.
+So the evidence has to be made while it exists. The running node shows which directory is its own, and the procedure now has the operator write one
+`upgrade-id` into each of those. It becomes part of the lineage, so a directory without it is refused. Requiring the file was rejected: a cluster
+that has already crashed, or a cold copy, would get it on whatever is mounted, which proves nothing.

@@ -130,24 +130,45 @@ class CrashCompatibilityTest {
     Directories.deleteRecursively(foreign);
     extractArchive(release.resolve("foreign-directory.zip"));
 
-    try (RelocatedCluster cluster = new RelocatedCluster(directory)) {
-      cluster.waitUntil(status -> status.nodes().get(1).reachable());
-      Operation read = new Operation.RowGet("totals", Map.of("id", Value.of(0)), false);
-      assertThat(cluster.submit(new Request.OneShot(null, List.of(read))).status())
-          .as("the shards wait for their third replica")
-          .isEqualTo(Status.RETRY);
-      ClusterStatus.NodeStatus node =
-          cluster
-              .waitUntil(status -> status.nodes().getFirst().version() != null)
-              .nodes()
-              .getFirst();
-
-      assertThat(node.reachable()).isFalse();
-      assertThat(node.warnings()).singleElement().asString().contains("another cluster's");
-    }
+    assertUpgradeWaits(
+        "data of release 0.1.0 on node-0 has another history than on node-1, node-2");
 
     Directories.deleteRecursively(foreign);
     assertClusterRecovers();
+  }
+
+  /** The histories agree, so only the upgrade id tells the directories apart. */
+  @Test
+  void directoryOfTheFirstReleaseWithoutTheUpgradeIdIsRefused() throws IOException {
+    extractArchive(Path.of("src/test/fixtures/0.1.0/crashed-cluster.zip"));
+    Files.writeString(directory.resolve("data/node-1/upgrade-id"), "tuesday\n");
+    Files.writeString(directory.resolve("data/node-2/upgrade-id"), "tuesday");
+
+    assertUpgradeWaits("is none there but none (upgrade id tuesday) on node-2");
+
+    Files.writeString(directory.resolve("data/node-0/upgrade-id"), "tuesday\n");
+    assertClusterRecovers();
+  }
+
+  /**
+   * Asserts that no directory takes a lineage, since the two that agree may be the foreign ones.
+   */
+  private void assertUpgradeWaits(String expectedWarning) throws IOException {
+    try (RelocatedCluster cluster = new RelocatedCluster(directory)) {
+      cluster.waitUntil(status -> status.nodes().stream().allMatch(node -> node.version() != null));
+      Operation read = new Operation.RowGet("totals", Map.of("id", Value.of(0)), false);
+      assertThat(cluster.submit(new Request.OneShot(null, List.of(read))).status())
+          .isEqualTo(Status.RETRY);
+      List<ClusterStatus.NodeStatus> nodes = cluster.waitUntil(_ -> true).nodes();
+
+      assertThat(nodes.subList(0, 2)).noneMatch(ClusterStatus.NodeStatus::reachable);
+      assertThat(nodes.stream().flatMap(node -> node.warnings().stream()))
+          .filteredOn(warning -> warning.contains(expectedWarning))
+          .hasSize(1);
+    }
+    for (int nodeId = 0; nodeId < 3; nodeId++) {
+      assertThat(directory.resolve("data/node-" + nodeId + "/lineage")).doesNotExist();
+    }
   }
 
   private void assertClusterRecovers() throws IOException {

@@ -1,14 +1,20 @@
 package io.twofold.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.Catalog;
 import io.twofold.raft.log.LogSample;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
+import java.util.ArrayDeque;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,15 +56,39 @@ record LegacyHistory(Map<Integer, LogSample> samples) {
 
   /**
    * Returns whether the nodes with this history are a majority of each shard's replicas. With one
-   * replica no peer has the shards, so one other member must have the catalog.
+   * replica no peer has the shards, so one other member must have the catalog, unless the operator
+   * deleted all their copies.
    */
   boolean isConfirmedBy(List<LegacyHistory> peers, int replicaCount, int memberCount) {
     List<LegacyHistory> agreeing = peers.stream().filter(this::agreesWith).toList();
+    long catalogCount =
+        memberCount - peers.stream().filter(peer -> !peer.samples.containsKey(CATALOG_ID)).count();
     return samples.keySet().stream()
         .allMatch(
             id ->
                 1 + agreeing.stream().filter(peer -> peer.samples.containsKey(id)).count()
-                    >= (id == CATALOG_ID ? Math.min(2, memberCount) : replicaCount / 2 + 1));
+                    >= (id == CATALOG_ID ? Math.min(2, catalogCount) : replicaCount / 2 + 1));
+  }
+
+  /**
+   * Returns the nodes that a chain of agreeing histories links to {@code nodeId}, in ascending
+   * order. A peer without a catalog links nobody, since it agrees with any node of other shards.
+   */
+  static Set<Integer> findLinkedNodeIds(int nodeId, Map<Integer, LegacyHistory> histories) {
+    Set<Integer> linkedIds = new TreeSet<>(List.of(nodeId));
+    Queue<LegacyHistory> pending = new ArrayDeque<>(List.of(requireNonNull(histories.get(nodeId))));
+    while (!pending.isEmpty()) {
+      LegacyHistory linked = pending.remove();
+      histories.forEach(
+          (id, other) -> {
+            if (linked.agreesWith(other)
+                && linkedIds.add(id)
+                && other.samples.containsKey(CATALOG_ID)) {
+              pending.add(other);
+            }
+          });
+    }
+    return linkedIds;
   }
 
   /** One equal sample is no proof, because two clusters may have created the same tables. */

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
  *
  * @param parameters the values of the configuration file that never change, by key
  * @param foundingId drawn once at each founding; {@link #NONE} or {@link #LEGACY} before that
- * @param backupId the backup from which the cluster was restored, or {@link #NONE}
+ * @param backupId the backup from which the cluster was restored, or {@link #NONE}. Data of release
+ *     0.1.0 may have a mark here instead, which {@link LineageFile} sets.
  * @param clusterVersion the highest that the directory's node has heard of
  */
 record Lineage(
@@ -92,6 +93,12 @@ record Lineage(
     return withFounding(parsePeerLineage(peer).foundingId, clusterVersion)
         .toIdentity(Map.of())
         .matches(peer);
+  }
+
+  /** Returns whether {@code peer} is empty, or in the same unfinished upgrade as this directory. */
+  boolean sharesUpgrade(PeerIdentity peer) {
+    return parsePeerLineage(peer).clusterVersion <= ProductVersions.LEGACY_CLUSTER
+        && (matchesExceptFoundingId(peer) || withFounding(LEGACY, clusterVersion).isJoining(peer));
   }
 
   /** Returns whether the directory belongs to a cluster, and so may hold replicas. */

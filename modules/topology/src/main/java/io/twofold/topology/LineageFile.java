@@ -1,9 +1,13 @@
 package io.twofold.topology;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.twofold.model.Role;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Disk;
+import io.twofold.runtime.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +24,11 @@ public final class LineageFile {
    * other; in version 2 the cluster's own follows, which is lower during an upgrade.
    */
   private static final int FORMAT_VERSION = 2;
+
+  /** Written by the operator while release 0.1.0 still runs on the directory. */
+  private static final String UPGRADE_ID_PATH = "upgrade-id";
+
+  private static final int MAX_UPGRADE_ID_LENGTH = 64;
 
   private final Disk disk;
   private final ChecksummedFile file;
@@ -155,11 +164,29 @@ public final class LineageFile {
   /** Release 0.1.0 wrote no lineage. Its nodes left a log, and its restores only checkpoints. */
   private Lineage inferLineage() throws IOException {
     if (!disk.list("log").isEmpty() || !disk.list("metadata").isEmpty()) {
-      return emptyLineage.withUnconfirmedLegacy(nodeId);
+      return applyUpgradeId(emptyLineage.withUnconfirmedLegacy(nodeId));
     }
     return disk.list("checkpoints").isEmpty()
         ? emptyLineage
         : emptyLineage.withBackup(Lineage.LEGACY);
+  }
+
+  /** Directories match only if the operator gave them the same upgrade id, or all of them none. */
+  private Lineage applyUpgradeId(Lineage legacy) throws IOException {
+    if (!disk.list("").contains(UPGRADE_ID_PATH)) {
+      return legacy;
+    }
+    ByteBuffer contents = ByteBuffer.allocate(2 * MAX_UPGRADE_ID_LENGTH);
+    try (DiskFile idFile = disk.open(UPGRADE_ID_PATH)) {
+      idFile.read(0, contents);
+    }
+    String upgradeId = US_ASCII.decode(contents.flip()).toString().strip();
+    if (!upgradeId.matches("[\\w.-]{1," + MAX_UPGRADE_ID_LENGTH + "}")) {
+      throw new LineageException(
+          "the data directory's file '%s' must hold 1 to %d letters, digits, '.', '_' or '-'"
+              .formatted(UPGRADE_ID_PATH, MAX_UPGRADE_ID_LENGTH));
+    }
+    return legacy.withBackup("%s (upgrade id %s)".formatted(Lineage.NONE, upgradeId));
   }
 
   /** Checks what needs no peer. {@link LegacyHistory} tells similar legacy clusters apart. */

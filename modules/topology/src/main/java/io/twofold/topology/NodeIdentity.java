@@ -1,6 +1,5 @@
 package io.twofold.topology;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.twofold.raft.log.SharedLog;
@@ -14,9 +13,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,6 @@ final class NodeIdentity {
   private static final Logger logger = LoggerFactory.getLogger(NodeIdentity.class);
   private static final String RELEASE_KEY = "release";
   private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
-  private static final String LEGACY_HISTORY_KEY = "legacy_history";
 
   private final NodeRuntime runtime;
   private final EventLoop loop;
@@ -43,7 +41,7 @@ final class NodeIdentity {
   private final LineageFile file;
   private final Executor worker;
   private final Map<String, String> attributes;
-  private final int memberCount;
+  private final LegacyConfirmation legacyConfirmation;
 
   /** Used if this process founds the cluster, or gives a legacy cluster its id. */
   private final String drawnFoundingId;
@@ -76,13 +74,16 @@ final class NodeIdentity {
     attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
     lineage = file.open(storedMetadata);
-    memberCount =
-        storedMetadata == null
-            ? config.nodes().size()
-            : storedMetadata.listCurrentMemberIds().size();
+    legacyConfirmation =
+        new LegacyConfirmation(
+            runtime.nodeId(),
+            storedMetadata == null
+                ? config.nodes().stream().map(NodeConfig::id).toList()
+                : storedMetadata.listCurrentMemberIds(),
+            config.replicationFactor());
     if (lineage.clusterVersion() == ProductVersions.LEGACY_CLUSTER) {
       attributes.put(
-          LEGACY_HISTORY_KEY,
+          LegacyConfirmation.HISTORY_KEY,
           LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
     }
     runtime.setIdentity(lineage.toIdentity(attributes));
@@ -164,17 +165,19 @@ final class NodeIdentity {
     if (isSelf && (diskFailure != null || !lineage.isFounded())) {
       return Optional.of(requireNonNullElseGet(diskFailure, this::describeWait));
     }
-    return findIdentity(nodeId).map(this::describeRefusal);
+    return isSelf && lineage.isUnconfirmed()
+        ? findUpgradeWaitReason()
+        : findIdentity(nodeId).map(this::describeRefusal);
   }
 
   private @Nullable String describeRefusal(PeerIdentity peer) {
     if (lineage.matchesExceptFoundingId(peer)) {
+      if (lineage.isUnconfirmed()) {
+        return null;
+      }
       if (lineage.parsePeerLineage(peer).isUnconfirmed()) {
         return "waiting for a peer whose data of release 0.1.0 has the same history. If all peers"
             + " run, this data directory is another cluster's or far behind: see docs/upgrading.md";
-      }
-      if (lineage.isUnconfirmed()) {
-        return null;
       }
     }
     PeerIdentity own = lineage.toIdentity(attributes);
@@ -225,15 +228,14 @@ final class NodeIdentity {
         .max(Comparator.comparingInt(Lineage::clusterVersion));
   }
 
+  private Optional<String> findUpgradeWaitReason() {
+    Map<Integer, PeerIdentity> identities = new TreeMap<>(runtime.getPeerIdentities());
+    identities.put(runtime.nodeId(), lineage.toIdentity(attributes));
+    return legacyConfirmation.findWaitReason(lineage, identities);
+  }
+
   private void confirmLegacyHistory() {
-    List<LegacyHistory> histories =
-        runtime.getPeerIdentities().values().stream()
-            .filter(lineage::matchesExceptFoundingId)
-            .flatMap(peer -> Stream.ofNullable(peer.attributes().get(LEGACY_HISTORY_KEY)))
-            .map(LegacyHistory::parseText)
-            .toList();
-    LegacyHistory own = LegacyHistory.parseText(requireNonNull(attributes.get(LEGACY_HISTORY_KEY)));
-    if (own.isConfirmedBy(histories, config.replicationFactor(), memberCount)) {
+    if (findUpgradeWaitReason().isEmpty()) {
       Lineage confirmed = lineage.withFounding(Lineage.LEGACY, ProductVersions.LEGACY_CLUSTER);
       runOnWorker(() -> store(confirmed));
     }

@@ -47,6 +47,8 @@ class LegacyHistoryTest {
 
     assertThat(createHistory(OWN).isConfirmedBy(List.of(), 1, 1)).isTrue();
     assertThat(createHistory(OWN).isConfirmedBy(List.of(createHistory()), 1, 3)).isTrue();
+    assertThat(createHistory(OWN).isConfirmedBy(List.of(new LegacyHistory(Map.of())), 1, 2))
+        .isTrue();
     assertThat(foreign.isConfirmedBy(List.of(createHistory(OWN), createHistory()), 1, 3)).isFalse();
   }
 

@@ -73,6 +73,26 @@ class LineageTest {
   }
 
   @Test
+  void upgradeIdAdmitsEmptyDirectoriesButNoOtherLegacyOne() throws IOException {
+    Files.writeString(directory.resolve("upgrade-id"), "tuesday\n");
+
+    Lineage lineage = openLegacyDirectoryOf(CONFIG);
+
+    assertThat(lineage.sharesUpgrade(EMPTY.toIdentity(Map.of()))).isTrue();
+    assertThat(lineage.sharesUpgrade(LEGACY.toIdentity(Map.of()))).isFalse();
+    assertThat(LEGACY.findAdoptable(lineage.withFounding("id", 1).toIdentity(Map.of()))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\n", "two\nlines"})
+  void malformedUpgradeIdIsRefused(String contents) throws IOException {
+    Files.writeString(directory.resolve("upgrade-id"), contents);
+
+    assertThatThrownBy(() -> openLegacyDirectoryOf(CONFIG))
+        .hasMessageContaining("must hold 1 to 64");
+  }
+
+  @Test
   void directoryOfALaterClusterVersionIsRefused() throws IOException {
     try (SystemDisk disk = new SystemDisk(directory)) {
       LineageFile file = new LineageFile(disk, CONFIG, NO_SETTINGS, 0);

@@ -13,7 +13,8 @@ final class StartDiagnosis {
   /** An empty directory is refused too, but only until it has taken the cluster's founding id. */
   private static final Pattern PERMANENT_WARNING =
       Pattern.compile(
-          "shard is lost|checkpoint is lost|`twofold cluster found`|: refused (?!.*founding id is none there)");
+          "shard is lost|checkpoint is lost|has another history|`twofold cluster found`"
+              + "|: refused (?!.*founding id is none there)");
 
   private final String grpcAddress;
   private List<String> previousWarnings = List.of();

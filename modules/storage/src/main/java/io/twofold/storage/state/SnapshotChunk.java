@@ -15,8 +15,11 @@ import java.util.List;
  */
 public record SnapshotChunk(
     int index, boolean isLast, BitSet transientKeyspaces, List<KeyValue> entries) {
-  /** The size of the entries at which a chunk ends. */
-  public static final int TARGET_BYTES = 1 << 20;
+  /**
+   * The size of the entries at which a chunk ends. A buffer that doubles to hold it stays under 2
+   * MiB, from which G1 would give it a region of its own.
+   */
+  public static final int TARGET_BYTES = 768 << 10;
 
   private static final int FORMAT_VERSION = 1;
 

@@ -93,7 +93,7 @@ final class LeadershipPolicy {
       takeOverFromImpairedLeader(status.leaderNodeId());
     } else if (topology.isUnfitToLead() || topology.getLinks().isCutOff()) {
       tryHandOver(status);
-    } else if (!isMoving) {
+    } else if (!isMoving && !status.isTransferring()) {
       returnLeadership(status);
       shedLeadership(status);
     }

@@ -1,14 +1,30 @@
 package io.twofold.raft;
 
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Divides a node's {@code catch_up_rate} equally among the lagging replicas of all its groups. A
  * restarted peer lags in every group at once, and their backlogs share one connection with the
- * heartbeats. Thread-safe.
+ * heartbeats. Also counts the snapshots that the node is sending to each peer. Thread-safe.
  */
 public final class CatchUpBandwidth {
   private final AtomicInteger consumerCount = new AtomicInteger();
+  private final Map<Integer, Integer> transferCountsByNodeId = new HashMap<>();
+
+  /** Counts a transfer to {@code nodeId}, unless {@code maxCount} of them are in progress. */
+  synchronized boolean tryBeginTransfer(int nodeId, int maxCount) {
+    boolean isPermitted = transferCountsByNodeId.getOrDefault(nodeId, 0) < maxCount;
+    if (isPermitted) {
+      transferCountsByNodeId.merge(nodeId, 1, Integer::sum);
+    }
+    return isPermitted;
+  }
+
+  synchronized void endTransfer(int nodeId) {
+    transferCountsByNodeId.merge(nodeId, -1, Integer::sum);
+  }
 
   void addConsumers(int count) {
     consumerCount.addAndGet(count);

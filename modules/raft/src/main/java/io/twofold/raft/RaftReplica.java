@@ -168,6 +168,7 @@ public final class RaftReplica implements RaftGroup {
         state.getConfiguration().voters(),
         state.getMembershipVersion(),
         role instanceof Leader leader ? leader.getCaughtUpNodeIds() : List.of(),
+        getReleasableIndex() < Long.MAX_VALUE,
         recovery.getStallReason());
   }
 
@@ -198,10 +199,13 @@ public final class RaftReplica implements RaftGroup {
     if (!snapshotReceiver.isActive()) {
       checkpointer.onTick();
     }
-    long releasableIndex =
-        role instanceof Leader leader ? leader.getReleasableIndex() : Long.MAX_VALUE;
+    long releasableIndex = getReleasableIndex();
     boolean retaining = releasableIndex < Long.MAX_VALUE && state.log.tryExtendRetention();
     checkpointer.releaseLog(retaining ? releasableIndex : Long.MAX_VALUE);
+  }
+
+  private long getReleasableIndex() {
+    return role instanceof Leader leader ? leader.getReleasableIndex() : Long.MAX_VALUE;
   }
 
   private void onApplied() {

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param voters the voters of the newest configuration; during a change, of the new one
  * @param membershipVersion the version of the last membership change that is complete, or less
  * @param caughtUpNodeIds on the leader, the members that respond and are close to its last index
+ * @param isTransferring whether a change of leader would waste a peer's progress with a snapshot
  * @param stallReason why the replica cannot vote yet, for operators, or null
  */
 public record RaftStatus(
@@ -20,4 +21,5 @@ public record RaftStatus(
     List<Integer> voters,
     long membershipVersion,
     List<Integer> caughtUpNodeIds,
+    boolean isTransferring,
     @Nullable String stallReason) {}

@@ -211,14 +211,20 @@ final class Replicator {
     long candidateIndex =
         Math.max(matchIndex, state.findLastPossibleMatch(new LogPosition(hint.term(), boundIndex)));
     if (candidateIndex < state.log.getBaseIndex()) {
-      enterMode(Mode.SENDING_SNAPSHOT);
-      nextIndex = matchIndex + 1;
-      snapshotSender = SnapshotSender.start(state, stateMachine, nodeId, throttle);
-      catchUp = snapshotSender.getCatchUp();
+      tryStartSnapshot();
     } else {
       search(candidateIndex + 1);
       sendHeartbeat();
     }
+  }
+
+  /** If the transfer must wait, the rejection of each later heartbeat tries again. */
+  private void tryStartSnapshot() {
+    SnapshotSender sender = SnapshotSender.tryStart(state, stateMachine, nodeId, throttle);
+    enterMode(sender == null ? Mode.SEARCHING : Mode.SENDING_SNAPSHOT);
+    nextIndex = matchIndex + 1;
+    snapshotSender = sender;
+    catchUp = sender == null ? null : sender.getCatchUp();
   }
 
   private void search(long index) {

@@ -3,10 +3,18 @@ package io.twofold.raft;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.RaftMessage.SnapshotReply;
 import io.twofold.raft.StateMachine.SnapshotSource;
+import io.twofold.runtime.InternalLimit;
 import org.jspecify.annotations.Nullable;
 
 /** Streams the leader's newest checkpoint to one peer, one acknowledged chunk at a time. */
 final class SnapshotSender {
+  /**
+   * For each node and peer. A few transfers fill the link, and the shards that finish early can
+   * vote and lead while the others wait. Each also has less log to catch up with afterwards.
+   */
+  private static final InternalLimit MAX_TRANSFER_COUNT =
+      new InternalLimit("snapshot_transfer_count", 3, 1);
+
   /** A late reply more often means a busy peer than a lost chunk, so the resends back off. */
   private static final int MAX_BACKOFF_EXPONENT = 2;
 
@@ -34,8 +42,12 @@ final class SnapshotSender {
     this.transferId = state.loop.random().nextLong();
   }
 
-  static SnapshotSender start(
+  /** Returns null while the peer receives {@link #MAX_TRANSFER_COUNT} snapshots from this node. */
+  static @Nullable SnapshotSender tryStart(
       ReplicaState state, StateMachine stateMachine, int nodeId, Throttle throttle) {
+    if (!state.catchUpBandwidth.tryBeginTransfer(nodeId, state.loop.getLimit(MAX_TRANSFER_COUNT))) {
+      return null;
+    }
     SnapshotSource source = stateMachine.openSnapshot();
     LogPosition position = CheckpointMetadata.fromBytes(source.getMetadata()).position();
     state.logInfo("sending node " + nodeId + " a snapshot up to " + position);
@@ -76,6 +88,7 @@ final class SnapshotSender {
 
   void close() {
     closed = true;
+    state.catchUpBandwidth.endTransfer(nodeId);
     if (!reading) {
       source.close();
     }

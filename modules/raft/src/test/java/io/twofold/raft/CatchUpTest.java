@@ -116,6 +116,24 @@ class CatchUpTest {
     assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
   }
 
+  @Test
+  void snapshotWaitsWhileThePeerReceivesThreeOthers() {
+    startWithLaggingFollower(RaftCluster.SETTINGS);
+    for (int i = 0; i < 3; i++) {
+      assertThat(cluster.catchUpBandwidth.tryBeginTransfer(3, 3)).isTrue();
+      assertThat(cluster.catchUpBandwidth.tryBeginTransfer(2, 3)).isTrue();
+    }
+    cluster.network.heal();
+    writeFor(3_000);
+    assertThat(cluster.getCounter("snapshots.installed")).isZero();
+    assertThat(countRetainedEntries()).isLessThan(1_000);
+
+    cluster.catchUpBandwidth.endTransfer(3);
+    writeFor(3_000);
+    assertThat(cluster.getStatus(1).caughtUpNodeIds()).contains(3);
+    assertThat(cluster.catchUpBandwidth.tryBeginTransfer(3, 3)).isTrue();
+  }
+
   private void startWithBacklog(String catchUpRate, int commandCount) {
     cluster =
         new RaftCluster(

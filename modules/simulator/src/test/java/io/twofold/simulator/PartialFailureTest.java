@@ -67,10 +67,7 @@ class PartialFailureTest {
   @Test
   void slowLeaderKeepsItsShardsWhileAnEmptiedReplicaCatchesUp() {
     assertThat(writeEveryShard().isCommitted()).isTrue();
-    List<Integer> addresses =
-        cluster.config().shardCounts().listShards(Role.DOCUMENT).stream()
-            .map(Endpoint.RAFT::getAddress)
-            .toList();
+    List<Integer> addresses = listDocumentRaftAddresses();
     world
         .network()
         .drop(envelope -> addresses.contains(envelope.address()) && envelope.receiverNodeId() == 8);
@@ -83,6 +80,31 @@ class PartialFailureTest {
     world.runFor(2 * RECOVERY_MS);
 
     assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
+  @Test
+  void saturatedLeaderKeepsTheShardsWhoseSnapshotsItSends() {
+    world.getNode(8).crash(POWER_LOSS);
+    cluster.hosts().get(8).eraseDisk();
+    for (int i = 0; i < 1_000; i++) {
+      assertThat(writeEveryShard().isCommitted()).isTrue();
+    }
+    // Of the document shards' messages to an empty replica, only snapshot chunks are this large.
+    List<Integer> addresses = listDocumentRaftAddresses();
+    world
+        .network()
+        .drop(
+            envelope ->
+                addresses.contains(envelope.address())
+                    && envelope.receiverNodeId() == 8
+                    && envelope.payload().length > 100);
+    world.getNode(8).start();
+    world.runFor(RECOVERY_MS);
+
+    setDocumentCpuPercents(100, 50, 50);
+    world.runFor(4_000);
+
+    assertThat(countDocumentLeaderships().getFirst()).isEqualTo(3);
   }
 
   @Test
@@ -282,6 +304,12 @@ class PartialFailureTest {
     world.getNode(7).start();
     world.runFor(1_800);
     assertThat(countDocumentLeaderships()).containsExactly(3, 0, 3);
+  }
+
+  private List<Integer> listDocumentRaftAddresses() {
+    return cluster.config().shardCounts().listShards(Role.DOCUMENT).stream()
+        .map(Endpoint.RAFT::getAddress)
+        .toList();
   }
 
   private void setDocumentCpuPercents(int... percents) {

@@ -33,5 +33,8 @@ public enum ErrorCode {
   STALE_CHANGE,
 
   // RETRY, on another snapshot.
-  SNAPSHOT_LOST
+  SNAPSHOT_LOST,
+
+  // INVALID. Unlike after STALE_CHANGE, sending it with a new token would apply it twice.
+  CHANGE_UNDONE
 }

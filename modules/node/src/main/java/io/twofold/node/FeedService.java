@@ -85,7 +85,7 @@ final class FeedService {
             metadata -> {
               if (metadata.catalog().hasFeed() != isEnabled) {
                 throw TwofoldException.invalid(
-                    ErrorCode.STALE_CHANGE,
+                    ErrorCode.CHANGE_UNDONE,
                     "an earlier copy of the request was applied, and a later request has undone it");
               }
               return metadata.catalog();

@@ -117,7 +117,7 @@ record SchemaChanger(
   private static Catalog requireBounds(Catalog catalog, SchemaChange.SetBounds change) {
     if (!catalog.apply(change).equals(catalog)) {
       throw TwofoldException.invalid(
-          ErrorCode.STALE_CHANGE,
+          ErrorCode.CHANGE_UNDONE,
           "the bounds were set, but a row that violates them or a later change has replaced them");
     }
     return catalog;

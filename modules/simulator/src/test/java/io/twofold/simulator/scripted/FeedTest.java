@@ -253,7 +253,7 @@ final class FeedTest extends ScriptedCluster {
     commit(first.increment());
     String restart = readPage(new Request.EnableFeed(null)).cursor();
 
-    assertThat(call(disable).error().code()).isEqualTo(ErrorCode.STALE_CHANGE);
+    assertThat(call(disable).error().code()).isEqualTo(ErrorCode.CHANGE_UNDONE);
 
     String id = commitOn(BEHIND, second.increment());
     assertThat(call(new Request.ReadFeed(start, 0)).status()).isEqualTo(Status.EXPIRED);

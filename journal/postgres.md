@@ -77,9 +77,19 @@ What could reject a flush was checked only when a table was attached.
 | Refusing a column's rewrite | The guard is a trigger on `UPDATE OF` every column, so PostgreSQL's own dependency check refuses. | An event trigger, which needs a superuser; a view, which a release would have to drop too |
 | Seeing a guard that was off for a moment | The `xmin` of its `pg_trigger` row is recorded, and each read compares it in its own statement. After `pg_dump`, the `xmin` of an internal type differs too, and all are recorded again. | The table's file, which `VACUUM FULL` changes and an update does not |
 | What stops | One table. Its dirty rows stay out of batches, unless only its guard changed. | The shard, which would make each release of a table an outage of all |
-| The repair | `table attach` keeps the table's id, and so its dirty rows. It raises a generation that each read returns, and a shard that sees a new one invalidates its cache. | A new catalog version, which needs a new kind of schema change |
+| The repair | `table attach` keeps the table's id, and so its dirty rows. It alters the table in the catalog, and the table stays unreadable until PostgreSQL has that version. | A generation that each read returns; see below |
 | Finding what could reject a flush | The inspection of `table attach`, every 500 ms and in each flush, but only if the `xmin`s of the table's catalog rows have changed | Waiting for a flush to fail, when the row that it rejects has committed |
 
-Between a change and the next inspection, cached rows are still served with Twofold's last committed values, and writes commit and wait in the dirty set. A table that is changed
-and attached again within that interval can be read as old on one shard and as new on another. A session that sets `twofold.founding_id` passes the guard unnoticed.
+Between a change and the next inspection, cached rows are still served with Twofold's last committed values, and writes commit and wait in the dirty set.
+
+The first repair raised a generation in PostgreSQL, because a catalog version seemed to need a new kind of schema change. But a shard learnt the generation only from its next read.
+A test that attached the table at once read 10.55 from one shard's cache and 1055.00 from another shard in one transaction. A row that a prepared attempt had locked also kept its old value,
+and the feed's readers were told nothing. The catalog already has the barrier that was missing: a shard holds a request of a newer version, and refuses one from before a table's alteration.
+So `table attach` now is such an alteration, caches and locked rows follow it, and the generation is gone. Waiting out a lease on the caches would have depended on clocks.
+
+A new leader applied a prepared add to the accepted value. With 4999.50 under `CHECK (amount <= 5000)`, or 99999999.50 in `numeric(10, 2)`, the shard's flushes then failed for ever.
+Recovery now drops an add that would pass a bound. It must not use the bounds that writes are checked against: those are narrower while new bounds are being checked, and would
+drop a valid commit. It uses the bounds that every row is known to satisfy, and a scan returns only once the commits that it saw are durable.
+
+The guard compared a setting with the founding id, so `ALTER ROLE ... SET` or a pooled session could keep it open unnoticed. The value now includes the transaction's id.
 The cost of the additional checks was not measured.

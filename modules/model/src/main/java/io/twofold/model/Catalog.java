@@ -263,15 +263,19 @@ public record Catalog(
     } else if (change instanceof SchemaChange.ColumnChange alter) {
       storeId = getTable(alter.table()).id;
       newTables.put(alter.table(), ColumnChanges.apply(this, alter));
+    } else if (change instanceof SchemaChange.AttachTable attach) {
+      Table table = getTable(attach.name());
+      storeId = table.id;
+      newTables.put(
+          attach.name(),
+          new Table(table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
     } else if (change instanceof SchemaChange.DropCollection drop) {
       newCollections.remove(getCollection(drop.name()).name);
     }
-    // An attachment follows the creation, and only tells the feed's readers that data exists.
-    boolean isAttachment =
-        change instanceof SchemaChange.AttachTable
-            || change instanceof SchemaChange.AttachCollection;
+    // This follows the creation, and only tells the feed's readers that documents exist.
+    boolean isAttachment = change instanceof SchemaChange.AttachCollection;
     if (newTables.equals(tables)
         && newCollections.equals(collections)
         && !(isAttachment && hasFeed())) {

@@ -50,11 +50,11 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
     return store.attach(name);
   }
 
-  /** Accepts what others have changed in a table that is in the catalog already. */
-  CompletableFuture<?> reattach(Role role, String name) {
+  /** Accepts what others have changed in a table of the catalog. The result is false if nothing. */
+  CompletableFuture<Boolean> reattach(Role role, String name) {
     return role == Role.ROW && storesByRole.containsKey(role)
-        ? attach(role, name)
-        : CompletableFuture.allOf();
+        ? attach(role, name).thenApply(SchemaChange.AttachTable.class::isInstance)
+        : CompletableFuture.completedFuture(false);
   }
 
   void close() {

@@ -69,9 +69,7 @@ record SchemaChanger(
                 (role == Role.ROW ? catalog.tables() : catalog.collections()).containsKey(name)
                     ? publisher
                         .publishCatalog(catalog)
-                        .thenCompose(
-                            published ->
-                                externalStores.reattach(role, name).thenApply(_ -> published))
+                        .thenCompose(published -> reattach(request, role, name, published))
                     : externalStores
                         .attach(role, name)
                         .thenCompose(
@@ -83,6 +81,17 @@ record SchemaChanger(
                                         request,
                                         creation,
                                         new SchemaChange.AttachCollection(name))));
+  }
+
+  private CompletableFuture<Catalog> reattach(
+      Administration.Change request, Role role, String name, Catalog catalog) {
+    return externalStores
+        .reattach(role, name)
+        .thenCompose(
+            isChanged ->
+                isChanged
+                    ? commitChange(request, new SchemaChange.AttachTable(name))
+                    : CompletableFuture.completedFuture(catalog));
   }
 
   private CompletableFuture<Catalog> fetchCatalog() {

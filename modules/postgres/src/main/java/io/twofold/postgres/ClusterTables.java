@@ -22,6 +22,12 @@ final class ClusterTables {
       "UPDATE twofold_internal.tables SET column_signature = %s, guard_version = %s WHERE founding_id = ? AND table_id = ?"
           .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.VERSION);
 
+  /**
+   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so the
+   * table stays unreadable until a catalog alters it, which ends all use of its cached rows.
+   */
+  private static final String PENDING_PREFIX = "pending ";
+
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
@@ -95,7 +101,16 @@ final class ClusterTables {
       Catalog.Table table = newTables.remove(stored.id());
       if (table == null) {
         dropTable(stored);
-      } else if (!define(table).listColumnNames().equals(stored.columnNames())) {
+        continue;
+      }
+      if (table.alteredVersion() > catalogVersion) {
+        session.update(
+            "UPDATE twofold_internal.tables SET guard_version = replace(guard_version, ?, '') WHERE founding_id = ? AND table_id = ?",
+            PENDING_PREFIX,
+            foundingId,
+            table.id());
+      }
+      if (!define(table).listColumnNames().equals(stored.columnNames())) {
         alterTable(stored, table);
       }
     }
@@ -142,12 +157,12 @@ final class ClusterTables {
   }
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
-  void reattachTable(Catalog catalog, String name) throws SQLException {
+  boolean reattachTable(Catalog catalog, String name) throws SQLException {
     requireCatalog(catalog);
     Catalog.Table table = catalog.getTable(name);
     requireOrdinaryTable(name);
     if (isOwner(name) && isUnchanged(table.id(), name)) {
-      return;
+      return false;
     }
     // The guard's lock keeps writers out while the rows are checked.
     TableGuard.install(session, qualifyName(name), foundingId);
@@ -159,8 +174,11 @@ final class ClusterTables {
         table.id());
     session.update(RECORD_VERSIONS, foundingId, table.id());
     session.update(
-        "UPDATE twofold_internal.clusters SET generation = generation + 1 WHERE founding_id = ?",
-        foundingId);
+        "UPDATE twofold_internal.tables SET guard_version = ? || guard_version WHERE founding_id = ? AND table_id = ?",
+        PENDING_PREFIX,
+        foundingId,
+        table.id());
+    return true;
   }
 
   /** Guards an existing table, which the catalog that lists its schema then adopts. */

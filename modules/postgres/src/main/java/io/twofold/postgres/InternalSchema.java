@@ -32,7 +32,7 @@ final class InternalSchema {
   private static final String VERSION_2 =
       """
       ALTER TABLE twofold_internal.clusters ADD format_version int4 NOT NULL DEFAULT 1,
-        ADD generation int8 NOT NULL DEFAULT 0, ADD creation_xid text;
+        ADD creation_xid text;
       ALTER TABLE twofold_internal.tables ADD column_signature text, ADD guard_version text
       """;
 
@@ -55,11 +55,11 @@ final class InternalSchema {
     }
     if (!session.hasResult("SELECT FROM pg_namespace WHERE nspname = 'twofold_internal'")) {
       session.execute(VERSION_1);
-      session.execute(TableGuard.FUNCTION);
     }
     if (!session.hasResult(
         "SELECT FROM pg_attribute WHERE attrelid = 'twofold_internal.clusters'::regclass AND attname = 'format_version'")) {
       session.execute(VERSION_2);
+      session.execute(TableGuard.FUNCTION);
     }
   }
 

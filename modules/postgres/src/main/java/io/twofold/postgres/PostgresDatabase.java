@@ -95,7 +95,7 @@ public final class PostgresDatabase implements RowDatabase {
             lowestFence = Math.min(lowestFence, requireOwnTables(fence, caller).batchNumber());
           }
           pool.release(session);
-          return new Rows(lowestFence, fences.getLast().generation(), rows);
+          return new Rows(lowestFence, rows);
         });
   }
 
@@ -201,15 +201,15 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public void reattachTable(String foundingId, Catalog catalog, String name)
+  public boolean reattachTable(String foundingId, Catalog catalog, String name)
       throws DatabaseException {
-    changeSchema(
+    return changeSchema(
         session -> {
           ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
           session.disableTimeout();
-          cluster.reattachTable(catalog, name);
+          boolean isChanged = cluster.reattachTable(catalog, name);
           session.commit();
-          return name;
+          return isChanged;
         });
   }
 

@@ -10,17 +10,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's fence and the state of its cluster's tables, as one statement sees them.
  *
- * @param generation see {@link RowDatabase.Rows}
  * @param changedTable one of the caller's tables whose rows someone else may have changed
  */
 record ShardFence(
-    long batchNumber, long catalogVersion, long generation, @Nullable String changedTable) {
+    long batchNumber, long catalogVersion, @Nullable String changedTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
   static final String QUERY =
       """
       SELECT
         coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = own.id AND shard = own.shard_index), 0),
-        coalesce(catalog_version, -1), coalesce(generation, 0),
+        coalesce(catalog_version, -1),
         (SELECT min(used) FROM unnest(own.table_names) used WHERE (
           SELECT %s AND %s FROM twofold_internal.tables
           WHERE relation = to_regclass(used) AND founding_id = own.id LIMIT 1) IS NOT TRUE)
@@ -29,14 +28,14 @@ record ShardFence(
       """
           .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
 
-  static final int COLUMN_COUNT = 4;
+  static final int COLUMN_COUNT = 3;
 
   /** Also opens the guards of the cluster's tables to this transaction, and makes it durable. */
   private static final String ADVANCE =
       """
       UPDATE twofold_internal.fences SET batch_number = ?
       WHERE founding_id = ? AND shard = ? AND batch_number >= ? AND batch_number < ?
-      RETURNING set_config('twofold.founding_id', founding_id, true),
+      RETURNING set_config('twofold.founding_id', founding_id || '/' || pg_current_xact_id(), true),
         set_config('synchronous_commit', 'on', true)
       """;
 
@@ -53,7 +52,7 @@ record ShardFence(
   }
 
   static ShardFence readFrom(ResultSet row) throws SQLException {
-    return new ShardFence(row.getLong(1), row.getLong(2), row.getLong(3), row.getString(4));
+    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3));
   }
 
   static ShardFence query(

@@ -25,11 +25,6 @@ record SqlSnapshot(
   }
 
   @Override
-  public long getGeneration() {
-    return fence.generation();
-  }
-
-  @Override
   public void scan(
       RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
       throws DatabaseException {

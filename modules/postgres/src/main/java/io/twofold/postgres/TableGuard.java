@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The trigger that names the cluster that owns a table, and rejects everyone else's writes. */
 final class TableGuard {
+  /** The setting names one transaction, so no role or pooled session can keep the guard open. */
   static final String FUNCTION =
       """
-      CREATE FUNCTION twofold_internal.reject_other_writers() RETURNS trigger LANGUAGE plpgsql AS $$
+      CREATE FUNCTION twofold_internal.reject_other_transactions() RETURNS trigger LANGUAGE plpgsql AS $$
       BEGIN
-        IF current_setting('twofold.founding_id', true) IS DISTINCT FROM TG_ARGV[0] THEN
+        IF current_setting('twofold.founding_id', true) IS DISTINCT FROM TG_ARGV[0] || '/' || pg_current_xact_id() THEN
           RAISE 'table % is managed by Twofold and cannot be written directly', TG_TABLE_NAME;
         END IF;
         RETURN NULL;
@@ -74,7 +75,7 @@ final class TableGuard {
     session.execute(
         """
         CREATE OR REPLACE TRIGGER twofold_guard BEFORE INSERT OR UPDATE %3$s OR DELETE OR TRUNCATE ON %1$s
-          EXECUTE FUNCTION twofold_internal.reject_other_writers(%2$s);
+          EXECUTE FUNCTION twofold_internal.reject_other_transactions(%2$s);
         ALTER TABLE %1$s ENABLE ALWAYS TRIGGER twofold_guard
         """
             .formatted(qualifiedName, SqlSession.quoteText(foundingId), columnList));

@@ -1,4 +1,15 @@
 package io.twofold.postgres;
+import io.twofold.model.Request;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
+import io.twofold.transaction.ParticipantRequest;
+import io.twofold.simulation.Interceptor;
+import io.twofold.replication.Endpoint;
+import io.twofold.model.ShardId;
+import io.twofold.model.Role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -131,6 +142,90 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  void transactionNeverReadsBothSidesOfAnUpdateThatIsAcceptedAtOnce() {
+    LongStream.rangeClosed(3, 10).forEach(this::readAmount);
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    cluster.getService().changeSchema(new SchemaChange.AttachTable("bills"));
+
+    List<Result> results = List.of();
+    for (int round = 0; round < 400; round++) {
+      // Only the second row may be uncached.
+      Reply reply = cluster.execute(List.of(getBill(1 + round % 10), getBill(11 + round / 40)));
+      if (reply.status() == Status.COMMITTED) {
+        results = reply.results();
+        assertThat(getAmount(results.getFirst())).isEqualTo(getAmount(results.getLast()));
+      }
+      cluster.world.runFor(2);
+    }
+    assertThat(getAmount(results.getFirst())).isEqualTo("1055.00");
+  }
+
+  @Test
+  void rowThatAPreparedAttemptHasReadIsReadAgainAfterAnAcceptedUpdate() {
+    List<Operation> operations = new ArrayList<>();
+    LongStream.rangeClosed(1, 20).forEach(id -> operations.add(insertOther(100 + id)));
+    operations.add(getBill(2));
+    commitWithoutApplying(operations);
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    attachAgain();
+
+    assertThat(readAmount(2)).isEqualTo("1055.00");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"amount, 4999.50, 4999.50", "fee, 99999999.50, 99999999.50", "fee, 7, 8.00"})
+  void newLeaderKeepsAPreparedAddOnlyIfTheAcceptedValueCanTakeIt(
+      String column, String foreignValue, String expectedValue) {
+    Interceptor commits =
+        commitWithoutApplying(
+            LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id, column)).toList());
+    runSql(
+        url,
+        "DROP TRIGGER twofold_guard ON bills; UPDATE bills SET %s = %s"
+            .formatted(column, foreignValue));
+    cluster.waitForChange(new SchemaChange.AttachTable("bills"));
+    cluster.restartNodes();
+    commits.release();
+    cluster.scanTable("bills");
+
+    cluster.waitUntilFlushed();
+    assertThat(runSql(url, "SELECT DISTINCT %s FROM bills".formatted(column)))
+        .containsExactly(expectedValue);
+    cluster.commit(addOne("other", 1));
+  }
+
+  @Test
+  void newLeaderKeepsAPreparedAddWhileNarrowerBoundsAreChecked() {
+    Interceptor commits =
+        commitWithoutApplying(
+            LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id)).toList());
+    cluster
+        .getService()
+        .changeSchema(new SchemaChange.SetBounds("bills", "amount", null, Value.of(11)));
+    cluster.world.runFor(500);
+    cluster.restartNodes();
+    commits.release();
+
+    assertThat(readAmount(1)).isEqualTo("11.55");
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  void settingThatOutlastsATransactionDoesNotOpenTheGuard() {
+    for (String suffix : List.of("''", "'/' || pg_current_xact_id()")) {
+      String statement =
+          """
+          DO $$ BEGIN
+            PERFORM set_config('twofold.founding_id', founding_id || %s, false) FROM twofold_internal.clusters;
+            COMMIT; UPDATE bills SET amount = 0;
+          END $$
+          """;
+      assertThatThrownBy(() -> runSql(url, statement.formatted(suffix)))
+          .hasMessageContaining("managed by Twofold");
+    }
+  }
+
+  @Test
   void releaseKeepsACommitThatWasUnflushedWhenTheGuardWasDisabled() {
     cluster.commit(addOne("bills", 1));
     runSql(url, "ALTER TABLE bills DISABLE TRIGGER twofold_guard");
@@ -187,7 +282,8 @@ class ForeignChangesTest extends TestServer {
     runSql(
         url,
         """
-        SELECT set_config('twofold.founding_id', founding_id, false) FROM twofold_internal.clusters;
+        SELECT set_config('twofold.founding_id', founding_id || '/' || pg_current_xact_id(), true)
+          FROM twofold_internal.clusters;
         UPDATE bills SET fee = 'NaN' WHERE id = 3
         """);
 
@@ -260,9 +356,31 @@ class ForeignChangesTest extends TestServer {
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
   }
 
+  /** Commits a transaction that stays prepared on the row shards until the result is released. */
+  private Interceptor commitWithoutApplying(List<Operation> operations) {
+    List<Integer> addresses =
+        IntStream.range(0, 3)
+            .mapToObj(index -> Endpoint.PARTICIPANT.getAddress(ShardId.of(Role.ROW, index)))
+            .toList();
+    Interceptor commits =
+        cluster
+            .world
+            .network()
+            .hold(
+                envelope ->
+                    addresses.contains(envelope.address())
+                        && ParticipantRequest.decode(envelope.openReader())
+                            instanceof ParticipantRequest.Commit);
+    cluster.commit(operations.toArray(Operation[]::new));
+    return commits;
+  }
+
   private String readAmount(long id) {
-    Value amount = ((Result.Row) cluster.commit(getBill(id))).columns().get("amount");
-    return ((Value.Decimal) amount).value().toPlainString();
+    return getAmount(cluster.commit(getBill(id)));
+  }
+
+  private static String getAmount(Result row) {
+    return ((Value.Decimal) ((Result.Row) row).columns().get("amount")).value().toPlainString();
   }
 
   private String readFlushedAmount(long id) {
@@ -281,6 +399,14 @@ class ForeignChangesTest extends TestServer {
   }
 
   private static Operation addOne(String table, long id) {
-    return new Operation.RowAdd(table, Map.of("id", Value.of(id)), Map.of("amount", Value.of(1)));
+    return addOne(table, id, "amount");
+  }
+
+  private static Operation addOne(String table, long id, String column) {
+    return new Operation.RowAdd(table, Map.of("id", Value.of(id)), Map.of(column, Value.of(1)));
+  }
+
+  private static Operation insertOther(long id) {
+    return new Operation.RowInsert("other", Map.of("id", Value.of(id)), Map.of());
   }
 }

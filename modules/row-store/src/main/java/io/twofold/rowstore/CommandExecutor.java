@@ -149,7 +149,11 @@ final class CommandExecutor {
       return scanRows(branch, layout);
     }
     RowHold hold = acquireLocks(branch, layout);
-    if (hold == null || (command.needsRow() && !loadRow(branch, hold.getRow()))) {
+    if (hold == null) {
+      return null;
+    }
+    hold.getRow().unloadIfOlder(layout.getAlteredVersion(), hold);
+    if (command.needsRow() && !loadRow(branch, hold.getRow())) {
       return null;
     }
     budget.addExaminedBytes(hold.measureOwnRow());

@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import io.twofold.rowstore.format.TableLayout;
 
 import io.twofold.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
@@ -74,10 +75,12 @@ final class EscrowColumn {
     highestValue += own.highestSum;
   }
 
-  /** Returns whether no value overflows if {@code added} is reserved too. */
-  boolean fitsLong(Reservation added) {
-    return !isSumOverflowing(lowestValue, added.lowestSum)
-        && !isSumOverflowing(highestValue, added.highestSum);
+  /** Returns whether {@code added} moves no value past a bound of {@code layout}, or of a long. */
+  boolean fits(Reservation added, @Nullable TableLayout layout) {
+    long min = layout == null ? Long.MIN_VALUE : layout.getMinInteger(index);
+    long max = layout == null ? Long.MAX_VALUE : layout.getMaxInteger(index);
+    return (added.lowestSum == 0 || compareSum(lowestValue, added.lowestSum, min) >= 0)
+        && (added.highestSum == 0 || compareSum(highestValue, added.highestSum, max) <= 0);
   }
 
   /** Returns whether a pending add can change the value. */

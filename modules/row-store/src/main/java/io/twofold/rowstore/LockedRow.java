@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import io.twofold.transaction.lock.LockMode;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 final class LockedRow extends Lock {
   private boolean isLoaded;
   private byte @Nullable [] value;
+
+  /** The altered version of the table, modulo 2^32, when a command last asked for the row. */
+  private int alteredVersion;
 
   /** The only hold with reservations, while there is no escrow column. */
   private @Nullable RowHold soleAdder;
@@ -45,6 +49,25 @@ final class LockedRow extends Lock {
   void load(byte @Nullable [] storedRow) {
     if (!isLoaded) {
       replace(storedRow);
+    }
+  }
+
+  /**
+   * Drops a row that was loaded before an alteration of its table, which may have accepted another
+   * program's rows. The row stays while adds may be pending, whose commit overwrites those.
+   */
+  void unloadIfOlder(long newAlteredVersion, RowHold hold) {
+    if (alteredVersion == (int) newAlteredVersion) {
+      return;
+    }
+    boolean mayHaveAdds =
+        hold.getMode() == LockMode.ESCROW
+            ? soleAdder != null || firstEscrowColumn != null
+            : hold.firstReservation != null;
+    if (!mayHaveAdds) {
+      alteredVersion = (int) newAlteredVersion;
+      isLoaded = false;
+      value = null;
     }
   }
 

@@ -1,4 +1,6 @@
 package io.twofold.rowstore;
+import io.twofold.rowstore.format.RowCodec;
+import io.twofold.model.Value;
 
 import static java.util.Objects.requireNonNull;
 
@@ -48,10 +50,18 @@ public final class PreparedWrite {
     if (hold.afterImage() != null) {
       return hold.afterImage().length == 0 ? null : hold.afterImage();
     }
-    return row == null
-        ? null
-        : requireNonNull(hold.firstReservation())
-            .applyAll(layout.addMissingColumns(row), new RowEditor())
-            .toByteArray();
+    if (row == null) {
+      return null;
+    }
+    // An external database may have made a column null or too large meanwhile (R27).
+    Value[] values = layout.decodeValues(row);
+    for (Reservation own = hold.firstReservation(); own != null; own = own.next) {
+      if (own.columnIndex < values.length && values[own.columnIndex] instanceof Value.Int64(long value)
+          && !EscrowColumn.isSumOverflowing(value, own.sum)
+          && layout.fitsPrecision(own.columnIndex, value + own.sum)) {
+        values[own.columnIndex] = Value.of(value + own.sum);
+      }
+    }
+    return RowCodec.encode(values);
   }
 }

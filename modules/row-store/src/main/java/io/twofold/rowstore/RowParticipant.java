@@ -108,6 +108,17 @@ final class RowParticipant implements Participant<RowBranch> {
     return layouts.findLayout(catalog.get(), tableId);
   }
 
+  /**
+   * Returns a layout whose bounds every prepared add was granted under, if the rows of its table
+   * may have been replaced since. Otherwise returns null.
+   */
+  @Nullable TableLayout findCheckedLayout(int tableId) {
+    TableLayout layout = findLayout(tableId);
+    return layout != null && layout.getAlteredVersion() > 0 && restrictions.mayAcceptForeignRows()
+        ? layout.withCheckedBounds()
+        : null;
+  }
+
   /** Returns the ids of the tables in which any attempt holds a lock. */
   Set<Integer> listTableIdsInUse() {
     Set<Integer> tableIds = new TreeSet<>();

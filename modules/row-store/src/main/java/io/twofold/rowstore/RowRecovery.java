@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import io.twofold.rowstore.format.TableLayout;
 
 import static java.util.Objects.requireNonNull;
 
@@ -70,7 +71,7 @@ final class RowRecovery {
 
   /**
    * Makes the reservations of a restored hold count. An external database may meanwhile have lost
-   * the row or a column, or hold a value that cannot take the add. The add is then ordered before
+   * the row or a column, or hold a value that the add would take past a bound. The add is then ordered before
    * that change, which overwrote it (R27).
    */
   private void restoreReservations(RowHold hold, byte @Nullable [] storedRow) {
@@ -79,6 +80,7 @@ final class RowRecovery {
     byte[] value = row.getValue();
     EncodedValues columns =
         value == null ? new EncodedValues() : new EncodedValues().wrapRow(value);
+    TableLayout layout = participant.findCheckedLayout(RowKeys.decodeTableId(row.getKey()));
     Reservation next = hold.firstReservation;
     hold.firstReservation = null;
     for (Reservation own = next; own != null; own = next) {
@@ -87,7 +89,7 @@ final class RowRecovery {
           columns.isInteger(own.columnIndex)
               ? row.getOrAddEscrowColumn(own.columnIndex, columns)
               : null;
-      if (column != null && column.fitsLong(own)) {
+      if (column != null && column.fits(own, layout)) {
         column.include(own);
         hold.firstReservation = own.insertInto(hold.firstReservation);
       }

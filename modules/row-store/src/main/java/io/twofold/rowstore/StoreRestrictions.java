@@ -19,6 +19,11 @@ public interface StoreRestrictions {
     return null;
   }
 
+  /** Returns whether a table's alteration may bring rows that no transaction has written. */
+  default boolean mayAcceptForeignRows() {
+    return false;
+  }
+
   /**
    * Until this call a failed read is repeated. After it, a failure drops the callbacks of all
    * pending reads of rows, and {@code handler} must refuse the attempts that wait for them.

@@ -1,4 +1,7 @@
 package io.twofold.rowstore;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 
 import static io.twofold.rowstore.TestTables.DEPOTS;
 import static io.twofold.rowstore.TestTables.addStock;
@@ -189,6 +192,20 @@ class EscrowTest {
     assertThat(sale.getReply().rejection().code()).isEqualTo(ErrorCode.BOUND_VIOLATED);
     sale.abort();
     assertThat(readDepotColumn(shard, 1, "total")).isEqualTo(Value.of(3));
+  }
+
+  @Test
+  void snapshotDoesNotSettleAnAddPastADecimalsPrecision() {
+    shard.begin().prepare(addStock(1, 4));
+    Entry record = shard.listPrepareRecords().getFirst();
+    PreparedWrite write = PreparedWrite.decodeAll(record.key(), record.value()).getFirst();
+    List<Column> columns = List.of(DEPOTS.getColumn("id"), Column.ofDecimal("stock", 2, 0));
+    TableLayout layout =
+        new TableLayout(
+            new Catalog.Table(1, new TableSchema("depots", List.of("id"), List.of(), columns)));
+
+    byte[] row = RowCodec.encode(new Value[] {Value.of(96)});
+    assertThat(write.applyTo(row, layout)).isEqualTo(row);
   }
 
   @Test

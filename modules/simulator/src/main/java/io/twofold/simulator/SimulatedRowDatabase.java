@@ -86,7 +86,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
         rows.add(new Entry(key, row));
       }
     }
-    return new Rows(state.fence(), 0, rows);
+    return new Rows(state.fence(), rows);
   }
 
   @Override
@@ -101,11 +101,6 @@ public final class SimulatedRowDatabase implements RowDatabase {
       @Override
       public long getFence() {
         return state.fence();
-      }
-
-      @Override
-      public long getGeneration() {
-        return 0;
       }
 
       @Override
@@ -160,7 +155,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public void reattachTable(String foundingId, Catalog catalog, String name) {}
+  public boolean reattachTable(String foundingId, Catalog catalog, String name) {
+    return false;
+  }
 
   @Override
   public void close() {}

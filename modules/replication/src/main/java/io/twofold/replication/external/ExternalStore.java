@@ -21,7 +21,8 @@ public interface ExternalStore extends AutoCloseable {
 
   /**
    * Takes over an existing table or collection, and returns the change that enters it in the
-   * catalog. Can be repeated.
+   * catalog. Can be repeated, and returns a {@link SchemaChange.AttachTable} if it has accepted
+   * changed rows of a table that is in the catalog.
    */
   CompletableFuture<SchemaChange> attach(String name);
 

@@ -44,9 +44,6 @@ final class DatabaseReads {
   private long nextInspectionMs = Long.MIN_VALUE;
   private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
 
-  /** The generation of the cached rows, or -1 before the first answer. */
-  private long generation = -1;
-
   private record Answer(
       RowDatabase.Rows rows, @Nullable Map<Integer, RowDatabase.TableProblem> tableProblems) {}
 
@@ -132,7 +129,6 @@ final class DatabaseReads {
             MergedScan scan = new MergedScan(range, maxCount, maxBytes);
             return new RowDatabase.Rows(
                 snapshot.getFence(),
-                snapshot.getGeneration(),
                 scan.readPage(link, snapshot, tables, dirtyRows).entries());
           }
         },
@@ -162,6 +158,7 @@ final class DatabaseReads {
         .limit(MAX_BATCH_KEY_COUNT)
         .forEach(read -> batch.put(read.getKey(), read.getValue()));
     List<byte[]> keys = batch.keySet().stream().map(ByteKey::bytes).toList();
+    int invalidationCount = cache.getInvalidationCount();
     RowDatabase.Caller caller = link.createCaller();
     long minFence = flusher.getMinFence();
     long nowMs = loop.nowMs();
@@ -179,8 +176,11 @@ final class DatabaseReads {
             nextInspectionMs = nowMs + PROBE_INTERVAL_MS;
             setTableProblems(answer.tableProblems());
           }
-          if (checkFence(rows, minFence, this::scheduleBatch)) {
-            completeBatch(batch, rows.entries());
+          if (invalidationCount != cache.getInvalidationCount()) {
+            // The rows may be older than a change that has been accepted since.
+            scheduleBatch();
+          } else if (checkFence(rows, minFence, this::scheduleBatch)) {
+            completeBatch(batch, rows.entries(), invalidationCount);
           }
         },
         failure -> {
@@ -203,7 +203,7 @@ final class DatabaseReads {
         .ifPresent(entry -> refusePendingReads(entry.getValue().message()));
   }
 
-  private void completeBatch(Map<ByteKey, PendingRead> batch, List<Entry> rows) {
+  private void completeBatch(Map<ByteKey, PendingRead> batch, List<Entry> rows, int invalidationCount) {
     hasAnswered = true;
     problem = null;
     Map<ByteKey, byte[]> storedValues = HashMap.newHashMap(rows.size());
@@ -212,7 +212,7 @@ final class DatabaseReads {
         (key, read) -> {
           // A read that a failure has dropped has missed the writes since.
           if (pendingReads.remove(key, read)) {
-            completeRead(key, read, storedValues.getOrDefault(key, DirtySet.ABSENT));
+            completeRead(key, read, storedValues.getOrDefault(key, DirtySet.ABSENT), invalidationCount);
           }
         });
     if (!pendingReads.isEmpty()) {
@@ -220,9 +220,9 @@ final class DatabaseReads {
     }
   }
 
-  private void completeRead(ByteKey key, PendingRead read, byte[] storedValue) {
+  private void completeRead(ByteKey key, PendingRead read, byte[] storedValue, int invalidationCount) {
     byte[] value = Objects.requireNonNullElse(read.writtenValue, storedValue);
-    cache.put(key.bytes(), value);
+    cache.putRead(key.bytes(), value, invalidationCount);
     for (Consumer<byte @Nullable []> callback : read.callbacks) {
       // An earlier callback may have written the row.
       byte[] current = Objects.requireNonNullElse(dirtySet.find(key), value);
@@ -233,13 +233,6 @@ final class DatabaseReads {
   /** Returns whether {@code rows} may be served, and otherwise handles the read as a failed one. */
   private boolean checkFence(RowDatabase.Rows rows, long minFence, Runnable retry) {
     String defect = FlushState.findFenceDefect(rows.fence(), minFence, flusher.getMaxFence());
-    if (defect == null && generation != rows.generation()) {
-      if (generation >= 0) {
-        cache.invalidate();
-        defect = "a table was attached again, with rows that were changed outside Twofold";
-      }
-      generation = rows.generation();
-    }
     if (defect != null) {
       onFailure(new DatabaseException(defect, null), retry);
     }

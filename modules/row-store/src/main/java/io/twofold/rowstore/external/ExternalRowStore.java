@@ -49,7 +49,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
-    this.cache = new RowCache(store.getCache());
+    this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords);
     this.flusher = new Flusher(store, link, dirtySet, state);
     this.reads = new DatabaseReads(link, flusher, dirtySet, cache);
@@ -113,7 +113,12 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   public void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     if (RowKeys.isRowKey(fromKey)) {
-      reads.scan(new RowRange(fromKey, toKey, false), maxCount, maxBytes, callback);
+      // Once a scan has checked narrower bounds, no successor may find an earlier add prepared.
+      reads.scan(
+          new RowRange(fromKey, toKey, false),
+          maxCount,
+          maxBytes,
+          rows -> whenDurable(() -> callback.accept(rows)));
     } else {
       delegate.scan(fromKey, toKey, maxCount, maxBytes, callback);
     }
@@ -162,6 +167,11 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     }
     String rejection = isWrite ? flusher.findRejection() : null;
     return rejection == null ? null : link.createError(rejection);
+  }
+
+  @Override
+  public boolean mayAcceptForeignRows() {
+    return true;
   }
 
   @Override

@@ -1,4 +1,5 @@
 package io.twofold.rowstore.external;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -75,8 +76,18 @@ public final class ExternalRows implements ExternalStore {
     Catalog catalog = context.catalog().get();
     Catalog.Table table = catalog.tables().get(name);
     if (table != null) {
-      return callServers(database -> database.reattachTable(foundingId.get(), catalog, name))
-          .thenApply(_ -> new SchemaChange.CreateTable(table.schema()));
+      AtomicBoolean isChanged = new AtomicBoolean();
+      return callServers(
+              database -> {
+                if (database.reattachTable(foundingId.get(), catalog, name)) {
+                  isChanged.set(true);
+                }
+              })
+          .thenApply(
+              _ ->
+                  isChanged.get()
+                      ? new SchemaChange.AttachTable(name)
+                      : new SchemaChange.CreateTable(table.schema()));
     }
     if (servers.size() > 1) {
       return CompletableFuture.failedFuture(

@@ -1,16 +1,25 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.model.Catalog;
 import io.twofold.replication.ValueCache;
 import io.twofold.runtime.ByteWriter;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A cache of rows that can be invalidated at once, by changing the suffix of its keys. */
+/**
+ * A cache of rows that is invalidated whenever a catalog alters a table, as attaching it again
+ * does. Invalidation changes the suffix of its keys.
+ */
 final class RowCache implements ValueCache {
   private final ValueCache delegate;
+  private final Supplier<Catalog> catalog;
+  private long catalogVersion;
   private int invalidationCount;
 
-  RowCache(ValueCache delegate) {
+  RowCache(ValueCache delegate, Supplier<Catalog> catalog) {
     this.delegate = delegate;
+    this.catalog = catalog;
+    this.catalogVersion = catalog.get().version();
   }
 
   @Override
@@ -23,17 +32,32 @@ final class RowCache implements ValueCache {
     delegate.put(addSuffix(key), value);
   }
 
-  void invalidate() {
-    invalidationCount++;
+  /** Returns a number that changes with each invalidation. */
+  int getInvalidationCount() {
+    Catalog current = catalog.get();
+    if (current.version() != catalogVersion) {
+      if (current.tables().values().stream()
+          .anyMatch(table -> table.alteredVersion() > catalogVersion)) {
+        invalidationCount++;
+      }
+      catalogVersion = current.version();
+    }
+    return invalidationCount;
+  }
+
+  /** Caches a row whose read began at {@code readInvalidationCount}. */
+  void putRead(byte[] key, byte[] value, int readInvalidationCount) {
+    delegate.put(addSuffix(key, readInvalidationCount), value);
+  }
+
+  private byte[] addSuffix(byte[] key) {
+    return addSuffix(key, getInvalidationCount());
   }
 
   /** No row's key is a prefix of another, so the results of different suffixes never collide. */
-  private byte[] addSuffix(byte[] key) {
-    return invalidationCount == 0
+  private static byte[] addSuffix(byte[] key, int suffix) {
+    return suffix == 0
         ? key
-        : new ByteWriter(key.length + Integer.BYTES)
-            .writeRaw(key)
-            .writeInt(invalidationCount)
-            .toByteArray();
+        : new ByteWriter(key.length + Integer.BYTES).writeRaw(key).writeInt(suffix).toByteArray();
   }
 }

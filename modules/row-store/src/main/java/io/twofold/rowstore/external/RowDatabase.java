@@ -23,12 +23,8 @@ public interface RowDatabase extends AutoCloseable {
    */
   record Caller(String foundingId, int shardIndex, Catalog catalog) {}
 
-  /**
-   * The rows that a read found, none of them older than {@code fence}.
-   *
-   * @param generation changes when {@link #reattachTable} accepts rows that no flush has written
-   */
-  record Rows(long fence, long generation, List<Entry> entries) {}
+  /** The rows that a read found, none of them older than {@code fence}. */
+  record Rows(long fence, List<Entry> entries) {}
 
   /**
    * What someone else has done to a table, which therefore accepts no new writes.
@@ -47,9 +43,6 @@ public interface RowDatabase extends AutoCloseable {
   /** Some tables and the fence at one moment. For one thread at a time. */
   interface Snapshot extends AutoCloseable {
     long getFence();
-
-    /** See {@link Rows}. */
-    long getGeneration();
 
     /**
      * Passes the rows of {@code range}, which lies within one table, to {@code consumer} in order
@@ -94,8 +87,11 @@ public interface RowDatabase extends AutoCloseable {
   /**
    * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
    * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows.
+   * It stays unreadable until a later catalog alters it.
+   *
+   * @return false if nobody has changed the table
    */
-  void reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+  boolean reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
 
   @Override
   void close();

@@ -132,6 +132,13 @@ public final class TableLayout {
             List.of()));
   }
 
+  /** Returns the layout without the narrower bounds that are still being checked. */
+  public TableLayout withCheckedBounds() {
+    return table.checkedColumns().isEmpty()
+        ? this
+        : new TableLayout(table.withSchema(table.getCheckedSchema()));
+  }
+
   /** Returns the prefix of all keys of the table. */
   public ByteKey getPrefix() {
     return prefix;
@@ -170,6 +177,13 @@ public final class TableLayout {
 
   public long getMaxInteger(int valueIndex) {
     return maxIntegers[valueIndex];
+  }
+
+  /** Returns whether a stored value is within the precision of its column, if that has one. */
+  public boolean fitsPrecision(int valueIndex, long number) {
+    Column column = valueColumns.get(valueIndex);
+    return number >= toIntegerBound(column, null, Long.MIN_VALUE)
+        && number <= toIntegerBound(column, null, Long.MAX_VALUE);
   }
 
   public boolean allowsInteger(int valueIndex, long number) {

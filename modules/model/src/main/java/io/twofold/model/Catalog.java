@@ -268,7 +268,8 @@ public record Catalog(
       storeId = table.id;
       newTables.put(
           attach.name(),
-          new Table(table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
+          new Table(
+              table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
     } else if (change instanceof SchemaChange.DropCollection drop) {

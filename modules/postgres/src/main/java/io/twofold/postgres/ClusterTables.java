@@ -23,8 +23,8 @@ final class ClusterTables {
           .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.VERSION);
 
   /**
-   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so the
-   * table stays unreadable until a catalog alters it, which ends all use of its cached rows.
+   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
+   * the table stays unreadable until a catalog alters it, which ends all use of its cached rows.
    */
   private static final String PENDING_PREFIX = "pending ";
 

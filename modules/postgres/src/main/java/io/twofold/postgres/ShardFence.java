@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param changedTable one of the caller's tables whose rows someone else may have changed
  */
-record ShardFence(
-    long batchNumber, long catalogVersion, @Nullable String changedTable) {
+record ShardFence(long batchNumber, long catalogVersion, @Nullable String changedTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
   static final String QUERY =
       """

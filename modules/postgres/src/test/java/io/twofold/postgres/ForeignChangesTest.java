@@ -1,15 +1,4 @@
 package io.twofold.postgres;
-import io.twofold.model.Request;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.ArrayList;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import io.twofold.transaction.ParticipantRequest;
-import io.twofold.simulation.Interceptor;
-import io.twofold.replication.Endpoint;
-import io.twofold.model.ShardId;
-import io.twofold.model.Role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,15 +6,26 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.transaction.ParticipantRequest;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -158,6 +158,21 @@ class ForeignChangesTest extends TestServer {
       cluster.world.runFor(2);
     }
     assertThat(getAmount(results.getFirst())).isEqualTo("1055.00");
+  }
+
+  @Test
+  void openTransactionDoesNotOutliveAnAcceptedUpdate() {
+    for (long laterId : List.of(2L, 3L, 4L, 5L)) {
+      String handle = cluster.submit(new Request.Begin(null, 10_000, null)).handle();
+      Reply first = cluster.submit(new Request.Execute(handle, 1, List.of(getBill(1)), 5_000));
+      assertThat(first.results()).hasSize(1);
+      runSql(url, UPDATE_WITHOUT_GUARD.replace("* 100", "+ 1"));
+      cluster.waitForChange(new SchemaChange.AttachTable("bills"));
+
+      Reply next = cluster.submit(new Request.Execute(handle, 2, List.of(getBill(laterId)), 5_000));
+      assertThat(next.status()).as("%s", next).isEqualTo(Status.RETRY);
+      cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    }
   }
 
   @Test

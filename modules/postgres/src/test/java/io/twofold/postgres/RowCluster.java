@@ -87,7 +87,10 @@ final class RowCluster implements AutoCloseable {
 
   Reply execute(List<? extends Operation> operations) {
     String id = "transaction-" + world.nowUs() + "-" + transactionCount++;
-    Request request = new Request.OneShot(id, List.copyOf(operations), 5_000);
+    return submit(new Request.OneShot(id, List.copyOf(operations), 5_000));
+  }
+
+  Reply submit(Request request) {
     return cluster.waitFor(
         "a reply arrives", cluster.hosts().getFirst().node().transactions().submit(request));
   }

@@ -1,6 +1,6 @@
 package io.twofold.rowstore;
-import io.twofold.rowstore.format.TableLayout;
 
+import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.Invariants;
 import org.jspecify.annotations.Nullable;
 

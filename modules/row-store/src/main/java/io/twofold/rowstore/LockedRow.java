@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import io.twofold.transaction.lock.LockMode;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.transaction.lock.Lock;
+import io.twofold.transaction.lock.LockMode;
 import org.jspecify.annotations.Nullable;
 
 /**

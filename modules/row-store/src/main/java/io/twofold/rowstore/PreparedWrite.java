@@ -1,11 +1,8 @@
 package io.twofold.rowstore;
-import io.twofold.rowstore.format.RowCodec;
+
 import io.twofold.model.Value;
-
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.rowstore.PrepareRecord.StoredHold;
-import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteKey;
@@ -56,7 +53,8 @@ public final class PreparedWrite {
     // An external database may have made a column null or too large meanwhile (R27).
     Value[] values = layout.decodeValues(row);
     for (Reservation own = hold.firstReservation(); own != null; own = own.next) {
-      if (own.columnIndex < values.length && values[own.columnIndex] instanceof Value.Int64(long value)
+      if (own.columnIndex < values.length
+          && values[own.columnIndex] instanceof Value.Int64(long value)
           && !EscrowColumn.isSumOverflowing(value, own.sum)
           && layout.fitsPrecision(own.columnIndex, value + own.sum)) {
         values[own.columnIndex] = Value.of(value + own.sum);

@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import io.twofold.rowstore.format.TableLayout;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.rowstore.format.TableLayout;
 import io.twofold.transaction.ParticipantServer;
 import io.twofold.transaction.lock.LockMode;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +71,8 @@ final class RowRecovery {
 
   /**
    * Makes the reservations of a restored hold count. An external database may meanwhile have lost
-   * the row or a column, or hold a value that the add would take past a bound. The add is then ordered before
-   * that change, which overwrote it (R27).
+   * the row or a column, or hold a value that the add would take past a bound. The add is then
+   * ordered before that change, which overwrote it (R27).
    */
   private void restoreReservations(RowHold hold, byte @Nullable [] storedRow) {
     LockedRow row = hold.getRow();

@@ -1,7 +1,4 @@
 package io.twofold.rowstore;
-import io.twofold.model.TableSchema;
-import io.twofold.model.Catalog;
-import io.twofold.model.Column;
 
 import static io.twofold.rowstore.TestTables.DEPOTS;
 import static io.twofold.rowstore.TestTables.addStock;
@@ -13,9 +10,12 @@ import static io.twofold.rowstore.TestTables.readDepotColumn;
 import static io.twofold.rowstore.TestTables.readStock;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Result;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.RowShardFixture.Transaction;

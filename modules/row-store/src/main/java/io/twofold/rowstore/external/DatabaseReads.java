@@ -128,8 +128,7 @@ final class DatabaseReads {
           try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
             MergedScan scan = new MergedScan(range, maxCount, maxBytes);
             return new RowDatabase.Rows(
-                snapshot.getFence(),
-                scan.readPage(link, snapshot, tables, dirtyRows).entries());
+                snapshot.getFence(), scan.readPage(link, snapshot, tables, dirtyRows).entries());
           }
         },
         rows -> {
@@ -203,7 +202,8 @@ final class DatabaseReads {
         .ifPresent(entry -> refusePendingReads(entry.getValue().message()));
   }
 
-  private void completeBatch(Map<ByteKey, PendingRead> batch, List<Entry> rows, int invalidationCount) {
+  private void completeBatch(
+      Map<ByteKey, PendingRead> batch, List<Entry> rows, int invalidationCount) {
     hasAnswered = true;
     problem = null;
     Map<ByteKey, byte[]> storedValues = HashMap.newHashMap(rows.size());
@@ -212,7 +212,8 @@ final class DatabaseReads {
         (key, read) -> {
           // A read that a failure has dropped has missed the writes since.
           if (pendingReads.remove(key, read)) {
-            completeRead(key, read, storedValues.getOrDefault(key, DirtySet.ABSENT), invalidationCount);
+            completeRead(
+                key, read, storedValues.getOrDefault(key, DirtySet.ABSENT), invalidationCount);
           }
         });
     if (!pendingReads.isEmpty()) {
@@ -220,7 +221,8 @@ final class DatabaseReads {
     }
   }
 
-  private void completeRead(ByteKey key, PendingRead read, byte[] storedValue, int invalidationCount) {
+  private void completeRead(
+      ByteKey key, PendingRead read, byte[] storedValue, int invalidationCount) {
     byte[] value = Objects.requireNonNullElse(read.writtenValue, storedValue);
     cache.putRead(key.bytes(), value, invalidationCount);
     for (Consumer<byte @Nullable []> callback : read.callbacks) {

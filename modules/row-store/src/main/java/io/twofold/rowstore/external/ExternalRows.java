@@ -1,5 +1,4 @@
 package io.twofold.rowstore.external;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -16,6 +15,7 @@ import io.twofold.runtime.NodeRuntime;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**

@@ -86,8 +86,8 @@ public interface RowDatabase extends AutoCloseable {
 
   /**
    * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
-   * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows.
-   * It stays unreadable until a later catalog alters it.
+   * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows. It
+   * stays unreadable until a later catalog alters it.
    *
    * @return false if nobody has changed the table
    */

@@ -45,19 +45,12 @@ final class Reservation {
     return first;
   }
 
-  /**
-   * Returns {@code row} after the adds of the list that starts here. A column stays as it is if an
-   * external database has made it null or too large meanwhile (R27).
-   */
+  /** Returns {@code row} after the adds of the list that starts here. */
   ByteWriter applyAll(byte[] row, RowEditor editor) {
     EncodedValues columns = editor.open(row);
     for (Reservation own = this; own != null; own = own.next) {
-      if (columns.isInteger(own.columnIndex)) {
-        long value = columns.getInteger(own.columnIndex);
-        if (!EscrowColumn.isSumOverflowing(value, own.sum)) {
-          ValueCodec.encodeInt64(value + own.sum, editor.replaceColumn(own.columnIndex));
-        }
-      }
+      long value = columns.getInteger(own.columnIndex);
+      ValueCodec.encodeInt64(value + own.sum, editor.replaceColumn(own.columnIndex));
     }
     return editor.finish();
   }

@@ -151,3 +151,13 @@ Detection was periodic, and tests showed three faults in the half second before 
 in the old one. A flush appended to a changed document whose version was intact, so the commit left the log and the repair erased it. And a shard that polled only after
 an operator had accepted the finding kept its cache for ever. Now a read returns, and a flush commits, only after the stream has been checked up to the time that it saw.
 A flush waits inside its transaction, where its writes exclude other writers. A node's shards share each poll. Each shard is told of each finding at least once.
+
+The cost of that wait is not resolved. These are three alternating runs of `bench checkin` at 3,000/s for 10 s, with one MongoDB member, on 32 cores with a load average
+near 60. Every audit passed. Higher rates were not measured.
+
+| Version | p50, ms | p99, ms |
+|---|--:|--:|
+| Before | 8.1, 15.2, 6.8 | 416, 1,065, 161 |
+| After | 20.5, 9.3, 6.6 | 1,171, 471, 56 |
+
+Two runs of `verify --databases` had no violation. Their 22 faults included three failovers of MongoDB and one older copy of a database.

@@ -234,9 +234,9 @@ class ForeignChangesTest extends TestServer {
             PERFORM set_config('twofold.founding_id', founding_id || %s, false) FROM twofold_internal.clusters;
             COMMIT; UPDATE bills SET amount = 0;
           END $$
-          """;
-      assertThatThrownBy(() -> runSql(url, statement.formatted(suffix)))
-          .hasMessageContaining("managed by Twofold");
+          """
+              .formatted(suffix);
+      assertThatThrownBy(() -> runSql(url, statement)).hasMessageContaining("managed by Twofold");
     }
   }
 

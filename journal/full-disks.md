@@ -32,4 +32,27 @@ Single runs, with three 1,500 MiB ext4 file systems for the role that fills, on 
 node halted instead: RocksDB refuses with `kCompactionTooLarge`, which RocksJava reports as `Undefined`.
 It then halted on creating a database for a snapshot, where RocksDB wraps the error and drops its subcode. Both now count as a full disk.
 
-**Open.** A single full follower keeps accepting entries until its disk has no byte left. Refusing them earlier would also refuse the drop.
+## A single full follower
+
+It accepted entries until its disk had no byte left, and could then never append the log up to the drop.
+
+| Option | Verdict |
+|---|---|
+| The follower refuses entries early | When all replicas are full, the drop itself cannot commit |
+| It discards its state and copies the shard | Not tried. It spends the one damaged disk that R18 allows, and works on a disk with no free byte |
+| The leader withholds entries while it has a quorum without the follower, and offers snapshots | Chosen. No replica gives anything up, so no safety argument changes |
+
+Withholding begins half a reserve after `FULL`, so equal disks become full before any replica lags. The follower keeps its workspace, which holds one
+snapshot that is no larger than the state it replaces. A follower that the quorum needs still gets entries, unless it lacks more than 8 MiB.
+
+**A wrong assumption.** The first version limited a snapshot's size only while entries were withheld. The first shard to shrink ended that state, and
+the next one then installed a checkpoint from before the drop, which filled the disk. Now every snapshot may grow the state only by the node's headroom,
+and a leader whose snapshot was not installed writes a new checkpoint and starts again from it.
+
+One run with three nodes, one of them on a 1,500 MiB tmpfs, and 2,000 MiB of documents in two collections: every write committed, and the small disk
+kept 190 MiB or more free in the logged samples. After the drop of the larger collection, that node was no longer full in 24 s and led its shards in 30 s.
+
+The workspace was measured only after a checkpoint or a manual compaction, so it stayed too high on an idle shard after a background compaction.
+Reclamation now measures it at each poll.
+
+**Open.** A full follower that the quorum needs for long, because the third replica is reachable but far behind, can still fill its disk completely.

@@ -18,18 +18,27 @@ final class CatchUp {
   private final int stallTimeoutTicks;
   private final int gainTimeoutTicks;
   private final long snapshotIndex;
+  private final boolean isRepeated;
   private long lowestLag = Long.MAX_VALUE;
   private long previousMatchIndex;
+  private boolean hasAcknowledgedChunk;
   private long stalledTicks;
   private long ticksSinceGain;
 
-  CatchUp(Timing timing, long snapshotIndex) {
+  /** {@code isRepeated} if the peer has not caught up from the previous snapshot. */
+  CatchUp(Timing timing, long snapshotIndex, boolean isRepeated) {
+    this.isRepeated = isRepeated;
     this.stallTimeoutTicks = timing.toTicks(STALL_TIMEOUT_MS);
     this.gainTimeoutTicks = timing.toTicks(GAIN_TIMEOUT_MS);
     this.snapshotIndex = snapshotIndex;
   }
 
+  boolean isRepeated() {
+    return isRepeated;
+  }
+
   void onChunkAcknowledged() {
+    hasAcknowledgedChunk = true;
     stalledTicks = 0;
     ticksSinceGain = 0;
   }
@@ -50,7 +59,9 @@ final class CatchUp {
 
   /** Returns the last index that the leader's log may discard. */
   long getReleasableIndex(long matchIndex) {
-    return isStalled() || ticksSinceGain >= gainTimeoutTicks
+    return isStalled()
+            || (isRepeated && !hasAcknowledgedChunk)
+            || ticksSinceGain >= gainTimeoutTicks
         ? Long.MAX_VALUE
         : Math.max(snapshotIndex, matchIndex);
   }

@@ -43,8 +43,8 @@ final class Checkpointer {
     return inProgress;
   }
 
-  /** Starts a checkpoint if one is due. */
-  void onTick() {
+  /** Starts a checkpoint if one is due. A peer that lacks space needs one after the last drop. */
+  void onTick(boolean isNeededByPeer) {
     ticksSinceCheckpoint++;
     long appliedIndex = applier.getAppliedIndex();
     if (inProgress || appliedIndex == checkpointIndex) {
@@ -53,7 +53,10 @@ final class Checkpointer {
     boolean isReplayLong =
         ticksSinceCheckpoint >= maxReplayTicks
             && appliedIndex - checkpointIndex >= MIN_REPLAY_ENTRY_COUNT;
-    if (stateMachine.needsCheckpoint() || isReplayLong || isLogRequestDue()) {
+    boolean isSnapshotStale =
+        isNeededByPeer
+            && ticksSinceCheckpoint >= state.timing.toTicks(Replicator.SNAPSHOT_OFFER_INTERVAL_MS);
+    if (stateMachine.needsCheckpoint() || isReplayLong || isSnapshotStale || isLogRequestDue()) {
       startCheckpoint(appliedIndex);
     }
   }

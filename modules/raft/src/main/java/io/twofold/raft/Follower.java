@@ -138,10 +138,15 @@ final class Follower implements RaftRole {
   }
 
   private void sendReply(@Nullable Rejection rejection) {
-
     state.send(
         leaderNodeId,
         new AppendReply(
-            state.getTerm(), session, round, matchIndex, applier.getAppliedIndex(), rejection));
+            state.getTerm(),
+            session,
+            round,
+            matchIndex,
+            applier.getAppliedIndex(),
+            state.log.getHeadroomBytes() == 0,
+            rejection));
   }
 }

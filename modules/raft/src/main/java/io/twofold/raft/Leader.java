@@ -136,6 +136,10 @@ final class Leader implements RaftRole {
     return peers.getCaughtUpNodeIds();
   }
 
+  boolean needsNewCheckpoint() {
+    return peers.needsNewCheckpoint();
+  }
+
   /** Returns the last index that the log may discard without wasting a peer's snapshot. */
   long getReleasableIndex() {
     long index = Long.MAX_VALUE;

@@ -77,7 +77,26 @@ final class PeerSet implements Iterable<Replicator> {
       required = nextRequired;
       nextRequired = new Progress(state.log.getLastIndex(), appliedIndex);
     }
-    replicators.forEach(Replicator::onTick);
+    for (Replicator replicator : replicators) {
+      replicator.updateSuspension(replicator.isSpaceCritical() && hasQuorumWithout(replicator));
+      replicator.onTick();
+    }
+  }
+
+  private boolean hasQuorumWithout(Replicator excluded) {
+    return state
+        .getConfiguration()
+        .hasQuorum(
+            nodeId -> nodeId != excluded.getNodeId() && isCaughtUp(nodeId) && !isSuspended(nodeId));
+  }
+
+  private boolean isSuspended(int nodeId) {
+    Replicator replicator = find(nodeId);
+    return replicator != null && replicator.isSuspended();
+  }
+
+  boolean needsNewCheckpoint() {
+    return replicators.stream().anyMatch(Replicator::needsNewCheckpoint);
   }
 
   boolean isReachable(int nodeId) {

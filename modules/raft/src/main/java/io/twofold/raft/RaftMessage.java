@@ -97,6 +97,7 @@ sealed interface RaftMessage extends Message {
    * @param round the newest ReadIndex round received
    * @param matchIndex the last index that is synced and known to equal the leader's
    * @param appliedIndex far below {@code matchIndex} while a restarted follower replays its log
+   * @param isSpaceCritical whether further entries would use the space that its recovery needs
    */
   record AppendReply(
       long term,
@@ -104,6 +105,7 @@ sealed interface RaftMessage extends Message {
       long round,
       long matchIndex,
       long appliedIndex,
+      boolean isSpaceCritical,
       @Nullable Rejection rejection)
       implements TermMessage {
     static AppendReply decode(ByteReader reader) {
@@ -113,6 +115,7 @@ sealed interface RaftMessage extends Message {
           reader.readVarint(),
           reader.readVarint(),
           reader.readVarint(),
+          reader.readBoolean(),
           reader.readOptional(Rejection::decode));
     }
 
@@ -122,6 +125,7 @@ sealed interface RaftMessage extends Message {
       writer
           .writeVarint(matchIndex)
           .writeVarint(appliedIndex)
+          .writeBoolean(isSpaceCritical)
           .writeOptional(rejection, Rejection::encode);
     }
   }

@@ -197,7 +197,7 @@ public final class RaftReplica implements RaftGroup {
     }
     snapshotReceiver.onTick();
     if (!snapshotReceiver.isActive()) {
-      checkpointer.onTick();
+      checkpointer.onTick(role instanceof Leader leader && leader.needsNewCheckpoint());
     }
     long releasableIndex = getReleasableIndex();
     boolean retaining = releasableIndex < Long.MAX_VALUE && state.log.tryExtendRetention();

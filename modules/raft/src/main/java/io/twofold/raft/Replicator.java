@@ -19,12 +19,20 @@ final class Replicator {
   private static final InternalLimit MAX_IN_FLIGHT_BYTES =
       new InternalLimit("raft_in_flight_bytes", 8 << 20, 16 << 10);
 
+  /** The most committed data that a peer with critical disk space gets to restore a quorum. */
+  private static final long MAX_CRITICAL_BACKLOG_BYTES = 8 << 20;
+
+  /**
+   * How often a suspended peer is offered a snapshot, which it installs only if that frees space.
+   */
+  static final long SNAPSHOT_OFFER_INTERVAL_MS = 10_000;
+
   private enum Mode {
     /** Empty appends search for the last common entry. */
     SEARCHING,
     /** Entries are sent without waiting for replies, up to a limit of bytes in flight. */
     PIPELINING,
-    /** The peer needs entries that the log no longer has. */
+    /** The peer needs entries that the log no longer has, or has no space for them. */
     SENDING_SNAPSHOT
   }
 
@@ -73,6 +81,13 @@ final class Replicator {
   /** The ticks since the last reply, up to {@link Timing#unreachableTicks}. */
   private int silentTicks;
 
+  private boolean spaceCritical;
+
+  /** Whether entries are withheld for lack of space on the peer. See {@link #updateSuspension}. */
+  private boolean suspended;
+
+  private int ticksSinceSnapshotOffer;
+
   /** At most one read of the log is pending, and no entry is sent meanwhile. */
   private boolean readingLog;
 
@@ -115,7 +130,49 @@ final class Replicator {
   }
 
   boolean isPipelining() {
-    return mode == Mode.PIPELINING;
+    return mode == Mode.PIPELINING && !suspended;
+  }
+
+  boolean isSpaceCritical() {
+    return spaceCritical;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  /** Returns whether the peer may have no space for the newest checkpoint, as before a drop. */
+  boolean needsNewCheckpoint() {
+    return suspended || (catchUp != null && catchUp.isRepeated());
+  }
+
+  /**
+   * Withholds entries from a peer whose disk space is critical (R28). It could not append the log
+   * up to a later drop, but it can install a snapshot from after the drop while it has its
+   * workspace. A peer that the quorum needs still gets entries, because the drop must commit.
+   */
+  void updateSuspension(boolean hasQuorumWithoutPeer) {
+    boolean wasSuspended = suspended;
+    suspended = spaceCritical && (hasQuorumWithoutPeer || isBacklogLarge());
+    if (suspended != wasSuspended) {
+      ticksSinceSnapshotOffer = 0;
+      state.logWarning(
+          (suspended ? "suspending replication to full node " : "resuming replication to node ")
+              + nodeId);
+    }
+  }
+
+  private boolean isBacklogLarge() {
+    if (matchIndex < state.log.getBaseIndex()) {
+      return true;
+    }
+    long byteCount = 0;
+    for (long index = matchIndex + 1;
+        index <= state.getCommitIndex() && byteCount <= MAX_CRITICAL_BACKLOG_BYTES;
+        index++) {
+      byteCount += state.log.getSize(index);
+    }
+    return byteCount > MAX_CRITICAL_BACKLOG_BYTES;
   }
 
   /** Returns the last index that the log may discard without wasting this peer's snapshot. */
@@ -124,7 +181,7 @@ final class Replicator {
   }
 
   void onTick() {
-    throttle.refill(snapshotSender != null || (mode == Mode.PIPELINING && isLagging()));
+    throttle.refill(snapshotSender != null || (isPipelining() && isLagging()));
     if (isReachable()) {
       silentTicks++;
     } else if (catchUp == null || catchUp.isStalled()) {
@@ -135,11 +192,27 @@ final class Replicator {
     if (catchUp != null) {
       catchUp.onTick(matchIndex, state.log.getLastIndex());
     }
+    if (snapshotSender != null && snapshotSender.getCatchUp().isStalled()) {
+      // The peer may lack the space for this checkpoint, but have it for the next.
+      search(nextIndex);
+    } else if (snapshotSender == null && suspended && isReachable()) {
+      offerSnapshot();
+    }
     if (snapshotSender != null) {
       snapshotSender.onTick();
     }
     sendEntries();
     sendHeartbeat();
+  }
+
+  private void offerSnapshot() {
+    if (++ticksSinceSnapshotOffer >= state.timing.toTicks(SNAPSHOT_OFFER_INTERVAL_MS)) {
+      byte[] metadata = stateMachine.getCheckpointMetadata();
+      if (metadata != null
+          && CheckpointMetadata.fromBytes(metadata).position().index() > matchIndex) {
+        tryStartSnapshot();
+      }
+    }
   }
 
   /** Sends new entries, and the newest ReadIndex round if they did not carry it. */
@@ -157,6 +230,7 @@ final class Replicator {
       return;
     }
     silentTicks = 0;
+    spaceCritical = reply.isSpaceCritical();
     appliedIndex = Math.max(appliedIndex, reply.appliedIndex());
     confirmedRound = Math.max(confirmedRound, reply.round());
     acknowledge(reply.matchIndex());
@@ -187,7 +261,8 @@ final class Replicator {
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= matchIndex) {
       inFlightBytes -= inFlight.removeFirst().byteCount;
     }
-    if (mode != Mode.PIPELINING && matchIndex >= getPreviousIndex()) {
+    boolean prefersSnapshot = suspended && mode == Mode.SENDING_SNAPSHOT;
+    if (mode != Mode.PIPELINING && !prefersSnapshot && matchIndex >= getPreviousIndex()) {
       enterMode(Mode.PIPELINING);
     }
     nextIndex = Math.max(nextIndex, matchIndex + 1);
@@ -210,21 +285,28 @@ final class Replicator {
     long boundIndex = Math.min(hint.index(), rejection.previousIndex() - 1);
     long candidateIndex =
         Math.max(matchIndex, state.findLastPossibleMatch(new LogPosition(hint.term(), boundIndex)));
-    if (candidateIndex < state.log.getBaseIndex()) {
-      tryStartSnapshot();
-    } else {
+    if (candidateIndex >= state.log.getBaseIndex()) {
       search(candidateIndex + 1);
       sendHeartbeat();
+    } else if (!suspended) {
+      tryStartSnapshot();
     }
   }
 
   /** If the transfer must wait, the rejection of each later heartbeat tries again. */
   private void tryStartSnapshot() {
-    SnapshotSender sender = SnapshotSender.tryStart(state, stateMachine, nodeId, throttle);
+    SnapshotSender sender =
+        SnapshotSender.tryStart(state, stateMachine, nodeId, throttle, catchUp != null);
     enterMode(sender == null ? Mode.SEARCHING : Mode.SENDING_SNAPSHOT);
     nextIndex = matchIndex + 1;
     snapshotSender = sender;
-    catchUp = sender == null ? null : sender.getCatchUp();
+    if (sender != null) {
+      catchUp = sender.getCatchUp();
+      ticksSinceSnapshotOffer = 0;
+    } else if (catchUp != null && !catchUp.isStalled()) {
+      // A stalled one retains no entries, and marks the next snapshot as repeated.
+      catchUp = null;
+    }
   }
 
   private void search(long index) {
@@ -243,7 +325,7 @@ final class Replicator {
   }
 
   private void sendEntries() {
-    while (mode == Mode.PIPELINING
+    while (isPipelining()
         && !readingLog
         && nextIndex <= state.log.getLastIndex()
         && inFlightBytes < state.loop.getLimit(MAX_IN_FLIGHT_BYTES)) {
@@ -295,7 +377,7 @@ final class Replicator {
         maxBytes,
         entries -> {
           readingLog = false;
-          if (stopped || mode != Mode.PIPELINING || entries.isEmpty()) {
+          if (stopped || !isPipelining() || entries.isEmpty()) {
             return;
           }
           if (entries.getFirst().index() == nextIndex && nextIndex > state.log.getBaseIndex()) {

@@ -64,7 +64,9 @@ final class SnapshotReceiver {
         && chunk.sequence() == 0
         && (transfer == null || transfer.id != chunk.transferId())) {
       abort();
-      transfer = new Transfer(chunk.transferId(), stateMachine.installSnapshot());
+      transfer =
+          new Transfer(
+              chunk.transferId(), stateMachine.installSnapshot(state.log.getHeadroomBytes()));
     }
     Transfer current = transfer;
     if (!needed || current == null || current.id != chunk.transferId()) {

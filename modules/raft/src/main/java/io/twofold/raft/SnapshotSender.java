@@ -44,7 +44,11 @@ final class SnapshotSender {
 
   /** Returns null while the peer receives {@link #MAX_TRANSFER_COUNT} snapshots from this node. */
   static @Nullable SnapshotSender tryStart(
-      ReplicaState state, StateMachine stateMachine, int nodeId, Throttle throttle) {
+      ReplicaState state,
+      StateMachine stateMachine,
+      int nodeId,
+      Throttle throttle,
+      boolean isRepeated) {
     if (!state.catchUpBandwidth.tryBeginTransfer(nodeId, state.loop.getLimit(MAX_TRANSFER_COUNT))) {
       return null;
     }
@@ -53,7 +57,11 @@ final class SnapshotSender {
     state.logInfo("sending node " + nodeId + " a snapshot up to " + position);
     SnapshotSender sender =
         new SnapshotSender(
-            state, source, nodeId, throttle, new CatchUp(state.timing, position.index()));
+            state,
+            source,
+            nodeId,
+            throttle,
+            new CatchUp(state.timing, position.index(), isRepeated));
     sender.readChunk();
     return sender;
   }

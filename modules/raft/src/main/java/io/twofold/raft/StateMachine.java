@@ -33,8 +33,12 @@ public interface StateMachine {
   /** Opens the newest durable checkpoint, which stays readable until the source is closed. */
   SnapshotSource openSnapshot();
 
-  /** Begins to replace the whole state. The old state stays intact until the sink finishes. */
-  SnapshotSink installSnapshot();
+  /**
+   * Begins to replace the whole state. The old state stays intact until the sink finishes.
+   *
+   * @param maxGrowthBytes a state that exceeds the old one by more than this finds the disk full
+   */
+  SnapshotSink installSnapshot(long maxGrowthBytes);
 
   /** A checkpoint as a sequence of chunks. One call is outstanding at a time. */
   interface SnapshotSource {

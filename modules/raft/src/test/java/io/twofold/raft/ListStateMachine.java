@@ -125,7 +125,7 @@ final class ListStateMachine implements StateMachine {
   }
 
   @Override
-  public SnapshotSink installSnapshot() {
+  public SnapshotSink installSnapshot(long maxGrowthBytes) {
     beginWritingState();
     List<Long> received = new ArrayList<>();
     return new SnapshotSink() {

@@ -108,8 +108,8 @@ final class ShardStateMachine implements StateMachine {
   }
 
   @Override
-  public SnapshotSink installSnapshot() {
-    SnapshotInstaller installer = localStore.installSnapshot();
+  public SnapshotSink installSnapshot(long maxGrowthBytes) {
+    SnapshotInstaller installer = localStore.installSnapshot(maxGrowthBytes);
     return new SnapshotSink() {
       @Override
       public void writeChunk(byte[] chunk, Runnable onWritten) {

@@ -203,7 +203,8 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   SnapshotSink writeSnapshotChunks(List<byte[]> chunks) {
-    SnapshotSink sink = await(callback -> callback.accept(stateMachine.installSnapshot()));
+    SnapshotSink sink =
+        await(callback -> callback.accept(stateMachine.installSnapshot(Long.MAX_VALUE)));
     for (byte[] chunk : chunks) {
       await(callback -> sink.writeChunk(chunk, () -> callback.accept(true)));
     }

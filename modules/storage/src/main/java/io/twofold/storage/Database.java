@@ -23,8 +23,14 @@ public interface Database extends AutoCloseable {
   CheckpointWriter beginUpdate(List<KeyRange> deletedRanges, boolean mayDropFiles)
       throws IOException;
 
-  /** Begins a state that will hold the writer's records and nothing else. */
-  CheckpointWriter beginReplacement() throws IOException;
+  /**
+   * Begins a state that will hold the writer's records and nothing else.
+   *
+   * @param maxGrowthBytes the writer throws {@link DiskFullException} once it exceeds the size of
+   *     the current state by more than this. At 0 it uses the engine's compaction workspace, so
+   *     this call throws that while another database does.
+   */
+  CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException;
 
   /** Returns whether updates should wait, because each would make reads slower still. */
   boolean isCompactionBehind() throws IOException;

@@ -10,6 +10,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ final class RocksDatabase implements Database {
   private final Path directory;
   private final RocksOptions options;
 
+  /** The engine's one database whose replacement may use the reserved workspace, if any. */
+  private final AtomicReference<@Nullable RocksDatabase> workspaceOwner;
+
   /** Includes replaced generations for as long as a checkpoint reads them. */
   private final List<RocksInstance> instances = new ArrayList<>();
 
@@ -33,7 +37,10 @@ final class RocksDatabase implements Database {
   private long nextGeneration = 1;
   private boolean closed;
 
-  RocksDatabase(Path directory, RocksOptions options) throws IOException {
+  RocksDatabase(
+      Path directory, RocksOptions options, AtomicReference<@Nullable RocksDatabase> workspaceOwner)
+      throws IOException {
+    this.workspaceOwner = workspaceOwner;
     this.directory = directory;
     this.options = options;
     Directories.createDurably(directory);
@@ -105,7 +112,7 @@ final class RocksDatabase implements Database {
   public CheckpointWriter beginUpdate(List<KeyRange> deletedRanges, boolean mayDropFiles)
       throws IOException {
     RocksInstance instance = getCurrent();
-    return new SstCheckpointWriter(instance) {
+    return new SstCheckpointWriter(instance, 0, Long.MAX_VALUE) {
       @Override
       void install(List<String> files) throws IOException {
         // Dropping a file can uncover older values, so the range tombstones must come after it.
@@ -119,9 +126,26 @@ final class RocksDatabase implements Database {
   }
 
   @Override
-  public CheckpointWriter beginReplacement() throws IOException {
+  public CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException {
+    if (maxGrowthBytes == 0 && !workspaceOwner.compareAndSet(null, this)) {
+      throw new DiskFullException(
+          "another replacement uses the workspace that " + directory + " needs");
+    }
+    try {
+      return createReplacementWriter(maxGrowthBytes);
+    } catch (IOException e) {
+      releaseWorkspace();
+      throw e;
+    }
+  }
+
+  private void releaseWorkspace() {
+    workspaceOwner.compareAndSet(this, null);
+  }
+
+  private CheckpointWriter createReplacementWriter(long maxGrowthBytes) throws IOException {
     RocksInstance instance = createGeneration();
-    return new SstCheckpointWriter(instance) {
+    return new SstCheckpointWriter(instance, getSizeBytes(), maxGrowthBytes) {
       @Override
       void install(List<String> files) throws IOException {
         instance.ingest(files);
@@ -134,6 +158,7 @@ final class RocksDatabase implements Database {
         if (!instance.equals(getCurrent())) {
           instance.retire();
         }
+        releaseWorkspace();
       }
     };
   }
@@ -157,6 +182,7 @@ final class RocksDatabase implements Database {
   public synchronized void close() {
     closed = true;
     instances.forEach(RocksInstance::close);
+    releaseWorkspace();
   }
 
   private synchronized RocksInstance getCurrent() {

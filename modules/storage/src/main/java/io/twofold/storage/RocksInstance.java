@@ -46,7 +46,7 @@ final class RocksInstance {
   private volatile boolean closing;
   private volatile boolean closed;
 
-  /** The size of the files after the last ingestion or manual compaction. */
+  /** The size of the files after the last ingestion or {@link #compactDeletions}. */
   private volatile long sizeBytes;
 
   /** The sequence number up to which {@link #compactDeletions} has nothing left to do. */
@@ -209,6 +209,8 @@ final class RocksInstance {
               }
               compactedSequence = sequence;
             }
+            // A background compaction may have shrunk the files since the last ingestion.
+            measureSize();
             return true;
           });
     } catch (IOException e) {
@@ -228,7 +230,6 @@ final class RocksInstance {
       compactOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), null, null, compactOptions);
     }
-    measureSize();
   }
 
   /**

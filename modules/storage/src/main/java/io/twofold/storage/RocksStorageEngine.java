@@ -7,6 +7,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -20,6 +22,7 @@ public final class RocksStorageEngine implements StorageEngine {
   private final Path directory;
   private final RocksOptions options;
   private final Map<String, RocksDatabase> databases = new ConcurrentHashMap<>();
+  private final AtomicReference<@Nullable RocksDatabase> workspaceOwner = new AtomicReference<>();
 
   private RocksStorageEngine(Path directory, RocksOptions options) {
     this.directory = directory;
@@ -55,7 +58,7 @@ public final class RocksStorageEngine implements StorageEngine {
 
   @Override
   public Database openDatabase(String name) throws IOException {
-    RocksDatabase database = new RocksDatabase(directory.resolve(name), options);
+    RocksDatabase database = new RocksDatabase(directory.resolve(name), options, workspaceOwner);
     databases.put(name, database);
     return database;
   }

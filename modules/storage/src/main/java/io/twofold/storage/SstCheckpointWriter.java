@@ -18,6 +18,7 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   private static final String STAGED_SUFFIX = ".staged";
 
   private final RocksInstance instance;
+  private final long maxGrowthBytes;
   private final List<String> files = new ArrayList<>();
   private @Nullable SstFileWriter fileWriter;
   private long fileBytes;
@@ -28,8 +29,14 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   /** The size of the open file at that wait. */
   private long pacedFileSize;
 
-  SstCheckpointWriter(RocksInstance instance) {
+  /** The size of the finished files, less that of the data that they replace. */
+  private long growthBytes;
+
+  /** Files that exceed {@code replacedBytes} by more than {@code maxGrowthBytes} fill the disk. */
+  SstCheckpointWriter(RocksInstance instance, long replacedBytes, long maxGrowthBytes) {
     this.instance = instance;
+    this.growthBytes = -replacedBytes;
+    this.maxGrowthBytes = maxGrowthBytes;
   }
 
   static void deleteStagedFiles(Path directory) throws IOException {
@@ -104,6 +111,7 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     if (unpacedBytes >= RocksOptions.WRITE_BACK_BYTES) {
       instance.awaitWriteQuota(fileWriter.fileSize() - pacedFileSize);
       pacedFileSize = fileWriter.fileSize();
+      checkFileSize(pacedFileSize);
       unpacedBytes = 0;
     }
     unpacedBytes += key.length + valueLength;
@@ -111,11 +119,21 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     return fileWriter;
   }
 
+  private void checkFileSize(long byteCount) throws DiskFullException {
+    if (growthBytes + byteCount > maxGrowthBytes) {
+      throw new DiskFullException(
+          "%s exceeds the data that it replaces by more than %d bytes"
+              .formatted(instance.getDirectory(), maxGrowthBytes));
+    }
+  }
+
   @Override
   public void finishFile() throws IOException {
     if (fileWriter != null) {
       try {
         fileWriter.finish();
+        checkFileSize(fileWriter.fileSize());
+        growthBytes += fileWriter.fileSize();
       } catch (RocksDBException e) {
         throw instance.translateException(e);
       }

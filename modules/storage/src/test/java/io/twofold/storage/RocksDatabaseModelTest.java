@@ -53,7 +53,7 @@ class RocksDatabaseModelTest {
         if (isReplaced) {
           expected = new TreeMap<>();
         }
-        writeRecords(isReplaced ? database.beginReplacement() : beginUpdate());
+        writeRecords(isReplaced ? database.beginReplacement(Long.MAX_VALUE) : beginUpdate());
         if (random.nextInt(40) == 0) {
           readers.clear();
           database.close();

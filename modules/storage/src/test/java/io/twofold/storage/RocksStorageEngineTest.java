@@ -52,7 +52,7 @@ class RocksStorageEngineTest {
       assertThat(readValue()).isEqualTo("ab");
       appendAndCommit(database.beginUpdate(List.of(KeyRange.USER_KEYS), false), "c");
       assertThat(readValue()).isEqualTo("c");
-      appendAndCommit(database.beginReplacement(), "d");
+      appendAndCommit(database.beginReplacement(Long.MAX_VALUE), "d");
       assertThat(readValue()).isEqualTo("d");
 
       assertThat(first.getAll(List.of(KEY))).containsExactly("a".getBytes(UTF_8));
@@ -65,7 +65,10 @@ class RocksStorageEngineTest {
   void compactionOfAppendsRespectsACheckpointOfTheFirstFiles(
       boolean isReplaced, boolean isReopened, boolean deletesRange) throws IOException {
     appendAndCommit(
-        isReplaced ? database.beginReplacement() : database.beginUpdate(List.of(), false), "a");
+        isReplaced
+            ? database.beginReplacement(Long.MAX_VALUE)
+            : database.beginUpdate(List.of(), false),
+        "a");
     if (isReopened) {
       engine.close();
       openDatabase();
@@ -130,6 +133,36 @@ class RocksStorageEngineTest {
 
     assertThat(engine.getCompactionWorkspaceBytes()).isLessThan(value.length / 100);
     assertThat(readValue()).isEqualTo("ab");
+  }
+
+  @Test
+  void replacementWithoutHeadroomRefusesMoreDataAndASecondUserOfTheWorkspace() throws IOException {
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+      writer.put(KEY, value);
+      writer.commit();
+    }
+    Database other = engine.openDatabase("row-1");
+
+    try (CheckpointWriter writer = database.beginReplacement(0)) {
+      assertThatThrownBy(() -> other.beginReplacement(0)).isInstanceOf(DiskFullException.class);
+      writer.put(new byte[] {1}, Arrays.copyOf(value, 600 << 10));
+      writer.finishFile();
+      writer.put(KEY, Arrays.copyOf(value, 600 << 10));
+      assertThatThrownBy(writer::commit).isInstanceOf(DiskFullException.class);
+    }
+    try (Checkpoint checkpoint = database.openCheckpoint()) {
+      assertThat(checkpoint.getAll(List.of(KEY))).containsExactly(value);
+    }
+    // A stopped replica closes its database, but not a writer that is busy.
+    try (CheckpointWriter _ = other.beginReplacement(0)) {
+      other.close();
+      appendAndCommit(database.beginReplacement(0), "a");
+    }
+
+    assertThat(readValue()).isEqualTo("a");
+    assertThat(Directories.list(directory.resolve(NAME))).hasSize(1);
   }
 
   @Test

@@ -38,6 +38,9 @@ public interface GroupLog {
   /** Runs {@code callback} once all earlier writes are durable; at once if they already are. */
   void whenSynced(Runnable callback);
 
+  /** Returns about how many bytes a retained entry takes on the disk. */
+  int getSize(long index);
+
   /** Returns a retained entry if it is in the memory cache, which holds recent entries. */
   @Nullable LogEntry getCachedEntry(long index);
 
@@ -64,6 +67,12 @@ public interface GroupLog {
 
   /** Returns whether the disk is {@link DiskLevel#EXHAUSTED} or too many bytes await a sync. */
   boolean isCongested();
+
+  /**
+   * Returns the free disk space beyond the workspace and half of {@code disk_reserve}, or 0. A
+   * follower that stays within it keeps the space to replace its state with a smaller snapshot.
+   */
+  long getHeadroomBytes();
 
   /**
    * Lets the shared log outgrow its size limit for the next seconds, because this group holds

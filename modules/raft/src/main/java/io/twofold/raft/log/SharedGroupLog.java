@@ -102,6 +102,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public int getSize(long index) {
+    return entries.getSize(index);
+  }
+
+  @Override
   public @Nullable LogEntry getCachedEntry(long index) {
     return cache.get(index);
   }
@@ -182,6 +187,11 @@ final class SharedGroupLog implements GroupLog {
   @Override
   public boolean isCongested() {
     return log.isCongested();
+  }
+
+  @Override
+  public long getHeadroomBytes() {
+    return log.getHeadroomBytes();
   }
 
   @Override

@@ -161,6 +161,10 @@ public final class SharedLog implements AutoCloseable {
     return writer.hasReached(level);
   }
 
+  long getHeadroomBytes() {
+    return hasReached(DiskLevel.EXHAUSTED) ? 0 : space.getHeadroomBytes();
+  }
+
   boolean isReclamationOverdue() {
     return space.isOverdue();
   }

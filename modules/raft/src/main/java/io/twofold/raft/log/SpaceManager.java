@@ -56,6 +56,7 @@ final class SpaceManager {
   private volatile long checkpointPosition;
   private volatile long logSize;
   private int remainingGracePolls;
+  private volatile long headroomBytes;
   private volatile DiskLevel diskLevel = DiskLevel.AMPLE;
 
   SpaceManager(
@@ -84,6 +85,11 @@ final class SpaceManager {
 
   long getLogSize() {
     return logSize;
+  }
+
+  /** See {@link GroupLog#getHeadroomBytes}. */
+  long getHeadroomBytes() {
+    return headroomBytes;
   }
 
   boolean hasReached(DiskLevel level) {
@@ -155,6 +161,7 @@ final class SpaceManager {
   private void updateDiskLevel() throws IOException {
     long usableBytes = disk.getUsableBytes();
     long requiredBytes = diskReserve + workspaceBytes.getAsLong();
+    headroomBytes = Math.max(0, usableBytes - (requiredBytes - diskReserve / 2));
     remainingGracePolls =
         usableBytes < requiredBytes + diskReserve
             ? RECLAMATION_GRACE_POLLS

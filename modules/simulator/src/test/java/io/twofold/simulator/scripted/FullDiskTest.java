@@ -3,12 +3,16 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.simulator.Host;
+import java.util.Base64;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -61,6 +65,42 @@ final class FullDiskTest extends ScriptedCluster {
     assertThat(getStatus().isHealthy()).isTrue();
     commit(first.increment(), second.insert());
     assertThat(readCounts(first)).containsExactly(2L);
+  }
+
+  @Test
+  void fullFollowerRecoversAfterTheDropOfDataThatExceedsItsDisk() {
+    startCluster(StoreKind.DOCUMENTS, "disk_reserve=1MiB");
+    Host follower = getLeader(first.shard());
+    cluster.changeSchema(new SchemaChange.CreateCollection("large"));
+    SplittableRandom random = new SplittableRandom(1);
+    byte[] incompressibleBytes = new byte[24 << 10];
+    for (int i = 0; i < 200; i++) {
+      random.nextBytes(incompressibleBytes);
+      String json = '"' + Base64.getEncoder().encodeToString(incompressibleBytes) + '"';
+      // A change of the leader may refuse a transaction, which then adds no data.
+      waitFor(submit(createId(), new Operation.DocumentPut("large", "key-" + i, json)));
+      runWithSmallDisk(follower, 200);
+    }
+    commit(first.increment());
+    runWithSmallDisk(follower, 30_000);
+    assertThat(getStatus().listFullNodes()).containsExactly(follower.config().name());
+    assertThat(follower.machine().disk().getUsableBytes()).isPositive();
+
+    cluster.changeSchema(new SchemaChange.DropCollection("large"));
+    runWithSmallDisk(follower, 60_000);
+
+    assertThat(getStatus().listFullNodes()).isEmpty();
+    assertThat(getLeader(first.shard())).isEqualTo(follower);
+    assertThat(readCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  /** Lets the log and the databases of {@code host} share 3 MiB. */
+  private void runWithSmallDisk(Host host, long durationMs) {
+    for (long elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      host.machine().disk().setCapacityBytes((3 << 20) - host.engine().getSizeBytes());
+      host.engine().setDiskFull(host.machine().disk().getUsableBytes() == 0);
+      world.runFor(100);
+    }
   }
 
   private void setFreeBytes(Host host, long byteCount) {

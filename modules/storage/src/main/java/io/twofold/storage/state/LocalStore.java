@@ -301,9 +301,13 @@ public final class LocalStore {
     return new SnapshotReader(checkpoint.retain(), diskTasks, resources.getSnapshotChunkBytes());
   }
 
-  /** Begins to replace the whole state with the chunks of a {@link SnapshotReader}. */
-  public SnapshotInstaller installSnapshot() {
-    return new SnapshotInstaller(database, diskTasks, this::replaceState);
+  /**
+   * Begins to replace the whole state with the chunks of a {@link SnapshotReader}.
+   *
+   * @param maxGrowthBytes see {@link Database#beginReplacement}
+   */
+  public SnapshotInstaller installSnapshot(long maxGrowthBytes) {
+    return new SnapshotInstaller(database, maxGrowthBytes, diskTasks, this::replaceState);
   }
 
   /** Releases the store's memory budget. No callback follows. */

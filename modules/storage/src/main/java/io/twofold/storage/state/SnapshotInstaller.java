@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SnapshotInstaller {
   private final Database database;
+  private final long maxGrowthBytes;
   private final DiskTasks diskTasks;
   private final BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced;
   private boolean busy;
@@ -34,9 +35,11 @@ public final class SnapshotInstaller {
 
   SnapshotInstaller(
       Database database,
+      long maxGrowthBytes,
       DiskTasks diskTasks,
       BiConsumer<SharedCheckpoint, List<byte[]>> onReplaced) {
     this.database = database;
+    this.maxGrowthBytes = maxGrowthBytes;
     this.diskTasks = diskTasks;
     this.onReplaced = onReplaced;
   }
@@ -102,7 +105,7 @@ public final class SnapshotInstaller {
       throw new IOException("expected snapshot chunk " + nextChunkIndex + ", got " + chunk.index());
     }
     if (writer == null) {
-      writer = new HeaderWriter(database.beginReplacement(), CheckpointHeader.EMPTY);
+      writer = new HeaderWriter(database.beginReplacement(maxGrowthBytes), CheckpointHeader.EMPTY);
     }
     for (KeyValue entry : chunk.entries()) {
       writer.put(entry.key(), entry.value());

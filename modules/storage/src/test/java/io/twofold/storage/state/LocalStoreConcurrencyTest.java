@@ -284,7 +284,7 @@ class LocalStoreConcurrencyTest {
     /** Replaces the state with the store's own checkpoint, while batches keep arriving. */
     void installSnapshot() {
       endLeadership();
-      writeCheckpoint(() -> copyChunk(store.openSnapshot(), store.installSnapshot()));
+      writeCheckpoint(() -> copyChunk(store.openSnapshot(), store.installSnapshot(Long.MAX_VALUE)));
     }
 
     void copyChunk(SnapshotReader reader, SnapshotInstaller installer) {

@@ -49,6 +49,17 @@ public final class MemoryStorageEngine implements StorageEngine {
     this.diskFull = diskFull;
   }
 
+  /** Returns the size of the committed keys and values. */
+  public long getSizeBytes() {
+    return states.values().stream().mapToLong(MemoryStorageEngine::computeSizeBytes).sum();
+  }
+
+  private static long computeSizeBytes(Map<byte[], byte[]> state) {
+    return state.entrySet().stream()
+        .mapToLong(entry -> entry.getKey().length + entry.getValue().length)
+        .sum();
+  }
+
   /** Makes reads of the databases that exist now fail, as they do after a checksum mismatch. */
   public void damageDatabases() {
     damagedNames.addAll(states.keySet());
@@ -118,12 +129,12 @@ public final class MemoryStorageEngine implements StorageEngine {
         deletedRanges.forEach(range -> state.subMap(range.from(), range.to()).clear());
         states.put(name, new TreeMap<>(state));
       }
-      return new MemoryWriter(this, state);
+      return new MemoryWriter(this, state, Long.MAX_VALUE);
     }
 
     @Override
-    public CheckpointWriter beginReplacement() {
-      return new MemoryWriter(this, createState());
+    public CheckpointWriter beginReplacement(long maxGrowthBytes) {
+      return new MemoryWriter(this, createState(), maxGrowthBytes);
     }
 
     @Override
@@ -203,9 +214,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   private final class MemoryWriter implements CheckpointWriter {
     private final MemoryDatabase database;
     private final NavigableMap<byte[], byte[]> state;
+    private final long maxGrowthBytes;
     private byte[] lastKey = {};
 
-    MemoryWriter(MemoryDatabase database, NavigableMap<byte[], byte[]> state) {
+    MemoryWriter(MemoryDatabase database, NavigableMap<byte[], byte[]> state, long maxGrowthBytes) {
+      this.maxGrowthBytes = maxGrowthBytes;
       this.database = database;
       this.state = state;
     }
@@ -233,6 +246,11 @@ public final class MemoryStorageEngine implements StorageEngine {
       database.checkOpen();
       if (diskFull) {
         throw new DiskFullException("injected full disk");
+      }
+      if (maxGrowthBytes < Long.MAX_VALUE
+          && computeSizeBytes(state) - computeSizeBytes(database.getState()) > maxGrowthBytes) {
+        throw new DiskFullException(
+            "the replacement grows by more than " + maxGrowthBytes + " bytes");
       }
       if (nextCommitFails) {
         nextCommitFails = false;

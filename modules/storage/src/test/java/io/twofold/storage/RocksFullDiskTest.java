@@ -1,0 +1,96 @@
+package io.twofold.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.runtime.Settings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.rocksdb.Env;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
+import org.rocksdb.Status;
+
+/** Each way in which RocksDB reports a lack of space is a {@link DiskFullException}, not a halt. */
+class RocksFullDiskTest {
+  private static final byte[] DELETED_KEY = {1, 1};
+  private static final byte[] RETAINED_KEY = {1, 2};
+
+  @TempDir Path directory;
+
+  @BeforeEach
+  void loadNativeLibrary() throws IOException {
+    RocksStorageEngine.open(directory, Settings.DEFAULTS).close();
+  }
+
+  @Test
+  void compactionWithoutSpaceSucceedsOnceThereIsSpace() throws IOException, RocksDBException {
+    byte[] value = new byte[1 << 20];
+    new SplittableRandom(1).nextBytes(value);
+    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS);
+        SstFileManager fileManager = new SstFileManager(Env.getDefault())) {
+      options.getDatabaseOptions().setSstFileManager(fileManager);
+      try (RocksDatabase database =
+          new RocksDatabase(directory, options, new AtomicReference<>())) {
+        try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+          writer.put(DELETED_KEY, value);
+          writer.put(RETAINED_KEY, value);
+          writer.commit();
+        }
+        try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+          writer.delete(DELETED_KEY);
+          writer.commit();
+        }
+
+        fileManager.setMaxAllowedSpaceUsage(value.length);
+        assertThatThrownBy(database::reclaimSpace).isInstanceOf(DiskFullException.class);
+
+        fileManager.setMaxAllowedSpaceUsage(0);
+        database.reclaimSpace();
+        assertThat(database.getSizeBytes()).isBetween(1L * value.length, 3L * value.length / 2);
+      }
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void replacementThatCannotCreateItsDatabaseLeavesNoFiles() throws IOException {
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
+      Database database = engine.openDatabase("row-0");
+      Path nextGeneration = Files.createDirectory(directory.resolve("row-0/0000000002"));
+      // RocksDB stages its IDENTITY file under this name, and /dev/full fails with ENOSPC.
+      Files.createSymbolicLink(nextGeneration.resolve("000000.dbtmp"), Path.of("/dev/full"));
+
+      assertThatThrownBy(() -> database.beginReplacement(0)).isInstanceOf(DiskFullException.class);
+
+      assertThat(nextGeneration).doesNotExist();
+      database.beginReplacement(0).close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"No space left on device,true", "Input/output error,false"})
+  void errorWithoutASubcodeIsClassifiedByItsReason(String reason, boolean isDiskFull)
+      throws IOException, RocksDBException {
+    String state = "DB::Open() failed --- Unable to persist Options file: IO error: " + reason;
+    Status status = new Status(Status.Code.IOError, Status.SubCode.None, state);
+    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS)) {
+      RocksInstance instance = RocksInstance.create(directory, options);
+      instance.close();
+
+      assertThat(instance.translateException(new RocksDBException(status)))
+          .isExactlyInstanceOf(isDiskFull ? DiskFullException.class : IOException.class);
+    }
+  }
+}

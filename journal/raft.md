@@ -83,6 +83,22 @@ to takeovers, which these runs revealed. The status was sampled every 6 to 7 s. 
 These machines did not reproduce the 213 s, and showed restarts of 0.2.0 only with two cores. The guaranteed share has a price: a leader
 that is near its limit serves its clients later for some seconds.
 
+That price was mostly not the share's. A later run with the same load showed two other causes:
+
+- **Collector pauses of 200 to 460 ms on both senders, every 3 s.** Chunks of 1 MiB passed through buffers of 2 MiB, which G1 allocates outside the young generation. With
+  that generation fixed at 70%, they filled the heap before they reached the 45% that starts a collection. Each collection then grew the heap, and touched the
+  new pages inside its pause. The threshold is now 18%, after which no pause exceeded 35 ms, and a chunk has 768 KiB.
+- **Shedding restarted transfers.** The pauses and the transfers saturated the senders, which passed shards to each other. A shard now stays while its snapshot is sent, and a peer gets
+  three at a time, so the first shards return to it while the others wait.
+
+Single runs on one set of machines, with an emptied coordinator. The last two rows have both changes, but still chunks of 1 MiB. No check-in failed, and each audit passed.
+
+| Load | Code | Last snapshot installed after | Transfers begun, of 19 shards | Seconds with goodput under 95% |
+|---|---|--:|--:|--:|
+| 40,000 a second and three feed readers | Before | 38 s | 29 | 18 |
+| The same | Changed | 24 s | 19 | 1 |
+| 100,000 a second | Changed | 15 s | 19 | 6 |
+
 ## Repairing a damaged checkpoint
 
 A checksum mismatch halted the node, with all its healthy shards, until an operator deleted a directory. Deleting it automatically is

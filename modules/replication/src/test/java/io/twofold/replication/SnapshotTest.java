@@ -51,7 +51,7 @@ class SnapshotTest {
 
   @Test
   void installedSnapshotReplacesTheStateAndSurvivesARestart() {
-    assertThat(source.readSnapshot()).hasSize(3);
+    assertThat(source.readSnapshot()).hasSize(4);
 
     target.copyFrom(source);
     target.restart();

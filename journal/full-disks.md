@@ -51,6 +51,7 @@ and a leader whose snapshot was not installed writes a new checkpoint and starts
 
 One run with three nodes, one of them on a 1,500 MiB tmpfs, and 2,000 MiB of documents in two collections: every write committed, and the small disk
 kept 190 MiB or more free in the logged samples. After the drop of the larger collection, that node was no longer full in 24 s and led its shards in 30 s.
+In a second run those took 20 s and 28 s, but the free space fell to 98 MiB. The likely cause is that a node with some headroom accepts several snapshots at once.
 
 The workspace was measured only after a checkpoint or a manual compaction, so it stayed too high on an idle shard after a background compaction.
 Reclamation now measures it at each poll.

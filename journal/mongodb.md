@@ -161,3 +161,8 @@ near 60. Every audit passed. Higher rates were not measured.
 | After | 20.5, 9.3, 6.6 | 1,171, 471, 56 |
 
 Two runs of `verify --databases` had no violation. Their 22 faults included three failovers of MongoDB and one older copy of a database.
+
+A bypassing `$set` keeps a document's version, so an interactive transaction that stayed open across the finding and its acceptance could commit with one document's
+old state and another's new one. Each lock now records the store's invalidation count, which a confirmation and a prepare compare. A finding raises the count of its
+collection. A restart of the shard's session raises all counts, because the session is then not told of accepted findings. For the same reason a shard neither
+confirms nor prepares during an outage. One window remains: across shards, a write that is accepted and read on one before the other's next periodic check.

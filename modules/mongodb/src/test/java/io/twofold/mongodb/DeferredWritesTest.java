@@ -288,6 +288,36 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void acceptedWriteThatKeepsTheVersionRaisesTheCountOfItsCollectionAlone() {
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    writeAndFlushArray();
+    long version = get(KEY, null).version();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    acceptContents();
+
+    assertThat(read("/a")).isEqualTo("[7]");
+    assertThat(get(KEY, null).version()).isEqualTo(version);
+    assertThat(store.getInvalidationCount(KEY)).isOne();
+    assertThat(store.getInvalidationCount(DocumentKeys.encode(2, "k"))).isZero();
+  }
+
+  @Test
+  void writeThatIsAcceptedDuringAnOutageRaisesTheCount() {
+    writeAndFlushArray();
+    failCommand("bulkWrite", 1, "errorCode: 8");
+    world.runUntil("a call fails", 3_000, () -> store.findOutage(KEY) != null);
+    setArrayWithBypass("[7]");
+    try (MongoStore otherNode = createStore()) {
+      assertThat(otherNode.getDatabase(SHARD).findForeignWrites(catalog).join()).hasSize(1);
+    }
+    acceptContents();
+
+    assertThat(read("/a")).isEqualTo("[7]");
+    assertThat(store.getInvalidationCount(KEY)).isPositive();
+  }
+
+  @Test
   void commitToADeletedDocumentIsKeptUntilTheOperatorAcceptsTheRepair() {
     writeAndFlushArray();
     BsonDocument original = trips.find().first();

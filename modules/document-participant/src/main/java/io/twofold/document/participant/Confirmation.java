@@ -32,10 +32,10 @@ final class Confirmation {
         new Countdown(
             2,
             () -> {
-              if (changedKey == null) {
-                branch.completeConfirmation();
-              } else {
+              if (changedKey != null) {
                 branch.refuse(participant.createConflictError(changedKey));
+              } else if (participant.access().checkNoForeignWrite(branch)) {
+                branch.completeConfirmation();
               }
             });
     List<DocumentHold> holds = branch.listDocuments();

@@ -45,6 +45,29 @@ final class DocumentAccess {
       refuse(branch, ErrorCode.UNAVAILABLE, key, "belongs to a dropped collection");
       return false;
     }
+    return checkNoOutage(branch, key);
+  }
+
+  /**
+   * Returns whether the versions of the attempt's documents still prove their bodies, and refuses
+   * the request if not. During an outage, the store may not have learned of a foreign write.
+   */
+  boolean checkNoForeignWrite(DocumentBranch branch) {
+    for (DocumentHold hold = branch.getFirstDocument();
+        hold != null;
+        hold = hold.getNextDocument()) {
+      if (!checkNoOutage(branch, hold.key)) {
+        return false;
+      }
+      if (hold.invalidationCount != participant.store().getInvalidationCount(hold.key)) {
+        branch.refuse(participant.createConflictError(hold.key));
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean checkNoOutage(DocumentBranch branch, ByteKey key) {
     String outage = participant.store().findOutage(key);
     if (outage != null) {
       refuse(branch, ErrorCode.UNAVAILABLE, key, "is unavailable: " + outage);
@@ -65,6 +88,7 @@ final class DocumentAccess {
     if (hold != null && !hold.isOpen()) {
       hold.branch = branch;
       hold.key = key;
+      hold.invalidationCount = participant.store().getInvalidationCount(key);
     }
     return hold;
   }

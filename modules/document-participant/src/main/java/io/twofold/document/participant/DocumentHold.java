@@ -27,6 +27,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
   /** The version on which everything that the attempt has read here rests. */
   long version;
 
+  /** The store's invalidation count before that version was read. */
+  int invalidationCount;
+
   /** Whether that version has a body. */
   boolean wasPresent;
 

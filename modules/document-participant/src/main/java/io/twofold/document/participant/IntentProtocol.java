@@ -114,7 +114,9 @@ final class IntentProtocol {
       }
       needsConfirmation |= !hold.isPrepared;
     }
-    branch.completePrepare(needsConfirmation);
+    if (participant.access().checkNoForeignWrite(branch)) {
+      branch.completePrepare(needsConfirmation);
+    }
   }
 
   static void encodeVoteToken(DocumentBranch branch, ByteWriter writer) {

@@ -40,6 +40,25 @@ final class MemoryDocumentStore implements DocumentStore {
   boolean dropsNextReply;
 
   int writeCount;
+  String outage;
+  private int invalidationCount;
+
+  /** Replaces every body and keeps its version, as an accepted write of another program can. */
+  void acceptForeignWrite(String json) {
+    documents.replaceAll(
+        (_, stored) -> new Stored(stored.version, stored.attachment, json.getBytes(UTF_8)));
+    invalidationCount++;
+  }
+
+  @Override
+  public int getInvalidationCount(ByteKey key) {
+    return invalidationCount;
+  }
+
+  @Override
+  public String findOutage(ByteKey key) {
+    return outage;
+  }
 
   /** Serves all later possibly stale gets from the present state. */
   void freezeStaleReads() {

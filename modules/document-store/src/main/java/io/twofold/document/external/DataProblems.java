@@ -3,6 +3,7 @@ package io.twofold.document.external;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.runtime.ByteKey;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -23,6 +24,11 @@ final class DataProblems {
 
   /** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
+
+  /** How often a foreign write has stopped each collection, by its id. */
+  private final Int2IntOpenHashMap foreignWriteCounts = new Int2IntOpenHashMap();
+
+  private int restartCount;
 
   DataProblems(CollectionDirectory collections) {
     this.collections = collections;
@@ -58,7 +64,13 @@ final class DataProblems {
     Map<ByteKey, String> previous = new TreeMap<>(foreignWrites);
     foreignWrites.clear();
     problemsByCollectionId.forEach(
-        (id, problem) -> foreignWrites.put(DocumentKeys.encode(id, ""), problem));
+        (id, problem) -> {
+          ByteKey firstKey = DocumentKeys.encode(id, "");
+          foreignWrites.put(firstKey, problem);
+          if (!previous.containsKey(firstKey)) {
+            foreignWriteCounts.addTo(id, 1);
+          }
+        });
     return !foreignWrites.equals(previous);
   }
 
@@ -75,6 +87,15 @@ final class DataProblems {
     String problem = findInCollection(foreignWrites, key);
     problem = problem != null ? problem : findInCollection(readFailures, key);
     return problem != null ? problem : findInCollection(writeFailures, key);
+  }
+
+  /** A session that restarts is not told of the foreign writes that were accepted meanwhile. */
+  void recordRestart() {
+    restartCount++;
+  }
+
+  int getInvalidationCount(ByteKey key) {
+    return restartCount + foreignWriteCounts.get(DocumentKeys.getCollectionId(key));
   }
 
   boolean hasForeignWrite(ByteKey key) {

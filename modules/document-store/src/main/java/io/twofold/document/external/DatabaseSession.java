@@ -387,6 +387,7 @@ final class DatabaseSession {
     confirmations = new ArrayList<>();
     sentWrites = List.of();
     isVerified = false;
+    problems.recordRestart();
     cache.invalidateAll();
     loop.schedule(RETRY_DELAY_MS, this::checkFence);
     failed.forEach(callback -> callback.accept(Outcome.UNKNOWN));

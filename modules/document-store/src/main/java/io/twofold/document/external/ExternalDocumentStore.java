@@ -343,6 +343,11 @@ public final class ExternalDocumentStore
     return problem == null ? null : database.getName() + ": " + problem;
   }
 
+  @Override
+  public int getInvalidationCount(ByteKey key) {
+    return problems.getInvalidationCount(key);
+  }
+
   boolean isDropped(ByteKey key) {
     return collections.isDropped(DocumentKeys.getCollectionId(key));
   }

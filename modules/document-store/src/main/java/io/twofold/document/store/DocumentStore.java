@@ -108,6 +108,14 @@ public interface DocumentStore {
   }
 
   /**
+   * Returns a number that rises when another program may have written {@code key}'s collection.
+   * Such a write can keep a version, so versions prove nothing across a rise.
+   */
+  default int getInvalidationCount(ByteKey key) {
+    return 0;
+  }
+
+  /**
    * Returns whether a get that is called now will normally reflect every compare-and-set that was
    * called before, even one that is not yet durable. This is a hint, and proves nothing.
    */

@@ -37,6 +37,8 @@ final class BsonMappingTest {
           {"$binary":{"subType":"0","base64":""}}  | BINARY     | {"$binary":{"base64":"","subType":"00"}}
           {"$type":"8a","$binary":"AP8="}          | BINARY     | {"$binary":{"base64":"AP8=","subType":"8A"}}
           {"$uuid":"00000000-0000-0000-0000-000000000001"} | BINARY | {"$binary":{"base64":"AAAAAAAAAAAAAAAAAAAAAQ==","subType":"04"}}
+          {"$binary":{"base64":"AP8=","subType":"03"}} | DOCUMENT |
+          {"$binary":{"base64":"AP8=","subType":"04"}} | DOCUMENT |
           {"$numberDecimal":"12.34"}               | DECIMAL128 |
           {"$numberDecimal":"12.50"}               | DECIMAL128 | 12.50
           {"$numberDecimal":"-Inf"}                | DECIMAL128 | {"$numberDecimal":"-Infinity"}

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import org.bson.BsonBinary;
+import org.bson.BsonBinarySubType;
 import org.bson.BsonBoolean;
 import org.bson.BsonDateTime;
 import org.bson.BsonDbPointer;
@@ -190,7 +191,10 @@ final class ExtendedJson {
     String digits = getText(requirePair(fields), subtypeName);
     int subtype = HexFormat.fromHexDigits(digits);
     requireWellFormed((digits.length() == 1 || digits.length() == 2) && subtype != COLUMN_SUBTYPE);
-    return new BsonBinary((byte) subtype, Base64.getDecoder().decode(getText(fields, dataName)));
+    byte[] data = Base64.getDecoder().decode(getText(fields, dataName));
+    // Drivers cannot decode a document that has a UUID of another length.
+    requireWellFormed(!BsonBinarySubType.isUuid((byte) subtype) || data.length == 2 * Long.BYTES);
+    return new BsonBinary((byte) subtype, data);
   }
 
   private static BsonBinary parseUuid(String text) {

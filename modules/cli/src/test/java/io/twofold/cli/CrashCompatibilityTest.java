@@ -144,7 +144,7 @@ class CrashCompatibilityTest {
     Files.writeString(directory.resolve("data/node-1/upgrade-id"), "tuesday\n");
     Files.writeString(directory.resolve("data/node-2/upgrade-id"), "tuesday");
 
-    assertUpgradeWaits("is none there but none (upgrade id tuesday) on node-2");
+    assertUpgradeWaits("upgrade id is not set there but tuesday on node-2");
 
     Files.writeString(directory.resolve("data/node-0/upgrade-id"), "tuesday\n");
     assertClusterRecovers();

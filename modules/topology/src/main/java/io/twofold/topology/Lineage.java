@@ -38,6 +38,9 @@ record Lineage(
   private static final String PEER_PROTOCOL_KEY = "peer_protocol";
   private static final String FOUNDING_ID_KEY = "founding id";
   private static final String BACKUP_KEY = "restored backup";
+  private static final String UPGRADE_ID_KEY = "upgrade id";
+  private static final String UPGRADE_ID_PREFIX = "upgrade id ";
+  private static final String NO_UPGRADE_ID = "not set";
   private static final String CLUSTER_VERSION_KEY = "cluster_version";
 
   static Lineage createEmpty(ClusterConfig config, SharedSettings sharedSettings) {
@@ -119,11 +122,19 @@ record Lineage(
     return new Lineage(parameters, foundingId, newBackupId, clusterVersion);
   }
 
+  Lineage withUpgradeId(String upgradeId) {
+    return withBackup(UPGRADE_ID_PREFIX + upgradeId);
+  }
+
   PeerIdentity toIdentity(Map<String, String> nodeAttributes) {
     Map<String, String> requirements = new TreeMap<>(parameters);
     requirements.put(PEER_PROTOCOL_KEY, Integer.toString(ProductVersions.PEER_PROTOCOL));
     requirements.put(FOUNDING_ID_KEY, foundingId);
-    requirements.put(BACKUP_KEY, backupId);
+    boolean hasUpgradeId = backupId.startsWith(UPGRADE_ID_PREFIX);
+    requirements.put(BACKUP_KEY, hasUpgradeId ? NONE : backupId);
+    requirements.put(
+        UPGRADE_ID_KEY,
+        hasUpgradeId ? backupId.substring(UPGRADE_ID_PREFIX.length()) : NO_UPGRADE_ID);
     Map<String, String> attributes = new TreeMap<>(nodeAttributes);
     attributes.put(CLUSTER_VERSION_KEY, Integer.toString(clusterVersion));
     return new PeerIdentity(requirements, attributes);
@@ -162,10 +173,13 @@ record Lineage(
 
   /** Returns the lineage that {@code peer} has if its parameters are this directory's. */
   Lineage parsePeerLineage(PeerIdentity peer) {
+    String upgradeId = peer.requirements().getOrDefault(UPGRADE_ID_KEY, NO_UPGRADE_ID);
     return new Lineage(
         parameters,
         peer.requirements().getOrDefault(FOUNDING_ID_KEY, NONE),
-        peer.requirements().getOrDefault(BACKUP_KEY, NONE),
+        upgradeId.equals(NO_UPGRADE_ID)
+            ? peer.requirements().getOrDefault(BACKUP_KEY, NONE)
+            : UPGRADE_ID_PREFIX + upgradeId,
         Integer.parseInt(peer.attributes().getOrDefault(CLUSTER_VERSION_KEY, "0")));
   }
 

@@ -186,7 +186,7 @@ public final class LineageFile {
           "the data directory's file '%s' must hold 1 to %d letters, digits, '.', '_' or '-'"
               .formatted(UPGRADE_ID_PATH, MAX_UPGRADE_ID_LENGTH));
     }
-    return legacy.withBackup("%s (upgrade id %s)".formatted(Lineage.NONE, upgradeId));
+    return legacy.withUpgradeId(upgradeId);
   }
 
   /** Checks what needs no peer. {@link LegacyHistory} tells similar legacy clusters apart. */

@@ -91,5 +91,9 @@ A new leader applied a prepared add to the accepted value. With 4999.50 under `C
 Recovery now drops an add that would pass a bound. It must not use the bounds that writes are checked against: those are narrower while new bounds are being checked, and would
 drop a valid commit. It uses the bounds that every row is known to satisfy, and a scan returns only once the commits that it saw are durable.
 
+A snapshot settled such an add on the accepted value, and read 5000.50 where the live row became 11.55, or stayed 4999.50 under a new leader. The prepare record has neither the old row
+nor a catalog version, so only the leader's memory can tell. A view that is opened while such an add is prepared now fails, which is brief and simpler than copying locked rows into it.
+A later add also shared the old row with an earlier one. When that one rolled back, the later one wrote 11.55 over the accepted 1055.00. It now takes the exclusive lock and reads the row again.
+
 The guard compared a setting with the founding id, so `ALTER ROLE ... SET` or a pooled session could keep it open unnoticed. The value now includes the transaction's id.
 The cost of the additional checks was not measured.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -209,6 +210,82 @@ class ForeignChangesTest extends TestServer {
     cluster.commit(addOne("other", 1));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 11.55", "true, 4999.50"})
+  void snapshotNeverDiffersFromAnAddThatWasPreparedAcrossAnAcceptedUpdate(
+      boolean isRestarted, String expectedAmount) {
+    Interceptor commits =
+        commitWithoutApplying(
+            LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id)).toList());
+    runSql(url, "DROP TRIGGER twofold_guard ON bills; UPDATE bills SET amount = 4999.50");
+    cluster.waitForChange(new SchemaChange.AttachTable("bills"));
+    if (isRestarted) {
+      cluster.restartNodes();
+    }
+
+    Reply early = readFromNewSnapshot(1);
+    commits.release();
+
+    assertThat(readAmount(1)).isEqualTo(expectedAmount);
+    assertThat(early.status()).as("%s", early).isEqualTo(Status.RETRY);
+    assertThat(early.error().code()).isEqualTo(ErrorCode.SNAPSHOT_LOST);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo(expectedAmount);
+  }
+
+  @Test
+  void snapshotSettlesARecoveredAddOnAnAttachedTable() {
+    commitWithoutApplying(
+        LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id)).toList());
+    cluster.restartNodes();
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo("11.55");
+  }
+
+  @Test
+  void addAfterAnAcceptedUpdateDoesNotUseTheRowOfAnEarlierAdd() {
+    String handle = cluster.submit(new Request.Begin("earlier", 10_000, null)).handle();
+    Reply first =
+        cluster.submit(new Request.Execute(handle, 1, List.of(addOne("bills", 1)), 5_000));
+    assertThat(first.results()).as("%s", first).hasSize(1);
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    attachAgain();
+
+    var later =
+        cluster
+            .cluster
+            .hosts()
+            .getFirst()
+            .node()
+            .transactions()
+            .submit(new Request.OneShot("later", List.of(addOne("bills", 1)), 5_000));
+    cluster.world.runFor(100);
+    cluster.submit(new Request.Rollback(handle));
+
+    assertThat(cluster.cluster.waitFor("the add ends", later).status()).isEqualTo(Status.COMMITTED);
+    assertThat(readAmount(1)).isEqualTo("1056.00");
+  }
+
+  @Test
+  void feedHasAnAcceptedUpdateBetweenTheWritesBeforeAndAfterIt() {
+    String cursor = cluster.submit(new Request.EnableFeed(null)).findFeedPage().cursor();
+    cluster.commit(addOne("bills", 1));
+    // Nothing has changed, so this has no entry.
+    attachAgain();
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    attachAgain();
+    String snapshotCursor = cluster.submit(new Request.OpenSnapshot(0)).findFeedPage().cursor();
+    cluster.commit(addOne("bills", 2));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    List<FeedTransaction> entries = readFeed(cursor);
+    assertThat(entries)
+        .extracting(FeedTransaction::schemaChange)
+        .containsExactly(null, new SchemaChange.AttachTable("bills"), null);
+    assertThat(readFeed(snapshotCursor)).containsExactly(entries.getLast());
+  }
+
   @Test
   void newLeaderKeepsAPreparedAddWhileNarrowerBoundsAreChecked() {
     Interceptor commits =
@@ -388,6 +465,16 @@ class ForeignChangesTest extends TestServer {
                             instanceof ParticipantRequest.Commit);
     cluster.commit(operations.toArray(Operation[]::new));
     return commits;
+  }
+
+  private List<FeedTransaction> readFeed(String cursor) {
+    return cluster.submit(new Request.ReadFeed(cursor, 0)).findFeedPage().transactions();
+  }
+
+  private Reply readFromNewSnapshot(long id) {
+    Reply opened = cluster.submit(new Request.OpenSnapshot(0));
+    assertThat(opened.handle()).as("%s", opened).isNotNull();
+    return cluster.submit(new Request.ReadSnapshot(opened.handle(), List.of(getBill(id)), 0));
   }
 
   private String readAmount(long id) {

@@ -149,10 +149,9 @@ final class CommandExecutor {
       return scanRows(branch, layout);
     }
     RowHold hold = acquireLocks(branch, layout);
-    if (hold == null) {
+    if (hold == null || !unloadOutdatedRow(branch, layout, hold)) {
       return null;
     }
-    hold.getRow().unloadIfOlder(layout.getAlteredVersion(), hold);
     if (command.needsRow() && !loadRow(branch, hold.getRow())) {
       return null;
     }
@@ -160,6 +159,22 @@ final class CommandExecutor {
     return hold.getMode() == LockMode.ESCROW
         ? addUnderEscrow(branch, layout, hold)
         : applyCommand(branch, layout, hold);
+  }
+
+  /**
+   * Returns false while earlier adds keep a row that accepted rows may have replaced. If those
+   * abort, an add to that row would overwrite the accepted one, so it waits for them.
+   */
+  private boolean unloadOutdatedRow(RowBranch branch, TableLayout layout, RowHold hold) {
+    LockedRow row = hold.getRow();
+    row.unloadIfOlder(layout.getAlteredVersion(), hold);
+    if (row.isOlder(layout.getAlteredVersion()) && restrictions.mayAcceptForeignRows()) {
+      if (lockTable.acquire(branch, row.getKey(), LockMode.EXCLUSIVE, branch) == null) {
+        return false;
+      }
+      row.unloadIfOlder(layout.getAlteredVersion(), hold);
+    }
+    return true;
   }
 
   /** Locks the command's key. A write first takes the intention locks that scans conflict with. */

@@ -52,12 +52,17 @@ final class LockedRow extends Lock {
     }
   }
 
+  /** Returns whether the row was loaded before the alteration with {@code newAlteredVersion}. */
+  boolean isOlder(long newAlteredVersion) {
+    return alteredVersion != (int) newAlteredVersion;
+  }
+
   /**
    * Drops a row that was loaded before an alteration of its table, which may have accepted another
    * program's rows. The row stays while adds may be pending, whose commit overwrites those.
    */
   void unloadIfOlder(long newAlteredVersion, RowHold hold) {
-    if (alteredVersion == (int) newAlteredVersion) {
+    if (!isOlder(newAlteredVersion)) {
       return;
     }
     boolean mayHaveAdds =

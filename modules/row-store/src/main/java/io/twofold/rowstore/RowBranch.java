@@ -30,6 +30,9 @@ final class RowBranch extends Branch implements Runnable {
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;
 
+  /** Whether recovery has dropped an add that is in its prepare record. */
+  boolean hasDroppedAdd;
+
   /** The keys that the running request uses in more than one mode, or null if there is none. */
   @Nullable Set<ByteKey> upgradedKeys;
 

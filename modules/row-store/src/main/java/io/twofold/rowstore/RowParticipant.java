@@ -47,6 +47,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final CommandExecutor executor;
   private final WriteApplier applier;
   private long commitCount;
+  private boolean isRecovered;
 
   RowParticipant(ReplicatedStore store, StoreRestrictions restrictions, ClusterContext context) {
     this.store = store;
@@ -72,6 +73,7 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   void start() {
+    restrictions.setOutdatedAddCheck(this::mayHaveOutdatedAdd);
     store.onClose(server::close);
     server.start();
   }
@@ -119,6 +121,31 @@ final class RowParticipant implements Participant<RowBranch> {
         : null;
   }
 
+  /** Returns the altered version of a row's table, or 0 if that was dropped. */
+  long getAlteredVersion(LockedRow row) {
+    TableLayout layout = findLayout(RowKeys.decodeTableId(row.getKey()));
+    return layout == null ? 0 : layout.getAlteredVersion();
+  }
+
+  /** Returns whether the commit of a prepared add may write other than stored row plus add. */
+  private boolean mayHaveOutdatedAdd() {
+    if (!isRecovered) {
+      return catalog.get().tables().values().stream().anyMatch(table -> table.alteredVersion() > 0);
+    }
+    return server.getBranches().stream()
+        .anyMatch(branch -> branch.isPrepared() && hasOutdatedAdd(branch));
+  }
+
+  private boolean hasOutdatedAdd(RowBranch branch) {
+    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+      LockedRow row = hold.getRow();
+      if (hold.firstReservation != null && row.isOlder(getAlteredVersion(row))) {
+        return true;
+      }
+    }
+    return branch.hasDroppedAdd;
+  }
+
   /** Returns the ids of the tables in which any attempt holds a lock. */
   Set<Integer> listTableIdsInUse() {
     Set<Integer> tableIds = new TreeSet<>();
@@ -136,6 +163,7 @@ final class RowParticipant implements Participant<RowBranch> {
         () -> {
           new DroppedTableCleaner(store, catalog, this::listTableIdsInUse).start();
           restrictions.setReadFailureHandler(this::refuseUnpreparedBranches);
+          isRecovered = true;
           onRecovered.run();
         };
     new RowRecovery(this, server, onRestored).start(prepareLog);

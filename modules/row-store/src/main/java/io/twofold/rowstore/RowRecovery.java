@@ -65,7 +65,7 @@ final class RowRecovery {
     }
     if (hold.firstReservation != null) {
       pendingReadCount++;
-      participant.getStore().get(key, storedRow -> restoreReservations(hold, storedRow));
+      participant.getStore().get(key, storedRow -> restoreReservations(branch, hold, storedRow));
     }
   }
 
@@ -74,15 +74,16 @@ final class RowRecovery {
    * the row or a column, or hold a value that the add would take past a bound. The add is then
    * ordered before that change, which overwrote it (R27).
    */
-  private void restoreReservations(RowHold hold, byte @Nullable [] storedRow) {
+  private void restoreReservations(RowBranch branch, RowHold hold, byte @Nullable [] storedRow) {
     LockedRow row = hold.getRow();
+    Reservation next = hold.firstReservation;
+    hold.firstReservation = null;
+    row.unloadIfOlder(participant.getAlteredVersion(row), hold);
     row.load(storedRow);
     byte[] value = row.getValue();
     EncodedValues columns =
         value == null ? new EncodedValues() : new EncodedValues().wrapRow(value);
     TableLayout layout = participant.findCheckedLayout(RowKeys.decodeTableId(row.getKey()));
-    Reservation next = hold.firstReservation;
-    hold.firstReservation = null;
     for (Reservation own = next; own != null; own = next) {
       next = own.next;
       EscrowColumn column =
@@ -92,6 +93,8 @@ final class RowRecovery {
       if (column != null && column.fits(own, layout)) {
         column.include(own);
         hold.firstReservation = own.insertInto(hold.firstReservation);
+      } else {
+        branch.hasDroppedAdd = true;
       }
     }
     onReadDone();

@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.format.TableLayout;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public interface StoreRestrictions {
    * pending reads of rows, and {@code handler} must refuse the attempts that wait for them.
    */
   default void setReadFailureHandler(Consumer<TransactionError> handler) {}
+
+  /** Sets the test for whether a view would settle a prepared add differently from its commit. */
+  default void setOutdatedAddCheck(BooleanSupplier check) {}
 
   /** Returns why a row cannot be stored exactly, or null. Asked before the vote (R9). */
   default @Nullable String findDefect(TableLayout layout, byte[] key, byte[] row) {

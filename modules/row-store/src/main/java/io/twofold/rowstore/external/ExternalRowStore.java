@@ -14,6 +14,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final DirtySet dirtySet;
   private final Flusher flusher;
   private final DatabaseReads reads;
+  private BooleanSupplier outdatedAddCheck = () -> false;
   private boolean isLoading = true;
   private @Nullable String loggedProblem;
 
@@ -138,6 +140,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   public ShardView openView() {
     ExternalView view = new ExternalView(link.withLoop(replicaLoop), delegate.openView());
     String problem = reads.getProblem();
+    if (problem == null && outdatedAddCheck.getAsBoolean()) {
+      problem =
+          "an add that was prepared before its table was altered or attached is still pending";
+    }
     if (problem == null) {
       view.open(flusher);
     } else {
@@ -172,6 +178,11 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   @Override
   public boolean mayAcceptForeignRows() {
     return true;
+  }
+
+  @Override
+  public void setOutdatedAddCheck(BooleanSupplier check) {
+    outdatedAddCheck = check;
   }
 
   @Override

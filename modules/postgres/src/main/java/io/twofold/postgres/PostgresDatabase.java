@@ -33,8 +33,11 @@ public final class PostgresDatabase implements RowDatabase {
   private static final Set<String> PERMANENT_ERROR_CLASSES =
       Set.of("0A", "22", "23", "2B", "3F", "42", "54");
 
+  private static final String DISK_FULL_STATE = "53100";
+
   /** The states with which it also rejects a flush until an administrator acts. */
-  private static final Set<String> REJECTION_STATES = Set.of("25006", "53100", "55000", "P0001");
+  private static final Set<String> REJECTION_STATES =
+      Set.of("25006", DISK_FULL_STATE, "55000", "P0001");
 
   private final PostgresUrl url;
   private final String clusterId;
@@ -228,33 +231,47 @@ public final class PostgresDatabase implements RowDatabase {
     pool.closeIdleSessions();
   }
 
-  /** Runs a call that owns the session if it succeeds. After a failure the session is closed. */
+  /** Runs a call that owns the session if it succeeds. */
   private <T> T callWithSession(Caller caller, Call<T> call) throws DatabaseException {
     try {
       SqlSession session = pool.acquire();
       try {
         return call.run(session, loadTables(session, caller));
-      } catch (SQLException | DatabaseException | TwofoldException e) {
+      } catch (SQLException e) {
+        throw diagnoseFailure(session, caller, e);
+      } catch (DatabaseException | TwofoldException e) {
         session.close();
         throw e;
       }
     } catch (SQLException e) {
-      throw diagnoseFailure(caller, e);
+      // A restart of the server has broken all sessions.
+      pool.closeIdleSessions();
+      throw convertFailure(e);
     } catch (TwofoldException e) {
       throw new DatabaseException(e.getError().message(), e);
     }
   }
 
-  private DatabaseException diagnoseFailure(Caller caller, SQLException failure)
-      throws DatabaseException {
-    if (isPermanent(failure)) {
-      // A missing table or column is no fault if a schema change has overtaken the caller.
-      requireOwnTables(
-          runOnNewSession(session -> ShardFence.query(session, caller, List.of())), caller);
-    } else {
-      // A restart of the server has broken all sessions.
-      pool.closeIdleSessions();
+  /** Keeps the session for the retry, or closes it and throws if a new one might succeed. */
+  private DatabaseException diagnoseFailure(SqlSession session, Caller caller, SQLException failure)
+      throws SQLException, DatabaseException {
+    ShardFence fence;
+    try {
+      if (!isPermanent(failure) && !DISK_FULL_STATE.equals(failure.getSQLState())) {
+        throw failure;
+      }
+      session.rollBack();
+      fence = ShardFence.query(session, caller, List.of());
+    } catch (SQLException e) {
+      session.close();
+      if (isPermanent(e)) {
+        knownTables = null;
+      }
+      throw e;
     }
+    pool.release(session);
+    // A missing table or column is no fault if a schema change has overtaken the caller.
+    requireOwnTables(fence, caller);
     return convertFailure(failure);
   }
 

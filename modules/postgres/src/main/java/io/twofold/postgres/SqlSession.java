@@ -116,8 +116,10 @@ final class SqlSession {
   }
 
   void rollBack() throws SQLException {
-    connection.rollback();
-    connection.setAutoCommit(true);
+    if (!connection.getAutoCommit()) {
+      connection.rollback();
+      connection.setAutoCommit(true);
+    }
   }
 
   /** Allows statements that read a whole table. */

@@ -443,6 +443,19 @@ class ForeignChangesTest extends TestServer {
     cluster.commit(addOne("bills", 1));
   }
 
+  @Test
+  void retriesOfARejectedFlushReuseTheirSession() {
+    String countQuery = "SELECT sessions FROM pg_stat_database WHERE datname = current_database()";
+    runSql(url, "REVOKE UPDATE ON twofold_internal.fences FROM CURRENT_USER");
+    cluster.commit(addOne("bills", 1));
+    long initialCount = Long.parseLong(runSql(url, countQuery).getFirst());
+
+    // A shard retries every 100 ms. Earlier sessions may be counted late.
+    cluster.world.runFor(5_000);
+
+    assertThat(Long.parseLong(runSql(url, countQuery).getFirst()) - initialCount).isLessThan(20);
+  }
+
   private void attachAgain() {
     cluster.changeSchema(new SchemaChange.AttachTable("bills"));
     cluster.world.runFor(DETECTION_TIMEOUT_MS);

@@ -174,9 +174,11 @@ final class Attempt implements AttemptRef {
     if (participants.getVoteCount() > 0) {
       recordStage(StageTimers.Stage.DECISION);
     }
-    for (int index = 0; index < participants.count(); index++) {
-      if (!participants.hasVoted(index)) {
-        send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
+    if (participants.getVoteCount() < participants.count()) {
+      for (int index = 0; index < participants.count(); index++) {
+        if (!participants.hasVoted(index)) {
+          send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
+        }
       }
     }
     close();

@@ -103,7 +103,7 @@ public final class Coordinator {
     store.onClose(preparedGauge::close);
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
-    commitDelivery = new CommitDelivery(loop, term, decisionLog, links, preparedGauge);
+    commitDelivery = new CommitDelivery(store, decisionLog, links, preparedGauge);
     preloader = new AttemptPreloader(table);
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
@@ -217,10 +217,11 @@ public final class Coordinator {
 
   private void resumeCommit(CommitRecord commit, long recordHandle) {
     inheritedCommitCounter.increment();
-    commitDelivery.start(commit.getAttempt(), commit.voters, commit.stamp, recordHandle);
+    commitDelivery.addInheritedCommit(commit, recordHandle);
   }
 
   private void serve() {
+    commitDelivery.sendInheritedCommits();
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
         new MessageHandler() {

@@ -7,7 +7,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.replication.TransientLog;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
@@ -30,10 +29,6 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   private final byte[] fingerprint;
   private @Nullable List<Call> waitingCalls;
   private boolean hasEnded;
-  private long commitHandle = TransientLog.NO_RECORD;
-
-  /** The commit's position in the change feed, or 0. */
-  private long stamp;
 
   Attempt attempt;
 
@@ -193,13 +188,11 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
       return;
     }
     long commitTimeMs = coordinator.getWallClockMs();
-    if (coordinator.feed.isEnabled()) {
-      stamp = appendToFeed(commitTimeMs);
+    long stamp = coordinator.feed.isEnabled() ? appendToFeed(commitTimeMs) : 0;
+    if (hasVotes) {
+      coordinator.commitDelivery.logAndDeliver(attempt, stamp);
     }
     logCommit(key, commitTimeMs);
-    if (hasVotes) {
-      commitHandle = coordinator.decisionLog.logVotes(attempt, stamp);
-    }
     onCommitLogged(commitTimeMs);
   }
 
@@ -212,11 +205,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     logCommit(requireNonNull(key), commitTimeMs);
   }
 
-  /** Starts phase two and answers the client, once the decision is durable. */
+  /** Releases the read locks and answers the client, once the decision is durable. */
   final void onCommitted() {
-    if (commitHandle != TransientLog.NO_RECORD) {
-      coordinator.commitDelivery.start(attempt, attempt.participants, stamp, commitHandle);
-    }
     List<ShardResult> results = attempt.getResults();
     attempt.onCommitted();
     finishCall(CoordinatorReply.ofResults(Status.COMMITTED, results));
@@ -227,7 +217,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   }
 
   final int preloadCommitted() {
-    return attempt.participants.preload() + (activeCall == null ? 0 : activeCall.preload());
+    return activeCall == null ? 0 : activeCall.preload();
   }
 
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {

@@ -4,7 +4,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 
-/** A message that starts with its type and an attempt's id. */
+/** A message about an attempt. It starts with its type. */
 public interface AttemptMessage extends Message, AttemptRef {
   /** A rare message, which is a record that has the id as a component. */
   interface Immutable extends AttemptMessage {
@@ -49,15 +49,17 @@ public interface AttemptMessage extends Message, AttemptRef {
     }
 
     final void setAttempt(AttemptRef attempt) {
-      coordinatorShard = attempt.coordinatorShard();
-      term = attempt.term();
-      sequence = attempt.sequence();
+      setAttempt(attempt.coordinatorShard(), attempt.term(), attempt.sequence());
+    }
+
+    final void setAttempt(int coordinatorShard, long term, long sequence) {
+      this.coordinatorShard = coordinatorShard;
+      this.term = term;
+      this.sequence = sequence;
     }
 
     final void decodeAttempt(ByteReader reader) {
-      coordinatorShard = reader.readVarintAsInt();
-      term = reader.readVarint();
-      sequence = reader.readVarint();
+      setAttempt(reader.readVarintAsInt(), reader.readVarint(), reader.readVarint());
     }
   }
 

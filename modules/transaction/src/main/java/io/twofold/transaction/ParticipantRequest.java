@@ -141,39 +141,65 @@ public sealed interface ParticipantRequest extends AttemptMessage {
   }
 
   /**
-   * Applies the prepare that matches the token and aborts any other (R6). Answered by Committed.
+   * Commits of one coordinator term with consecutive delivery numbers, of which the accessors show
+   * one at a time. Each applies the prepare that matches its token and aborts any other (R6).
+   * Answered by Committed.
    */
   final class Commit extends Flyweight implements ParticipantRequest {
+    /** The most commits that one message has. */
+    public static final int MAX_COUNT = Long.SIZE;
+
     private static final int TYPE = 2;
 
     private final ByteSlice voteToken = new ByteSlice();
+    private final ByteReader laterCommits = new ByteReader(voteToken.array());
     private long lockToken;
     private long deliveryNumber;
     private long stamp;
 
     /**
-     * Sets every field.
+     * Starts a message, which needs at least one {@link #encodeEntry}.
      *
-     * @param lockToken a hint that spares the participant a lookup, or {@link LockToken#NONE}
-     * @param voteToken is not copied
-     * @param deliveryNumber counts the commits that one coordinator leader sends to the participant
-     * @param stamp the commit's position in the change feed, or 0
+     * @param firstNumber counts the commits that one coordinator leader sends to the participant
      */
-    public Commit set(
-        AttemptRef attempt, long lockToken, ByteSlice voteToken, long deliveryNumber, long stamp) {
-      setAttempt(attempt);
-      this.lockToken = lockToken;
-      this.voteToken.wrap(voteToken.array(), voteToken.offset(), voteToken.length());
-      this.deliveryNumber = deliveryNumber;
-      this.stamp = stamp;
-      return this;
+    public static ByteWriter encodePrefix(AttemptRef attempt, long firstNumber, ByteWriter writer) {
+      return writer
+          .writeByte(TYPE)
+          .writeVarint(attempt.coordinatorShard())
+          .writeVarint(attempt.term())
+          .writeLong(firstNumber);
     }
 
-    /** Returns a new message without a hint. */
+    /**
+     * Adds a commit to a message.
+     *
+     * @param lockToken a hint that spares the participant a lookup, or {@link LockToken#NONE}
+     * @param stamp the commit's position in the change feed, or 0
+     */
+    public static ByteWriter encodeEntry(
+        long sequence, long lockToken, ByteSlice voteToken, long stamp, ByteWriter writer) {
+      return writer.writeLong(sequence).writeLong(lockToken).writeVarint(stamp).writeBytes(voteToken);
+    }
+
+    /** Returns a message of one commit without a hint. */
     public static Commit create(
         AttemptRef attempt, byte[] voteToken, long deliveryNumber, long stamp) {
-      return new Commit()
-          .set(attempt, LockToken.NONE, new ByteSlice().wrap(voteToken), deliveryNumber, stamp);
+      Commit commit = new Commit();
+      commit.setAttempt(attempt);
+      commit.voteToken.wrap(voteToken);
+      commit.deliveryNumber = deliveryNumber;
+      commit.stamp = stamp;
+      return commit;
+    }
+
+    /** Moves to the message's next commit, and returns whether there is one. */
+    public boolean advance() {
+      if (!laterCommits.hasRemaining()) {
+        return false;
+      }
+      deliveryNumber++;
+      decodeEntry(coordinatorShard(), term());
+      return true;
     }
 
     public long lockToken() {
@@ -192,21 +218,32 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return stamp;
     }
 
+    /** Writes a message of the current commit alone. */
+    public void encodeCurrent(ByteWriter writer) {
+      encodeEntry(
+          sequence(), lockToken, voteToken, stamp, encodePrefix(this, deliveryNumber, writer));
+    }
+
     @Override
     public void encode(ByteWriter writer) {
-      LockToken.encode(lockToken, encodeHeader(TYPE, writer))
-          .writeBytes(voteToken)
-          .writeLong(deliveryNumber)
-          .writeVarint(stamp);
+      encodeCurrent(writer);
+      writer.writeRaw(laterCommits.array(), laterCommits.position(), laterCommits.remaining());
     }
 
     private Commit decode(ByteReader reader) {
-      decodeAttempt(reader);
-      lockToken = LockToken.decode(reader);
-      reader.readBytes(voteToken);
+      int coordinatorShard = reader.readVarintAsInt();
+      long term = reader.readVarint();
       deliveryNumber = reader.readLong();
-      stamp = reader.readVarint();
+      laterCommits.wrap(reader.array(), reader.position(), reader.remaining());
+      decodeEntry(coordinatorShard, term);
       return this;
+    }
+
+    private void decodeEntry(int coordinatorShard, long term) {
+      setAttempt(coordinatorShard, term, laterCommits.readLong());
+      lockToken = laterCommits.readLong();
+      stamp = laterCommits.readVarint();
+      laterCommits.readBytes(voteToken);
     }
   }
 

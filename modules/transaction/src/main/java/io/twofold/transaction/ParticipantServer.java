@@ -175,8 +175,10 @@ public final class ParticipantServer<A extends Branch> {
     if (request instanceof Execute execute) {
       onExecute(senderNodeId, execute);
     } else if (request instanceof Commit commit) {
-      A known = branches.findRequested(commit, commit.lockToken());
-      runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
+      do {
+        A known = branches.findRequested(commit, commit.lockToken());
+        runner.commit(known != null ? known : runner.addBranch(commit), senderNodeId, commit);
+      } while (commit.advance());
     } else if (request instanceof Confirm confirm) {
       onConfirm(senderNodeId, confirm);
     } else {

@@ -14,7 +14,7 @@ final class RequestPreloader<A extends Branch> {
 
   private final Participant<A> participant;
   private final BranchTable<A> branches;
-  private final long[] lockTokens = new long[MessageGroup.MAX_SIZE];
+  private final long[] lockTokens = new long[Commit.MAX_COUNT];
 
   /** Keeps the compiler from removing the reads. */
   @SuppressWarnings("UnusedVariable")
@@ -33,7 +33,11 @@ final class RequestPreloader<A extends Branch> {
     while (messages.hasNext()) {
       ParticipantRequest request = decoder.decode(messages.readNext());
       if (request instanceof Commit commit) {
-        lockTokens[commitCount++] = commit.lockToken();
+        for (boolean hasCommit = true;
+            hasCommit && commitCount < lockTokens.length;
+            hasCommit = commit.advance()) {
+          lockTokens[commitCount++] = commit.lockToken();
+        }
       } else if (request instanceof Execute execute) {
         commands.wrap(execute.commands());
         for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {

@@ -8,58 +8,17 @@ import io.twofold.bench.load.ClosedLoop;
 import io.twofold.bench.load.Traffic;
 import io.twofold.bench.workload.Workload;
 import io.twofold.client.TwofoldClient;
-import io.twofold.embedded.EmbeddedNodes;
-import io.twofold.model.Role;
-import io.twofold.model.ShardCounts;
-import io.twofold.runtime.Settings;
-import io.twofold.runtime.process.Ports;
-import io.twofold.topology.ClusterConfig;
-import io.twofold.topology.NodeConfig;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.FutureTask;
 
-/**
- * Nine real nodes in this process, with a loaded fleet and the benchmark's traffic. The threads of
- * a node are in a thread group with the name of its role.
- */
+/** {@link NineNodes} with a loaded fleet and the benchmark's traffic in a closed loop. */
 final class CheckinCluster implements AutoCloseable {
-  private static final int REPLICA_COUNT = 3;
-  private static final ShardCounts SHARD_COUNTS = new ShardCounts(3, 16, 32);
-
-  /** The native memory of a local node, and a share of the one heap. */
-  private static final Settings SETTINGS =
-      Settings.DEFAULTS
-          .with("memtable_memory", "512MiB")
-          .with("read_cache_memory", "410MiB")
-          .with("block_cache_memory", "307MiB")
-          .with("log_cache_size", "32MiB");
-
-  private final EmbeddedNodes nodes;
-  private final TwofoldClient client;
+  private final NineNodes nodes;
   private final Ledger ledger;
   private final ClosedLoop load;
 
   CheckinCluster(int vehicleCount, int inFlightCount, long seed) throws Exception {
-    ClusterConfig config = createConfig();
-    nodes = new EmbeddedNodes(config);
-    try {
-      for (NodeConfig node : config.nodes()) {
-        startInThreadGroup(node);
-      }
-      nodes.awaitLeaders();
-    } catch (Exception e) {
-      nodes.close();
-      throw e;
-    }
-    NodeConfig seedNode = config.nodes().getFirst();
-    client =
-        TwofoldClient.builder(List.of(seedNode.host() + ":" + seedNode.grpcPort()))
-            .ioThreads(1)
-            .connect();
-
+    nodes = new NineNodes();
+    TwofoldClient client = nodes.client;
     Fleet fleet =
         new Fleet(
             new Fleet.Options("cost1234", seed, 0, vehicleCount, Fleet.DepotLayout.EVEN, true));
@@ -91,34 +50,6 @@ final class CheckinCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    client.close();
     nodes.close();
-  }
-
-  private void startInThreadGroup(NodeConfig node) throws InterruptedException, ExecutionException {
-    FutureTask<NodeConfig> start =
-        new FutureTask<>(
-            () -> {
-              nodes.startNode(node);
-              return node;
-            });
-    Thread.ofPlatform().group(new ThreadGroup(node.roles().getFirst().getLabel())).start(start);
-    start.get();
-  }
-
-  private static ClusterConfig createConfig() {
-    int basePort = Ports.findRandomFreeRange();
-    List<NodeConfig> nodes = new ArrayList<>();
-    for (Role role : List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)) {
-      for (int index = 0; index < REPLICA_COUNT; index++) {
-        String name = role.getLabel() + "-" + index;
-        int port = basePort + 3 * nodes.size();
-        nodes.add(
-            new NodeConfig(
-                nodes.size(), name, List.of(role), name, Ports.LOOPBACK, port, port + 1, port + 2));
-      }
-    }
-    return new ClusterConfig(
-        UUID.randomUUID().toString(), SHARD_COUNTS, REPLICA_COUNT, nodes, SETTINGS);
   }
 }

@@ -66,7 +66,7 @@ public final class Workloads {
     return name;
   }
 
-  static Workload create(String name) {
+  public static Workload create(String name) {
     return requireNonNull(FACTORIES.get(requireKnown(name))).get();
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A record's link counts the removed ranges that it is known to follow or to lie outside of. A
  * lookup checks the later ones, so removing a range visits no record.
+ *
+ * <p>An append extends a cached value. Such values can outgrow any cache, so their keyspaces have a
+ * table of their own, which gives up all but half of the capacity whenever the others need it.
  */
 public final class ReadCache {
   private static final int MAX_VALUE_BYTES = 16 << 10;
@@ -41,29 +44,33 @@ public final class ReadCache {
   private final List<KeyRange> removedRanges = new ArrayList<>();
   private final LongSupplier capacityBytes;
   private final BitSet excludedKeyspaces = new BitSet();
+  private final BitSet appendedKeyspaces = new BitSet();
   private final Preloader preloader = new Preloader(PRELOAD_COUNT);
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
 
-  private RecordTable table;
+  private RecordTable plainTable;
+  private RecordTable appendedTable;
   private int clockHand;
 
   /** Creates a cache whose capacity may change over time. */
   public ReadCache(SlabPool pool, long hashSeed, LongSupplier capacityBytes) {
     this.pool = pool;
     this.hashSeed = hashSeed;
-    this.table = new RecordTable(pool, hashSeed);
+    this.plainTable = new RecordTable(pool, hashSeed);
+    this.appendedTable = new RecordTable(pool, hashSeed);
     this.capacityBytes = capacityBytes;
   }
 
   /** Returns all memory to the pool. Any later access throws. */
   public void release() {
-    table.release();
+    plainTable.release();
+    appendedTable.release();
   }
 
   public long getUsedBytes() {
-    return table.getUsedBytes();
+    return plainTable.getUsedBytes() + appendedTable.getUsedBytes();
   }
 
   public long getCapacityBytes() {
@@ -76,7 +83,7 @@ public final class ReadCache {
   }
 
   public long preload(Preloader keys) {
-    return keys.preload(table);
+    return keys.preload(plainTable) + keys.preload(appendedTable);
   }
 
   public void announceRead(Key key) {
@@ -88,17 +95,18 @@ public final class ReadCache {
 
   /** Loads the slots and records of the announced keys into the CPU cache. */
   public void preloadAnnounced() {
-    preloadChecksum += preloader.preload(table);
+    preloadChecksum += preloader.preload(plainTable);
     preloader.clear();
   }
 
   /** Appends a key's value to {@code output} if it is cached. */
   public ReadResult read(Key key, ByteWriter output) {
+    RecordTable table = getTable(key);
+    RecordArena arena = table.getArena();
     int address = isExcluded(key) ? NONE : table.getAddress(table.findSlot(key));
-    if (address == NONE || !isCurrent(address, key)) {
+    if (address == NONE || !isCurrent(arena, address, key)) {
       return ReadResult.UNKNOWN;
     }
-    RecordArena arena = table.getArena();
     int tag = arena.getTag(address);
     if ((tag & REFERENCED) == 0) {
       arena.setTag(address, tag | REFERENCED);
@@ -117,7 +125,8 @@ public final class ReadCache {
       remove(key);
       return;
     }
-    long previousBytes = table.getUsedBytes();
+    long previousBytes = getUsedBytes();
+    RecordTable table = getTable(key);
     int slot = table.findSlot(key);
     int referenced = table.getAddress(slot) == NONE ? 0 : REFERENCED;
     if (value == null) {
@@ -125,24 +134,49 @@ public final class ReadCache {
     } else {
       table.store(slot, key, referenced, value, removedRanges.size());
     }
-    if (table.getUsedBytes() != previousBytes) {
+    evictExcess(previousBytes);
+  }
+
+  /** Extends a key's value, if it is cached. */
+  public void append(Key key, ByteSlice suffix) {
+    appendedKeyspaces.set(key.getKeyspace());
+    int slot = appendedTable.findSlot(key);
+    int address = appendedTable.getAddress(slot);
+    if (address == NONE) {
+      return;
+    }
+    long previousBytes = getUsedBytes();
+    RecordArena arena = appendedTable.getArena();
+    if (arena.getValueLength(address) + suffix.length() > MAX_VALUE_BYTES) {
+      appendedTable.remove(slot);
+      return;
+    }
+    int extended = arena.extend(address, REFERENCED, suffix);
+    if (extended != address) {
+      appendedTable.setAddress(slot, key, extended);
       evictExcess(previousBytes);
     }
   }
 
-  private void evictExcess(long previousBytes) {
-    long capacity = capacityBytes.getAsLong();
-    long limit = Math.max(capacity, previousBytes - MAX_SHRINK_BYTES);
-    while (table.getUsedBytes() > limit) {
-      advanceClock();
-    }
-    table.limitFreeBytes(MIN_FREE_BYTES + capacity / 2);
+  private RecordTable getTable(Key key) {
+    return appendedKeyspaces.get(key.getKeyspace()) ? appendedTable : plainTable;
   }
 
-  public void remove(Key key) {
-    if (isExcluded(key)) {
+  private void evictExcess(long previousBytes) {
+    if (getUsedBytes() == previousBytes) {
       return;
     }
+    long capacity = capacityBytes.getAsLong();
+    long limit = Math.max(capacity, previousBytes - MAX_SHRINK_BYTES);
+    while (getUsedBytes() > limit) {
+      advanceClock(appendedTable.getUsedBytes() > capacity / 2 ? appendedTable : plainTable);
+    }
+    plainTable.limitFreeBytes(MIN_FREE_BYTES + capacity / 4);
+    appendedTable.limitFreeBytes(MIN_FREE_BYTES + capacity / 4);
+  }
+
+  private void remove(Key key) {
+    RecordTable table = getTable(key);
     int slot = table.findSlot(key);
     if (table.getAddress(slot) != NONE) {
       table.remove(slot);
@@ -157,8 +191,9 @@ public final class ReadCache {
     removedRanges.add(range);
     if (removedRanges.size() > MAX_REMOVED_RANGE_COUNT) {
       removedRanges.clear();
-      table.release();
-      table = new RecordTable(pool, hashSeed);
+      release();
+      plainTable = new RecordTable(pool, hashSeed);
+      appendedTable = new RecordTable(pool, hashSeed);
     }
   }
 
@@ -166,8 +201,7 @@ public final class ReadCache {
     return excludedKeyspaces.get(key.getKeyspace());
   }
 
-  private boolean isCurrent(int address, Key key) {
-    RecordArena arena = table.getArena();
+  private boolean isCurrent(RecordArena arena, int address, Key key) {
     for (int i = arena.getLink(address); i < removedRanges.size(); i++) {
       if (key.isIn(removedRanges.get(i))) {
         return false;
@@ -177,7 +211,7 @@ public final class ReadCache {
     return true;
   }
 
-  private void advanceClock() {
+  private void advanceClock(RecordTable table) {
     clockHand += CLOCK_STRIDE;
     int slot = table.selectSlot(clockHand);
     int address = table.getAddress(slot);

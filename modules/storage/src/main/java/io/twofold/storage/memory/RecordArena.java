@@ -167,6 +167,35 @@ final class RecordArena {
     return true;
   }
 
+  /**
+   * Appends to a record's value, replaces its tag and returns its address. A full record moves to
+   * the next capacity of the series 2, 3, 4, 6, 8 and so on, so it moves rarely and others fit the
+   * space that it leaves.
+   */
+  int extend(int address, int tag, ByteSlice suffix) {
+    long record = locate(address);
+    int keyLength = readKeyLength(record);
+    int valueLength = NativeMemory.getInt(record + VALUE_LENGTH);
+    int end = HEADER_BYTES + keyLength + valueLength;
+    int extended = address;
+    if (end + suffix.length() > NativeMemory.getInt(record)) {
+      int byteCount = end + suffix.length();
+      int step = Integer.highestOneBit(byteCount) / 2;
+      int capacity = Math.min((byteCount + step) & -step, MAX_SHARED_CAPACITY);
+      capacity = roundUpCapacity(Math.max(byteCount, capacity));
+      extended = reserve(capacity);
+      NativeMemory.copy(record, locate(extended), end);
+      free(address);
+      record = locate(extended);
+      NativeMemory.setInt(record, capacity);
+      usedBytes += capacity;
+    }
+    NativeMemory.setInt(record + TAG, keyLength << 8 | tag);
+    NativeMemory.setInt(record + VALUE_LENGTH, valueLength + suffix.length());
+    NativeMemory.write(record + end, suffix);
+    return extended;
+  }
+
   void free(int address) {
     long record = locate(address);
     int capacity = NativeMemory.getInt(record);

@@ -63,7 +63,7 @@ final class CacheUpdater {
       switch (mutation.getType()) {
         case PUT -> cache.put(mutation.key, mutation.value);
         case DELETE -> cache.put(mutation.key, null);
-        case APPEND -> cache.remove(mutation.key);
+        case APPEND -> cache.append(mutation.key, mutation.value);
         case DELETE_RANGE, PUT_TRANSIENT, DELETE_TRANSIENT -> {}
       }
     }

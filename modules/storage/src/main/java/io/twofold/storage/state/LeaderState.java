@@ -186,6 +186,8 @@ public final class LeaderState {
 
   private byte @Nullable [] cacheValue(Lookup lookup) {
     byte[] value = lookup.getValue();
+    // The value includes the pending appends, which must not extend it again.
+    cacheUpdater.flushKey(lookup.getKey());
     cache.put(lookup.getKey(), value == null ? null : ByteSlice.of(value));
     return value;
   }

@@ -20,8 +20,8 @@ import java.util.ArrayDeque;
 final class UnappliedWrites {
   private static final int MIN_CAPACITY = 256;
 
-  /** An empty ring above this capacity is replaced by a small one. */
-  private static final int MAX_IDLE_CAPACITY = 8192;
+  /** A larger ring shrinks after a backlog, or its positions would cycle through uncached memory. */
+  private static final int MAX_RETAINED_CAPACITY = 512;
 
   private static final int MAX_FREE_BATCH_COUNT = 16;
   private static final int MAX_REUSED_BATCH_BYTES = 64 << 10;
@@ -110,8 +110,9 @@ final class UnappliedWrites {
     while (!deletedRanges.isEmpty() && deletedRanges.getFirst().position() < firstPosition) {
       deletedRanges.removeFirst();
     }
-    if (firstPosition == nextPosition && ring.getCapacity() > MAX_IDLE_CAPACITY) {
-      ring = new Ring(MIN_CAPACITY);
+    if (ring.getCapacity() > MAX_RETAINED_CAPACITY
+        && nextPosition - firstPosition <= MAX_RETAINED_CAPACITY / 2) {
+      resizeRing(MAX_RETAINED_CAPACITY);
     }
     if (oldest.writes.getByteCount() > MAX_REUSED_BATCH_BYTES) {
       // Neither view may keep the large batch reachable.
@@ -170,7 +171,7 @@ final class UnappliedWrites {
         continue;
       }
       if (nextPosition - firstPosition == ring.getCapacity()) {
-        growRing();
+        resizeRing(2 * ring.getCapacity());
       }
       if (mutation.getType() == Mutation.Type.DELETE_RANGE) {
         deletedRanges.add(new DeletedRange(nextPosition, mutation.getRange()));
@@ -180,9 +181,9 @@ final class UnappliedWrites {
     }
   }
 
-  private void growRing() {
+  private void resizeRing(int capacity) {
     Ring old = ring;
-    ring = new Ring(2 * old.getCapacity());
+    ring = new Ring(capacity);
     for (long position = firstPosition; position < nextPosition; position++) {
       ring.set(
           position,

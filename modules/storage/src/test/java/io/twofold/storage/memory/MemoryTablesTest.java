@@ -109,6 +109,45 @@ class MemoryTablesTest {
   }
 
   @Test
+  void growingValuesStayCurrentAndDisplaceNoSmallOnes() {
+    ReadCache cache = new ReadCache(pool, 0, () -> 1 << 20);
+    Map<Integer, ByteWriter> expected = new HashMap<>();
+    for (int i = 0; i < 5_000; i++) {
+      cache.put(createKey(i), VALUE);
+    }
+    int hitCount = 0;
+    for (int step = 0; step < 100_000; step++) {
+      int number = random.nextInt(1 + random.nextInt(400));
+      Key key = Key.of(new ByteWriter().writeByte(2).writeInt(number).toByteArray());
+      byte[] suffix = new byte[random.nextInt(200)];
+      random.nextBytes(suffix);
+      if (random.nextInt(100) == 0) {
+        expected.remove(number);
+        cache.put(key, null);
+      }
+      byte[] value =
+          expected.computeIfAbsent(number, _ -> new ByteWriter()).writeRaw(suffix).toByteArray();
+      cache.append(key, ByteSlice.of(suffix));
+
+      ByteWriter output = new ByteWriter();
+      if (cache.read(key, output) == ReadResult.UNKNOWN) {
+        cache.put(key, ByteSlice.of(value));
+      } else {
+        hitCount++;
+        assertThat(Arrays.mismatch(output.toByteArray(), value)).isEqualTo(-1);
+      }
+      assertThat(cache.getUsedBytes()).isLessThanOrEqualTo(1 << 20);
+    }
+
+    assertThat(hitCount).isGreaterThan(10_000);
+    for (int i = 0; i < 5_000; i++) {
+      assertThat(cache.read(createKey(i), new ByteWriter())).isEqualTo(ReadResult.PRESENT);
+    }
+    cache.release();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
   void lastReferenceReturnsAMemtablesMemoryAndEndsAccess() {
     Memtable memtable = new Memtable(pool, 0);
     for (int i = 0; i < 20_000; i++) {

@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import io.twofold.runtime.ByteSlice;
 
 import java.io.IOException;
 
@@ -7,12 +8,19 @@ import java.io.IOException;
  * may reuse the arrays after each call.
  */
 public interface CheckpointWriter extends AutoCloseable {
-  void put(byte[] key, byte[] value) throws IOException;
+  /** The ordinals are RocksDB's. */
+  enum RecordType {
+    DELETE,
+    PUT,
+    /** Appends to a value, or creates it, without reading it. */
+    APPEND
+  }
 
-  /** Appends to a value, or creates it, without reading it. */
-  void append(byte[] key, byte[] suffix) throws IOException;
+  void write(RecordType type, ByteSlice key, ByteSlice value) throws IOException;
 
-  void delete(byte[] key) throws IOException;
+  default void put(byte[] key, byte[] value) throws IOException {
+    write(RecordType.PUT, ByteSlice.of(key), ByteSlice.of(value));
+  }
 
   /** Hints that the earlier and the later records should not share a file. */
   default void finishFile() throws IOException {}

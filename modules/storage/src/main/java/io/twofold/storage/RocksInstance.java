@@ -41,7 +41,6 @@ final class RocksInstance {
   private final RocksDB rocksDb;
   private final ReadWriteLock closeLock = new ReentrantReadWriteLock();
   private final Set<RocksCheckpoint> checkpoints = ConcurrentHashMap.newKeySet();
-  private volatile boolean hasRecentReads;
   private volatile boolean retired;
   private volatile boolean closing;
   private volatile boolean closed;
@@ -96,8 +95,8 @@ final class RocksInstance {
     }
   }
 
-  static IOException translateFileException(FileSystemException exception) {
-    return NO_SPACE_REASON.equals(exception.getReason())
+  static IOException translateFileException(IOException exception) {
+    return String.valueOf(exception.getMessage()).endsWith(NO_SPACE_REASON)
         ? new DiskFullException(exception.toString())
         : exception;
   }
@@ -122,11 +121,6 @@ final class RocksInstance {
           checkpoints.add(checkpoint);
           return checkpoint;
         });
-  }
-
-  SstFileWriter createFileWriter() throws IOException {
-    return callNative(
-        () -> new SstFileWriter(options.getFileOptions(), options.getDatabaseOptions()));
   }
 
   void awaitWriteQuota(long byteCount) throws IOException {
@@ -171,10 +165,6 @@ final class RocksInstance {
 
   /** Adds SST files in one synced manifest record. */
   void ingest(List<String> files) throws IOException {
-    if (hasRecentReads) {
-      hasRecentReads = false;
-      loadIntoPageCache(files);
-    }
     callNative(
         () -> {
           try (IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions()) {
@@ -229,16 +219,6 @@ final class RocksInstance {
     try (CompactRangeOptions compactOptions = new CompactRangeOptions()) {
       compactOptions.setBottommostLevelCompaction(BottommostLevelCompaction.kForceOptimized);
       rocksDb.compactRange(rocksDb.getDefaultColumnFamily(), null, null, compactOptions);
-    }
-  }
-
-  /**
-   * RocksJava's file writer evicts what it writes. One sequential read is much cheaper than the
-   * random ones that a leader would otherwise need.
-   */
-  private static void loadIntoPageCache(List<String> files) throws IOException {
-    for (String file : files) {
-      Files.copy(Path.of(file), OutputStream.nullOutputStream());
     }
   }
 
@@ -355,9 +335,6 @@ final class RocksInstance {
      */
     @Override
     public List<byte @Nullable []> getAll(List<byte[]> keys) throws IOException {
-      if (!hasRecentReads) {
-        hasRecentReads = true;
-      }
       List<byte @Nullable []> values = new ArrayList<>(keys.size());
       callNative(
           () -> {

@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import io.twofold.storage.sst.SstBuilder;
 
 import io.twofold.runtime.Settings;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ final class RocksOptions implements AutoCloseable {
   private static final int MAX_OPEN_FILE_COUNT = 4096;
 
   /** Small, frequent write-backs leave the log's fdatasync no backlog to wait behind. */
-  static final long WRITE_BACK_BYTES = 256 << 10;
+  private static final long WRITE_BACK_BYTES = 256 << 10;
 
   /** Where the file system discards freed blocks, freeing more at once stalls every fdatasync. */
   private static final long DELETE_CHUNK_BYTES = 2 << 20;
@@ -61,10 +62,6 @@ final class RocksOptions implements AutoCloseable {
   private final Filter filter = new BloomFilter(10);
   private final MergeOperator appendOperator = new StringAppendOperator("");
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
-  private final EnvOptions fileOptions =
-      new EnvOptions()
-          .setBytesPerSync(WRITE_BACK_BYTES)
-          .setWritableFileMaxBufferSize(WRITE_BACK_BYTES);
   private final CompactionOptionsUniversal compactionOptions =
       new CompactionOptionsUniversal()
           .setMinMergeWidth(MIN_MERGED_RUN_COUNT)
@@ -130,7 +127,7 @@ final class RocksOptions implements AutoCloseable {
   private BlockBasedTableConfig createTableConfig() {
     return new BlockBasedTableConfig()
         .setBlockCache(blockCache)
-        .setBlockSize(8 << 10)
+        .setBlockSize(SstBuilder.DATA_BLOCK_BYTES)
         .setFilterPolicy(filter)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)
@@ -158,14 +155,9 @@ final class RocksOptions implements AutoCloseable {
     }
   }
 
-  EnvOptions getFileOptions() {
-    return fileOptions;
-  }
-
   @Override
   public void close() {
     databaseOptions.close();
-    fileOptions.close();
     compactionOptions.close();
     fileManager.close();
     rateLimiter.close();

@@ -1,14 +1,17 @@
 package io.twofold.storage;
 
+import io.twofold.runtime.ByteSlice;
+import io.twofold.storage.sst.SstBuilder;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,20 +20,48 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SstCheckpointWriter.class);
   private static final String STAGED_SUFFIX = ".staged";
 
+  /** Syncing this often leaves the log's fdatasync no backlog to wait behind. */
+  private static final int SYNC_BYTES = 512 << 10;
+
   private final RocksInstance instance;
   private final long maxGrowthBytes;
   private final List<String> files = new ArrayList<>();
-  private @Nullable SstFileWriter fileWriter;
-  private long fileBytes;
+  private @Nullable OpenFile openFile;
 
-  /** The size of the records since the last wait for the rate limit. */
-  private long unpacedBytes;
-
-  /** The size of the open file at that wait. */
-  private long pacedFileSize;
-
-  /** The size of the finished files, less that of the data that they replace. */
+  /** The size of the files, less that of the data that they replace. */
   private long growthBytes;
+
+  private final class OpenFile {
+    final SstBuilder builder = new SstBuilder(this::writeChunk);
+    final FileChannel channel;
+    int unsyncedBytes;
+
+    OpenFile() throws IOException {
+      Path path = instance.getDirectory().resolve(UUID.randomUUID() + STAGED_SUFFIX);
+      files.add(path.toString());
+      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    }
+
+    void writeChunk(byte[] bytes, int length) throws IOException {
+      growthBytes += length;
+      if (growthBytes > maxGrowthBytes) {
+        throw new DiskFullException(
+            "%s exceeds the data that it replaces by more than %d bytes"
+                .formatted(instance.getDirectory(), maxGrowthBytes));
+      }
+      for (int offset = 0; offset < length; ) {
+        int count = Math.min(length - offset, SYNC_BYTES - unsyncedBytes);
+        instance.awaitWriteQuota(count);
+        count = channel.write(ByteBuffer.wrap(bytes, offset, count));
+        offset += count;
+        unsyncedBytes += count;
+        if (unsyncedBytes == SYNC_BYTES) {
+          channel.force(false);
+          unsyncedBytes = 0;
+        }
+      }
+    }
+  }
 
   /** Files that exceed {@code replacedBytes} by more than {@code maxGrowthBytes} fill the disk. */
   SstCheckpointWriter(RocksInstance instance, long replacedBytes, long maxGrowthBytes) {
@@ -51,29 +82,31 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   abstract void install(List<String> files) throws IOException;
 
   @Override
-  public void put(byte[] key, byte[] value) throws IOException {
+  public void write(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
     try {
-      selectFile(key, value.length).put(key, value);
-    } catch (RocksDBException e) {
-      throw instance.translateException(e);
+      if (openFile == null) {
+        openFile = new OpenFile();
+      }
+      openFile.builder.add(type, key, value);
+    } catch (IOException e) {
+      throw RocksInstance.translateFileException(e);
+    }
+    if (openFile.builder.getRecordBytes() >= RocksOptions.TARGET_FILE_BYTES) {
+      finishFile();
     }
   }
 
   @Override
-  public void append(byte[] key, byte[] suffix) throws IOException {
-    try {
-      selectFile(key, suffix.length).merge(key, suffix);
-    } catch (RocksDBException e) {
-      throw instance.translateException(e);
-    }
-  }
-
-  @Override
-  public void delete(byte[] key) throws IOException {
-    try {
-      selectFile(key, 0).delete(key);
-    } catch (RocksDBException e) {
-      throw instance.translateException(e);
+  public void finishFile() throws IOException {
+    OpenFile file = openFile;
+    if (file != null) {
+      openFile = null;
+      try (FileChannel channel = file.channel) {
+        file.builder.finish();
+        channel.force(false);
+      } catch (IOException e) {
+        throw RocksInstance.translateFileException(e);
+      }
     }
   }
 
@@ -85,60 +118,15 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
 
   @Override
   public void close() {
-    if (fileWriter != null) {
-      fileWriter.close();
-      fileWriter = null;
-    }
     try {
+      if (openFile != null) {
+        openFile.channel.close();
+      }
       for (String file : files) {
         Files.deleteIfExists(Path.of(file));
       }
     } catch (IOException e) {
       LOG.warn("Cannot delete the staged files {}; the next start retries", files, e);
-    }
-  }
-
-  private SstFileWriter selectFile(byte[] key, int valueLength)
-      throws IOException, RocksDBException {
-    if (fileWriter == null || fileBytes >= RocksOptions.TARGET_FILE_BYTES) {
-      finishFile();
-      files.add(instance.getDirectory().resolve(UUID.randomUUID() + STAGED_SUFFIX).toString());
-      fileWriter = instance.createFileWriter();
-      fileWriter.open(files.getLast());
-      fileBytes = 0;
-      pacedFileSize = 0;
-    }
-    if (unpacedBytes >= RocksOptions.WRITE_BACK_BYTES) {
-      instance.awaitWriteQuota(fileWriter.fileSize() - pacedFileSize);
-      pacedFileSize = fileWriter.fileSize();
-      checkFileSize(pacedFileSize);
-      unpacedBytes = 0;
-    }
-    unpacedBytes += key.length + valueLength;
-    fileBytes += key.length + valueLength;
-    return fileWriter;
-  }
-
-  private void checkFileSize(long byteCount) throws DiskFullException {
-    if (growthBytes + byteCount > maxGrowthBytes) {
-      throw new DiskFullException(
-          "%s exceeds the data that it replaces by more than %d bytes"
-              .formatted(instance.getDirectory(), maxGrowthBytes));
-    }
-  }
-
-  @Override
-  public void finishFile() throws IOException {
-    if (fileWriter != null) {
-      try {
-        fileWriter.finish();
-        checkFileSize(fileWriter.fileSize());
-        growthBytes += fileWriter.fileSize();
-      } catch (RocksDBException e) {
-        throw instance.translateException(e);
-      }
-      fileWriter.close();
-      fileWriter = null;
     }
   }
 }

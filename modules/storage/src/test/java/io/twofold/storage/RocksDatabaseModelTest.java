@@ -1,4 +1,6 @@
 package io.twofold.storage;
+import io.twofold.storage.CheckpointWriter.RecordType;
+import io.twofold.runtime.ByteSlice;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -101,7 +103,7 @@ class RocksDatabaseModelTest {
     String value = random.nextInt(10) == 0 ? "" : step + ";";
     switch (random.nextInt(5)) {
       case 0 -> {
-        writer.delete(key.getBytes(UTF_8));
+        writer.write(RecordType.DELETE, ByteSlice.of(key.getBytes(UTF_8)), new ByteSlice());
         expected.remove(key);
       }
       case 1 -> {
@@ -109,7 +111,7 @@ class RocksDatabaseModelTest {
         expected.put(key, value);
       }
       default -> {
-        writer.append(key.getBytes(UTF_8), value.getBytes(UTF_8));
+        writer.write(RecordType.APPEND, ByteSlice.of(key.getBytes(UTF_8)), ByteSlice.of(value.getBytes(UTF_8)));
         expected.merge(key, value, String::concat);
       }
     }

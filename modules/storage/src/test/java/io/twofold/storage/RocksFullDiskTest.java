@@ -1,4 +1,6 @@
 package io.twofold.storage;
+import io.twofold.storage.CheckpointWriter.RecordType;
+import io.twofold.runtime.ByteSlice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -49,7 +51,7 @@ class RocksFullDiskTest {
           writer.commit();
         }
         try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
-          writer.delete(DELETED_KEY);
+          writer.write(RecordType.DELETE, ByteSlice.of(DELETED_KEY), new ByteSlice());
           writer.commit();
         }
 

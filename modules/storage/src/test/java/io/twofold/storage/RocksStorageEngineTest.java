@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import io.twofold.storage.CheckpointWriter.RecordType;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -116,9 +117,9 @@ class RocksStorageEngineTest {
     try (Checkpoint reader = database.openCheckpoint();
         CheckpointWriter writer = database.beginUpdate(ranges, false)) {
       if (!deletesRange) {
-        writer.delete(deletedKey);
+        writer.write(RecordType.DELETE, ByteSlice.of(deletedKey), new ByteSlice());
       }
-      writer.append(KEY, "b".getBytes(UTF_8));
+      writer.write(RecordType.APPEND, ByteSlice.of(KEY), ByteSlice.of("b".getBytes(UTF_8)));
       writer.commit();
       database.reclaimSpace();
       assertThat(reader.getAll(List.of(deletedKey))).containsExactly(value);
@@ -149,8 +150,8 @@ class RocksStorageEngineTest {
       assertThatThrownBy(() -> other.beginReplacement(0)).isInstanceOf(DiskFullException.class);
       writer.put(new byte[] {1}, Arrays.copyOf(value, 600 << 10));
       writer.finishFile();
-      writer.put(KEY, Arrays.copyOf(value, 600 << 10));
-      assertThatThrownBy(writer::commit).isInstanceOf(DiskFullException.class);
+      assertThatThrownBy(() -> writer.put(KEY, Arrays.copyOf(value, 600 << 10)))
+          .isInstanceOf(DiskFullException.class);
     }
     try (Checkpoint checkpoint = database.openCheckpoint()) {
       assertThat(checkpoint.getAll(List.of(KEY))).containsExactly(value);
@@ -274,7 +275,7 @@ class RocksStorageEngineTest {
 
   private static void appendAndCommit(CheckpointWriter writer, String suffix) throws IOException {
     try (writer) {
-      writer.append(KEY, suffix.getBytes(UTF_8));
+      writer.write(RecordType.APPEND, ByteSlice.of(KEY), ByteSlice.of(suffix.getBytes(UTF_8)));
       writer.commit();
     }
   }

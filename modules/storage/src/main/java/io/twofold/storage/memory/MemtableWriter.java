@@ -1,4 +1,7 @@
 package io.twofold.storage.memory;
+import io.twofold.storage.CheckpointWriter.RecordType;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.ByteSlice;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
@@ -10,7 +13,6 @@ import java.util.List;
 /** Passes a frozen memtable's records to a {@link CheckpointWriter} in key order. */
 final class MemtableWriter {
   private static final int PRELOAD_COUNT = 64;
-  private static final int MAX_REUSED_LENGTH = 1024;
 
   /** Nothing merges the files of tails, so small ones would add up to too many files. */
   private static final int MIN_TAIL_KEY_COUNT = 1 << 18;
@@ -18,10 +20,9 @@ final class MemtableWriter {
   private final RecordArena arena;
   private final CheckpointWriter writer;
   private final int[] preloadedAddresses = new int[PRELOAD_COUNT];
-
-  // RocksJava takes whole arrays, so there is one for each length.
-  private final byte[][] keyArrays = new byte[MAX_REUSED_LENGTH + 1][];
-  private final byte[][] valueArrays = new byte[MAX_REUSED_LENGTH + 1][];
+  private final ByteWriter record = new ByteWriter();
+  private final ByteSlice key = new ByteSlice();
+  private final ByteSlice value = new ByteSlice();
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
@@ -68,37 +69,25 @@ final class MemtableWriter {
 
   /** Writes a key's newest record joined with those that it extends. */
   private void writeChain(int newestAddress) throws IOException {
-    byte[] key = getArray(keyArrays, arena.getKeyLength(newestAddress));
-    arena.copyKey(newestAddress, key);
-    if (arena.getTag(newestAddress) == Memtable.TOMBSTONE) {
-      writer.delete(key);
-      return;
-    }
-    int length = 0;
+    int keyLength = arena.getKeyLength(newestAddress);
+    int end = keyLength;
     int oldestAddress = newestAddress;
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
-      length = Math.addExact(length, arena.getValueLength(address));
+      end = Math.addExact(end, arena.getValueLength(address));
       oldestAddress = address;
     }
-    byte[] value = getArray(valueArrays, length);
+    record.reserve(end);
+    byte[] bytes = record.array();
+    arena.copyKey(newestAddress, bytes);
+    value.wrap(bytes, keyLength, end - keyLength);
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
-      length -= arena.getValueLength(address);
-      arena.copyValue(address, value, length);
+      end -= arena.getValueLength(address);
+      arena.copyValue(address, bytes, end);
     }
-    if (arena.getTag(oldestAddress) == Memtable.SUFFIX) {
-      writer.append(key, value);
-    } else {
-      writer.put(key, value);
-    }
-  }
-
-  private static byte[] getArray(byte[][] reusedArrays, int length) {
-    if (length > MAX_REUSED_LENGTH) {
-      return new byte[length];
-    }
-    if (reusedArrays[length] == null) {
-      reusedArrays[length] = new byte[length];
-    }
-    return reusedArrays[length];
+    RecordType type =
+        arena.getTag(newestAddress) == Memtable.TOMBSTONE
+            ? RecordType.DELETE
+            : arena.getTag(oldestAddress) == Memtable.SUFFIX ? RecordType.APPEND : RecordType.PUT;
+    writer.write(type, key.wrap(bytes, 0, keyLength), value);
   }
 }

@@ -18,8 +18,8 @@ final class NativeMemory {
 
   private static final int MADV_HUGEPAGE = 14;
   private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
-  private static final ValueLayout.OfInt BIG_ENDIAN_INT =
-      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
+  private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
   private static final MethodHandle ALIGNED_ALLOC =
       link(
           "aligned_alloc",
@@ -90,8 +90,8 @@ final class NativeMemory {
     return ALL.get(ValueLayout.JAVA_INT_UNALIGNED, address);
   }
 
-  static int getBigEndianInt(long address) {
-    return ALL.get(BIG_ENDIAN_INT, address);
+  static long getBigEndianLong(long address) {
+    return ALL.get(BIG_ENDIAN_LONG, address);
   }
 
   static void setInt(long address, int value) {

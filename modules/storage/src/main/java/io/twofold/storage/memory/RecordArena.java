@@ -313,15 +313,15 @@ final class RecordArena {
         : 0;
   }
 
-  /** Returns four bytes of a record's key as a big-endian number, with 0 beyond the key's end. */
-  int getKeyInt(int address, int index) {
+  /** Returns eight bytes of a record's key as a big-endian number, with 0 beyond the key's end. */
+  long getKeyLong(int address, int index) {
     long record = locate(address);
-    int byteCount = Math.min(readKeyLength(record) - index, Integer.BYTES);
+    int byteCount = Math.min(readKeyLength(record) - index, Long.BYTES);
     if (byteCount <= 0) {
       return 0;
     }
-    int missingCount = Integer.BYTES - byteCount;
-    return NativeMemory.getBigEndianInt(record + HEADER_BYTES + index - missingCount)
+    int missingCount = Long.BYTES - byteCount;
+    return NativeMemory.getBigEndianLong(record + HEADER_BYTES + index - missingCount)
         << (Byte.SIZE * missingCount);
   }
 

@@ -1,4 +1,5 @@
 package io.twofold.storage.state;
+import io.twofold.runtime.ByteSlice;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.Checkpoint;
@@ -15,7 +16,7 @@ import java.util.function.Consumer;
 public final class HeaderWriter implements CheckpointWriter {
   private final CheckpointWriter target;
   private final List<byte[]> highestKeys;
-  private final Consumer<byte[]> keyListener;
+  private final Consumer<ByteSlice> keyListener;
   private final ByteWriter lastKey = new ByteWriter();
 
   HeaderWriter(CheckpointWriter target, CheckpointHeader previous) {
@@ -25,7 +26,7 @@ public final class HeaderWriter implements CheckpointWriter {
   /**
    * @param keyListener receives each key that gets a value
    */
-  HeaderWriter(CheckpointWriter target, CheckpointHeader previous, Consumer<byte[]> keyListener) {
+  HeaderWriter(CheckpointWriter target, CheckpointHeader previous, Consumer<ByteSlice> keyListener) {
     this.keyListener = keyListener;
     this.target = target;
     this.highestKeys = new ArrayList<>(previous.highestKeys());
@@ -48,20 +49,11 @@ public final class HeaderWriter implements CheckpointWriter {
   }
 
   @Override
-  public void put(byte[] key, byte[] value) throws IOException {
-    recordKey(key);
-    target.put(key, value);
-  }
-
-  @Override
-  public void append(byte[] key, byte[] suffix) throws IOException {
-    recordKey(key);
-    target.append(key, suffix);
-  }
-
-  @Override
-  public void delete(byte[] key) throws IOException {
-    target.delete(key);
+  public void write(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
+    if (type != RecordType.DELETE) {
+      recordKey(key);
+    }
+    target.write(type, key, value);
   }
 
   @Override
@@ -87,13 +79,13 @@ public final class HeaderWriter implements CheckpointWriter {
     target.close();
   }
 
-  private void recordKey(byte[] key) {
+  private void recordKey(ByteSlice key) {
     keyListener.accept(key);
-    if (lastKey.array()[0] != key[0]) {
+    if (lastKey.array()[0] != key.array()[key.offset()]) {
       raiseHighestKey();
     }
     lastKey.truncate(0);
-    lastKey.writeRaw(key);
+    lastKey.writeRaw(key.array(), key.offset(), key.length());
   }
 
   /** Runs at the end of each keyspace, whose last key is its highest here. */

@@ -1,4 +1,5 @@
 package io.twofold.storage.state;
+import io.twofold.runtime.ByteSlice;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
@@ -131,10 +132,10 @@ final class KeyFilters {
   }
 
   /** Adds a key that a checkpoint is about to store. Runs on the writer thread. */
-  void addStoredKey(byte[] key) {
+  void addStoredKey(ByteSlice key) {
     for (int i = 0; i < maintained.size(); i++) {
-      if (maintained.get(i).getKeyspace() == (key[0] & 0xFF)) {
-        maintained.get(i).add(Key.of(key));
+      if (maintained.get(i).getKeyspace() == (key.array()[key.offset()] & 0xFF)) {
+        maintained.get(i).add(new Key().wrap(key));
       }
     }
   }

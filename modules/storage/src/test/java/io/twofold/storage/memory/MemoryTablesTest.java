@@ -1,4 +1,6 @@
 package io.twofold.storage.memory;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -73,13 +75,16 @@ class MemoryTablesTest {
     liveValues.forEach((address, value) -> assertThat(arena.getValue(address)).isEqualTo(value));
   }
 
-  @Test
-  void sorterOrdersKeysWithLongSharedPrefixesAndTrailingZeros() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 100})
+  void sorterOrdersKeysWithLongSharedPrefixesAndTrailingZeros(int nonzeroByteCount) {
     RecordArena arena = new RecordArena(pool);
     Set<ByteKey> keys = new LinkedHashSet<>();
     while (keys.size() < 5000) {
       byte[] key = new byte[random.nextInt(1, 40)];
-      key[random.nextInt(key.length)] = (byte) (random.nextInt(16) * 17);
+      for (int i = 0; i < nonzeroByteCount; i++) {
+        key[random.nextInt(key.length)] = (byte) (random.nextInt(16) * 17);
+      }
       keys.add(new ByteKey(key));
     }
     int[] addresses =

@@ -1,4 +1,5 @@
 package io.twofold.simulation.engine;
+import io.twofold.runtime.ByteSlice;
 
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
@@ -224,21 +225,16 @@ public final class MemoryStorageEngine implements StorageEngine {
     }
 
     @Override
-    public void put(byte[] key, byte[] value) {
-      state.put(checkOrder(key), value.clone());
-    }
-
-    @Override
-    public void append(byte[] key, byte[] suffix) {
-      state.merge(
-          checkOrder(key),
-          suffix.clone(),
-          (value, _) -> new ByteWriter().writeRaw(value).writeRaw(suffix).toByteArray());
-    }
-
-    @Override
-    public void delete(byte[] key) {
-      state.remove(checkOrder(key));
+    public void write(RecordType type, ByteSlice keyBytes, ByteSlice valueBytes) {
+      byte[] key = checkOrder(keyBytes.toByteArray());
+      byte[] value = valueBytes.toByteArray();
+      switch (type) {
+        case PUT -> state.put(key, value);
+        case APPEND ->
+            state.merge(
+                key, value, (old, _) -> new ByteWriter().writeRaw(old).writeRaw(value).toByteArray());
+        case DELETE -> state.remove(key);
+      }
     }
 
     @Override

@@ -68,8 +68,12 @@ public final class SequenceRing<T> {
 
   @SuppressWarnings("unchecked") // Only add stores an element.
   public @Nullable T find(long number) {
-    boolean isInRange = Long.compareUnsigned(number - firstNumber, nextNumber - firstNumber) < 0;
-    return isInRange ? (T) slots[getIndex(number)] : null;
+    return isInRange(number) ? (T) slots[getIndex(number)] : null;
+  }
+
+  /** Returns whether {@code number} lies from the oldest element's up to the next number. */
+  public boolean isInRange(long number) {
+    return Long.compareUnsigned(number - firstNumber, nextNumber - firstNumber) < 0;
   }
 
   /** Removes and returns an element, or returns null if none has that number. */

@@ -44,9 +44,6 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isPreemptible;
   boolean isDistributed = true;
 
-  /** Whether the {@link BranchIndex} has it in its map. */
-  boolean isMapped;
-
   /** Whether the latest Execute ends with a prepare. */
   boolean isPrepareRequested;
 

@@ -3,32 +3,32 @@ package io.twofold.transaction;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.SequenceRing;
 import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A participant's branches in the order of their numbers. A branch's first number is its lock
  * token.
  *
- * <p>Most requests carry that token, and most branches end young. So a lookup by id scans the id
- * hashes of the recent numbers, and only the branches that outlive those enter a map.
+ * <p>Most requests carry that token, so only a lookup by id extends the hash chains. They link
+ * descending numbers and end below the ring's first, so removing a branch touches no chain.
  */
 final class BranchIndex<A extends Branch> {
+  private static final int MIN_CAPACITY = 64;
+  private static final int SHRINK_RATIO = 64;
+
   private final SequenceRing<A> ring;
 
-  /** The id hash of each recent number, at that number modulo the length. */
-  private final int[] recentHashes;
+  /** The highest linked number of each hash bucket. */
+  private long[] newestNumbers = new long[MIN_CAPACITY];
 
-  /** The renumbered branches, and those with numbers below {@link #firstUnmappedNumber}. */
-  private final Map<AttemptId, A> branchesById = new HashMap<>();
+  /** For each linked number, modulo the length, the next lower one of its bucket. */
+  private long[] previousNumbers = new long[MIN_CAPACITY];
 
-  private long firstUnmappedNumber;
+  private long firstUnlinkedNumber;
 
-  BranchIndex(long firstNumber, int recentCount) {
+  BranchIndex(long firstNumber) {
     this.ring = new SequenceRing<>(firstNumber);
-    this.recentHashes = new int[Integer.highestOneBit(recentCount)];
-    this.firstUnmappedNumber = firstNumber;
+    this.firstUnlinkedNumber = firstNumber;
   }
 
   int size() {
@@ -49,54 +49,52 @@ final class BranchIndex<A extends Branch> {
   }
 
   @Nullable A findById(AttemptId id) {
-    long firstRecentNumber = ring.getNextNumber() - recentHashes.length;
-    firstUnmappedNumber += Math.max(0, ring.getFirstNumber() - firstUnmappedNumber);
-    for (; firstUnmappedNumber - firstRecentNumber < 0; firstUnmappedNumber++) {
-      A older = ring.find(firstUnmappedNumber);
-      if (older != null) {
-        addToMap(older);
+    linkNewBranches();
+    long number = newestNumbers[getIndex(id.hashAttempt())];
+    for (; ring.isInRange(number); number = previousNumbers[getIndex(number)]) {
+      A branch = ring.find(number);
+      if (branch != null && branch.isSameAttempt(id)) {
+        return branch;
       }
     }
-    A branch = branchesById.isEmpty() ? null : branchesById.get(id);
-    int hash = id.hashAttempt();
-    for (long number = ring.getNextNumber(); branch == null && number != firstUnmappedNumber; ) {
-      if (recentHashes[getRecentIndex(--number)] == hash) {
-        A candidate = ring.find(number);
-        branch = candidate != null && candidate.isSameAttempt(id) ? candidate : null;
-      }
-    }
-    return branch;
+    return null;
   }
 
   /** Gives a branch the next number. */
   void add(A branch) {
     branch.number = ring.add(branch);
-    recentHashes[getRecentIndex(branch.number)] = branch.hashAttempt();
   }
 
   /** Moves a branch behind all others. Its lock token then no longer finds it. */
   void renumber(A branch) {
     ring.remove(branch.number);
     add(branch);
-    addToMap(branch);
   }
 
   void remove(Branch branch) {
     Invariants.check(branch.equals(ring.remove(branch.number)), "an attempt is removed once");
-    if (branch.isMapped) {
-      branchesById.remove(branch.attempt());
+  }
+
+  private void linkNewBranches() {
+    int span = Math.toIntExact(ring.getNextNumber() - ring.getFirstNumber());
+    int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(span));
+    if (capacity > newestNumbers.length || capacity < newestNumbers.length / SHRINK_RATIO) {
+      newestNumbers = new long[capacity];
+      previousNumbers = new long[capacity];
+      firstUnlinkedNumber = ring.getFirstNumber();
+    }
+    firstUnlinkedNumber += Math.max(0, ring.getFirstNumber() - firstUnlinkedNumber);
+    for (; firstUnlinkedNumber != ring.getNextNumber(); firstUnlinkedNumber++) {
+      A branch = ring.find(firstUnlinkedNumber);
+      if (branch != null) {
+        int bucket = getIndex(branch.hashAttempt());
+        previousNumbers[getIndex(firstUnlinkedNumber)] = newestNumbers[bucket];
+        newestNumbers[bucket] = firstUnlinkedNumber;
+      }
     }
   }
 
-  private void addToMap(A branch) {
-    if (!branch.isMapped) {
-      branch.isMapped = true;
-      Invariants.check(
-          branchesById.put(branch.attempt(), branch) == null, "an attempt is added once");
-    }
-  }
-
-  private int getRecentIndex(long number) {
-    return (int) number & (recentHashes.length - 1);
+  private int getIndex(long numberOrHash) {
+    return (int) numberOrHash & (newestNumbers.length - 1);
   }
 }

@@ -8,7 +8,6 @@ import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
-import io.twofold.runtime.InternalLimit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -21,8 +20,6 @@ import org.jspecify.annotations.Nullable;
 final class BranchTable<A extends Branch> {
   private static final long SWEEP_INTERVAL_MS = 25;
   private static final long INQUIRY_INTERVAL_MS = 250;
-  private static final InternalLimit RECENT_BRANCH_COUNT =
-      new InternalLimit("recent_branch_count", 1024, 2);
 
   final TransactionError lockLostError;
   private final EventLoop loop;
@@ -53,8 +50,7 @@ final class BranchTable<A extends Branch> {
     this.inquirer = new Inquirer(loop, shard, context);
     this.coordinatorTerms = new long[context.shardCounts().coordinator()];
     this.highestSequences = new long[coordinatorTerms.length];
-    this.branches =
-        new BranchIndex<>(LockToken.getFirst(hostTerm), loop.getLimit(RECENT_BRANCH_COUNT));
+    this.branches = new BranchIndex<>(LockToken.getFirst(hostTerm));
   }
 
   @Nullable A find(AttemptRef attempt) {
@@ -113,11 +109,6 @@ final class BranchTable<A extends Branch> {
 
   void remove(Branch branch) {
     branches.remove(branch);
-  }
-
-  void postponeInquiry(A branch) {
-    branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
-    branches.renumber(branch);
   }
 
   /** Asks at once about an attempt that another instance prepared. */
@@ -203,7 +194,8 @@ final class BranchTable<A extends Branch> {
   }
 
   private void onLingering(A branch, List<A> attemptsToAskAbout) {
-    postponeInquiry(branch);
+    branch.nextInquiryTimeMs = loop.nowMs() + INQUIRY_INTERVAL_MS;
+    branches.renumber(branch);
     if (!branch.isPrepared
         && router.getAvailability(branch.getCoordinator())
             == ShardRouter.Availability.UNAVAILABLE) {

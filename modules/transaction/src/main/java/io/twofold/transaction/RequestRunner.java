@@ -216,9 +216,6 @@ final class RequestRunner<A extends Branch> {
     Invariants.check(
         branch.isActive() && !branch.isBusy() && requestNumber > branch.requestNumber,
         "an active attempt runs each request once, in order");
-    if (branch.requestNumber >= 0) {
-      branches.postponeInquiry(branch);
-    }
     branch.requestNumber = requestNumber;
     branch.coordinatorNodeId = senderNodeId;
     branch.setState(state);

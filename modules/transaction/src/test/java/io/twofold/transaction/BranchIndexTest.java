@@ -18,13 +18,13 @@ class BranchIndexTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 16, 1024})
-  void agreesWithAnOrderedMap(int recentCount) {
-    Random random = new Random(recentCount);
-    BranchIndex<EmptyBranch> index = new BranchIndex<>(LockToken.getFirst(3), recentCount);
+  @ValueSource(ints = {2, 30, 300})
+  void agreesWithAnOrderedMap(int sequenceCount) {
+    Random random = new Random(sequenceCount);
+    BranchIndex<EmptyBranch> index = new BranchIndex<>(LockToken.getFirst(3));
     SequencedMap<AttemptId, EmptyBranch> expected = new LinkedHashMap<>();
     for (int step = 0; step < 20_000; step++) {
-      AttemptId id = new AttemptId(random.nextInt(2), random.nextInt(2), random.nextInt(30));
+      AttemptId id = new AttemptId(random.nextInt(2), random.nextInt(2), random.nextInt(sequenceCount));
       EmptyBranch branch = expected.get(id);
       if (random.nextInt(8) == 0) {
         assertThat(index.findById(id)).isSameAs(branch);

@@ -29,7 +29,8 @@ class NeighborWorkloadsTest {
             "large-edit",
             "sparse-scan",
             "bulk-read",
-            "snapshot");
+            "snapshot",
+            "feed");
     try (SingleNodeCluster cluster = new SingleNodeCluster(directory)) {
       BenchmarkTarget target = new BenchmarkTarget(cluster.client, cluster.client, () -> 0, null);
       for (String workload : workloads) {

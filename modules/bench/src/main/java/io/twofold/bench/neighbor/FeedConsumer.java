@@ -43,7 +43,8 @@ public final class FeedConsumer implements Neighbor {
       reader.join();
     } finally {
       if (!wasEnabled) {
-        run.callOrThrow(new Request.DisableFeed(null));
+        run.callOrThrow(
+            new Request.DisableFeed(run.benchmark.getTarget().cluster().issueChangeToken().join()));
       }
     }
     return lags.summarize();

@@ -21,6 +21,6 @@ public record ShardResult(int operationIndex, byte[] bytes) implements Message {
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeVarint(operationIndex).writeBytes(bytes);
+    writer.writeVarint(operationIndex).writeShared(bytes);
   }
 }

@@ -107,10 +107,10 @@ public record Work(
         .writeVarint(catalogVersion)
         .writeBytes(fingerprint)
         .writeBoolean(writes)
-        .writeBytes(parts)
+        .writeShared(parts)
         .writeList(storeIds, (id, output) -> output.writeVarint(id))
         .writeInt(groupKey)
-        .writeBytes(feedWrites);
+        .writeShared(feedWrites);
   }
 
   static Work decode(ByteReader reader) {

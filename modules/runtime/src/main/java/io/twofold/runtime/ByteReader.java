@@ -15,6 +15,9 @@ public final class ByteReader {
   private int limit;
   private int position;
 
+  /** For a large message, the {@linkplain SegmentBuilder segments} after the current one. */
+  private @Nullable List<ByteSlice> laterSegments;
+
   public ByteReader(byte[] buffer) {
     this(buffer, 0, buffer.length);
   }
@@ -23,6 +26,42 @@ public final class ByteReader {
     this.buffer = buffer;
     this.position = offset;
     this.limit = offset + length;
+  }
+
+  /** Returns a reader of a large message, whose segments never change. */
+  public static ByteReader ofSegments(List<ByteSlice> segments) {
+    ByteReader reader = new ByteReader(new byte[0]);
+    reader.enterSegment(segments);
+    return reader;
+  }
+
+  /** Returns whether the bytes stay valid after the handler of their message has returned. */
+  public boolean isImmutable() {
+    return laterSegments != null;
+  }
+
+  /** Like {@link #remaining}, but counts the later segments of a large message too. */
+  public int countMessageBytes() {
+    return laterSegments == null
+        ? remaining()
+        : remaining() + laterSegments.stream().mapToInt(ByteSlice::length).sum();
+  }
+
+  /** Consumes the rest of a message, and returns it in a form that can be kept and sent on. */
+  public Message readRest() {
+    byte[] first = readRaw(remaining());
+    List<ByteSlice> rest = laterSegments == null ? List.of() : laterSegments;
+    return writer -> {
+      writer.writeRaw(first);
+      for (int index = 0; index < rest.size(); index++) {
+        ByteSlice segment = rest.get(index);
+        if (index % 2 == 0) {
+          writer.shareRaw(segment.array(), segment.offset(), segment.length());
+        } else {
+          writer.writeRaw(segment.array(), segment.offset(), segment.length());
+        }
+      }
+    };
   }
 
   /** Reuses this reader for other bytes. */
@@ -131,13 +170,49 @@ public final class ByteReader {
   }
 
   public byte[] readBytes() {
-    return readRaw(readVarintAsInt());
+    return readBytes(readVarintAsInt());
+  }
+
+  /** Like {@link #readBytes()}, after its length prefix. A shared string may be returned as is. */
+  public byte[] readBytes(int length) {
+    if (length <= remaining()) {
+      return readRaw(length);
+    }
+    ByteSlice shared = takeSharedString(length);
+    return shared.array().length == length ? shared.array() : shared.toByteArray();
   }
 
   /** Like {@link #readBytes}, but moves {@code view} to the bytes instead of copying them. */
   public ByteSlice readBytes(ByteSlice view) {
     int length = readVarintAsInt();
-    return view.wrap(buffer, skip(length), length);
+    if (length <= remaining()) {
+      return view.wrap(buffer, skip(length), length);
+    }
+    ByteSlice shared = takeSharedString(length);
+    return view.wrap(shared.array(), shared.offset(), length);
+  }
+
+  private ByteSlice takeSharedString(int length) {
+    List<ByteSlice> segments = laterSegments;
+    if (hasRemaining()
+        || segments == null
+        || segments.isEmpty()
+        || segments.getFirst().length() != length) {
+      throw createUnderflowException(length);
+    }
+    enterSegment(segments.subList(1, segments.size()));
+    return segments.getFirst();
+  }
+
+  /** An empty last segment may be missing. */
+  private void enterSegment(List<ByteSlice> segments) {
+    if (segments.isEmpty()) {
+      laterSegments = segments;
+    } else {
+      ByteSlice first = segments.getFirst();
+      wrap(first.array(), first.offset(), first.length());
+      laterSegments = segments.subList(1, segments.size());
+    }
   }
 
   public Map<String, String> readStringMap() {

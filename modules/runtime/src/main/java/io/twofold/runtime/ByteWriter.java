@@ -19,6 +19,10 @@ public final class ByteWriter {
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
+  /** Room beyond a large write, so that the few bytes after it do not double the array. */
+  private static final int SPARE_BYTES = 256;
+
+  private final @Nullable SegmentBuilder segments;
   private byte[] buffer;
   private int size;
 
@@ -28,6 +32,13 @@ public final class ByteWriter {
 
   public ByteWriter(int initialCapacity) {
     buffer = new byte[initialCapacity];
+    segments = null;
+  }
+
+  /** Creates a writer for the messages that {@code segments} encodes. */
+  public ByteWriter(SegmentBuilder segments) {
+    this.buffer = new byte[0];
+    this.segments = segments;
   }
 
   public int size() {
@@ -160,6 +171,23 @@ public final class ByteWriter {
     return writeVarint(value.length()).writeRaw(value.array(), value.offset(), value.length());
   }
 
+  /**
+   * Like {@link #writeBytes}, for bytes that never change. A large message references them instead
+   * of copying them. The caller must not depend on {@link #size} across this call.
+   */
+  public ByteWriter writeShared(byte[] array, int offset, int length) {
+    return writeVarint(length).shareRaw(array, offset, length);
+  }
+
+  public ByteWriter writeShared(byte[] value) {
+    return writeShared(value, 0, value.length);
+  }
+
+  ByteWriter shareRaw(byte[] array, int offset, int length) {
+    boolean isShared = segments != null && segments.tryShare(size, array, offset, length);
+    return isShared ? this : writeRaw(array, offset, length);
+  }
+
   public ByteWriter writeString(String value) {
     return writeBytes(value.getBytes(UTF_8));
   }
@@ -194,6 +222,7 @@ public final class ByteWriter {
   }
 
   private void grow(int byteCount) {
-    buffer = Arrays.copyOf(buffer, Math.max(Math.addExact(size, byteCount), buffer.length * 2));
+    int minCapacity = Math.addExact(size, byteCount + Math.min(byteCount, SPARE_BYTES));
+    buffer = Arrays.copyOf(buffer, Math.max(minCapacity, buffer.length * 2));
   }
 }

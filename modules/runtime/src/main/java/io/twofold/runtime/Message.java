@@ -4,7 +4,10 @@ package io.twofold.runtime;
 public interface Message {
   void encode(ByteWriter writer);
 
-  /** Returns whether later messages wait for this one, however large it is. */
+  /**
+   * Returns whether later messages wait for this one, however large it is. Such a message shares no
+   * bytes.
+   */
   default boolean keepsOrder() {
     return false;
   }

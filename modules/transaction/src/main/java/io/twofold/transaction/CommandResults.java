@@ -25,7 +25,7 @@ public final class CommandResults {
   public static ByteWriter encode(List<byte[]> results, ByteWriter writer) {
     writer.writeVarint(results.size());
     for (int index = 0; index < results.size(); index++) {
-      writer.writeBytes(results.get(index));
+      writer.writeShared(results.get(index));
     }
     return writer;
   }
@@ -39,7 +39,7 @@ public final class CommandResults {
         results = new ArrayList<>(listEmpty(index));
       }
       if (results != null) {
-        results.add(reader.readRaw(length));
+        results.add(reader.readBytes(length));
       }
     }
     return results != null ? results : listEmpty(count);

@@ -32,6 +32,9 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private int timeoutMs;
     private boolean isPreemptible;
 
+    /** Whether {@link #commands} outlives the handler of this message. */
+    boolean areCommandsImmutable;
+
     /**
      * Sets every field.
      *
@@ -43,7 +46,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      *     resent
      * @param timeoutMs the longest wait for locks
      * @param isPreemptible whether the attempt loses its locks once it keeps a writer waiting
-     * @param commands a list as {@link Command#encodeList} writes it, which is not copied
+     * @param commands a list as {@link Command#encodeList} writes it, which is not copied and must
+     *     never change
      */
     public Execute set(
         AttemptRef attempt,
@@ -107,7 +111,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
           .writeBoolean(isPreemptible)
-          .writeBytes(commands);
+          .writeShared(commands.array(), commands.offset(), commands.length());
     }
 
     private Execute decode(ByteReader reader) {
@@ -120,6 +124,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();
       reader.readBytes(commands);
+      areCommandsImmutable = reader.isImmutable();
       return this;
     }
   }
@@ -178,7 +183,11 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      */
     public static ByteWriter encodeEntry(
         long sequence, long lockToken, ByteSlice voteToken, long stamp, ByteWriter writer) {
-      return writer.writeLong(sequence).writeLong(lockToken).writeVarint(stamp).writeBytes(voteToken);
+      return writer
+          .writeLong(sequence)
+          .writeLong(lockToken)
+          .writeVarint(stamp)
+          .writeBytes(voteToken);
     }
 
     /** Returns a message of one commit without a hint. */
@@ -295,6 +304,6 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
   /** Decodes a copy of the reader's remaining bytes, so that the request can be kept. */
   static ParticipantRequest decode(ByteReader reader) {
-    return new Decoder().decode(new ByteReader(reader.readRaw(reader.remaining())));
+    return new Decoder().decode(new ByteReader(reader.readRest().toBytes()));
   }
 }

@@ -210,6 +210,6 @@ public sealed interface ParticipantResponse extends AttemptMessage {
 
   /** Decodes a copy of the reader's remaining bytes, so that the response can be kept. */
   static ParticipantResponse decode(ByteReader reader) {
-    return new Decoder().decode(new ByteReader(reader.readRaw(reader.remaining())));
+    return new Decoder().decode(new ByteReader(reader.readRest().toBytes()));
   }
 }

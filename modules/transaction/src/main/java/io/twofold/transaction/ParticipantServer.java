@@ -158,7 +158,7 @@ public final class ParticipantServer<A extends Branch> {
   }
 
   private void onMessage(int senderNodeId, ByteReader reader) {
-    int byteCount = reader.remaining();
+    int byteCount = reader.countMessageBytes();
     ParticipantRequest request = decoder.decode(reader);
     if (earlyRequests.canServe(request)) {
       onRequest(senderNodeId, request);

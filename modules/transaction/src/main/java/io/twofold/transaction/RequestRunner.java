@@ -110,7 +110,10 @@ final class RequestRunner<A extends Branch> {
     participant.execute(branch);
     arrivingBranchNumber = 0;
     if (branch.getState() == State.EXECUTING) {
-      branch.copiedCommands = arrivingCommands.copy();
+      branch.copiedCommands =
+          request.areCommandsImmutable
+              ? new CommandCursor().moveTo(arrivingCommands)
+              : arrivingCommands.copy();
     }
     if (commands.length() > ByteBudget.SMALL_BUFFER_BYTES) {
       arrivingCommands = new CommandCursor();

@@ -1,11 +1,13 @@
 package io.twofold.simulation;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
+import io.twofold.runtime.SegmentBuilder;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,13 +25,16 @@ final class SimulatedLoop implements EventLoop {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final ArrayDeque<Runnable> iterationEndTasks = new ArrayDeque<>();
   private final List<Envelope> outbox = new ArrayList<>();
-  private final ByteWriter writer = new ByteWriter();
+  private final SegmentBuilder segments;
+  private final ByteWriter writer;
   private boolean iterationEndScheduled;
 
   SimulatedLoop(SimulatedProcess process, SimulatedNetwork network, SplittableRandom random) {
     this.process = process;
     this.network = network;
     this.random = random;
+    this.segments = new SegmentBuilder(process::getLimit);
+    this.writer = new ByteWriter(segments);
   }
 
   @Override
@@ -97,9 +102,10 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public void send(int nodeId, int address, Message message) {
     writer.truncate(0);
-    message.encode(writer);
-    outbox.add(
-        new Envelope(nodeId(), nodeId, address, writer.toByteArray(), process.getIdentity()));
+    boolean isLarge = segments.isLarge(segments.encode(message, writer)) && !message.keepsOrder();
+    List<ByteSlice> parts = isLarge ? segments.takeSegments(writer, 0) : null;
+    byte[] payload = parts == null ? writer.toByteArray() : parts.getFirst().toByteArray();
+    outbox.add(new Envelope(nodeId(), nodeId, address, payload, parts, process.getIdentity()));
     scheduleIterationEnd();
   }
 

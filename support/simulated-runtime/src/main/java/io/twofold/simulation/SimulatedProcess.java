@@ -204,7 +204,9 @@ final class SimulatedProcess implements NodeRuntime {
       }
     }
     Registration registration = registrations.get(envelope.address());
-    if (registration != null) {
+    if (registration != null && envelope.segments() != null) {
+      registration.handler.onMessage(envelope.senderNodeId(), envelope.openReader());
+    } else if (registration != null) {
       // Reusing one buffer, at an offset, exposes a handler that keeps or misreads the array.
       byte[] payload = envelope.payload();
       receiveBuffer.truncate(0);

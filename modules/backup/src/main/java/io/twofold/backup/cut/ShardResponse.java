@@ -60,6 +60,6 @@ public record ShardResponse(@Nullable TransactionError error, byte[] body) imple
 
   @Override
   public void encode(ByteWriter writer) {
-    writer.writeOptional(error, ErrorCodec::encode).writeBytes(body);
+    writer.writeOptional(error, ErrorCodec::encode).writeShared(body);
   }
 }

@@ -154,7 +154,7 @@ final class CoordinatorRouter {
       responder.accept(Coordinator.NOT_LEADER);
       return;
     }
-    int byteCount = reader.remaining();
+    int byteCount = reader.countMessageBytes();
     CoordinatorRequest request = CoordinatorRequest.decode(reader);
     if (request.startsTransaction() && !backlog.admitsTransaction(request.isBatched())) {
       responder.accept(Backlog.REFUSAL);

@@ -110,18 +110,17 @@ final class Relays {
   }
 
   private void relayRequest(ByteReader reader, Consumer<Message> responder) {
-    byte[] request = reader.readRaw(reader.remaining());
-    ShardId shard = shards.get(new ByteReader(request).readVarintAsInt());
+    ShardId shard = shards.get(reader.readVarintAsInt());
+    Message request = reader.readRest();
     if (isReachable(shard)) {
       rpcClient.call(
           getLeaderNodeId(shard),
           leaderAddress,
-          writer -> writer.writeRaw(request),
+          writer -> request.encode(writer.writeVarint(shard.index())),
           RELAY_TIMEOUT_MS,
           response -> {
             if (response != null) {
-              byte[] reply = response.readRaw(response.remaining());
-              responder.accept(writer -> writer.writeRaw(reply));
+              responder.accept(response.readRest());
             }
           });
     }

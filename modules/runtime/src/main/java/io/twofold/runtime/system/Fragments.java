@@ -2,42 +2,51 @@ package io.twofold.runtime.system;
 
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.DecodingException;
+import io.twofold.runtime.SegmentBuilder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A large message on its way, one fragment in each frame, so that it holds neither a thread nor a
- * connection for long. Later messages overtake it, and a lost fragment loses it.
+ * A large message on its way, a little in each frame, so that it holds neither a thread nor a
+ * connection for long. Later messages overtake it, and a lost fragment loses it. Each of its
+ * {@linkplain SegmentBuilder segments} arrives in an array of its own.
  *
- * <p>A fragment is a message to {@link #ADDRESS}: an id (8 bytes); the address, the length and the
- * fragment's offset (4 bytes each); and a part of the payload.
+ * <p>A fragment is a run for {@link #ADDRESS}: an id (8 bytes); the address, the message's length,
+ * the fragment's offset in it, and the length of the segment that it starts or -1 (4 bytes each);
+ * and a part of one segment.
  */
 final class Fragments {
   static final int ADDRESS = -1;
-  static final int MAX_UNFRAGMENTED_BYTES = 1 << 20;
   static final int FRAGMENT_BYTES = 256 << 10;
 
-  private static final int HEADER_BYTES = Long.BYTES + 3 * Integer.BYTES;
+  private static final int HEADER_BYTES = Long.BYTES + 4 * Integer.BYTES;
+  private static final int SAME_SEGMENT = -1;
 
   final int address;
   private final long id;
-  private final byte[] array;
-  private final int start;
+  private final List<ByteSlice> segments;
   private final int length;
   private int transferredBytes;
 
-  private Fragments(long id, int address, byte[] array, int start, int length) {
+  /** The position of the next byte to send. A receiver is always in its last segment. */
+  private int segmentIndex;
+
+  private int segmentOffset;
+
+  private Fragments(long id, int address, List<ByteSlice> segments, int length) {
     this.id = id;
     this.address = address;
-    this.array = array;
-    this.start = start;
+    this.segments = segments;
     this.length = length;
   }
 
-  /** Takes ownership of {@code array}, a slice of which is the payload to send. */
-  static Fragments wrap(int address, byte[] array, int start, int length) {
-    return new Fragments(ThreadLocalRandom.current().nextLong(), address, array, start, length);
+  /** Takes the segments of a payload of {@code length} bytes, which must not change. */
+  static Fragments wrap(int address, List<ByteSlice> segments, int length) {
+    return new Fragments(ThreadLocalRandom.current().nextLong(), address, segments, length);
   }
 
   /** Adds a received fragment, and returns the message that it starts or continues, if any. */
@@ -46,26 +55,45 @@ final class Fragments {
     int address = fragment.readInt();
     int length = fragment.readInt();
     int offset = fragment.readInt();
-    if (length < 0 || length > Outbox.MAX_MESSAGE_BYTES) {
-      throw new DecodingException("a fragmented message has " + length + " bytes");
+    int segmentLength = fragment.readInt();
+    if (length < 0 || length > Outbox.MAX_MESSAGE_BYTES || segmentLength > length) {
+      throw new DecodingException(
+          "a fragmented message has " + length + " bytes and a segment of " + segmentLength);
     }
     Fragments message =
-        offset == 0 ? new Fragments(id, address, new byte[length], 0, length) : previous;
+        offset == 0 ? new Fragments(id, address, new ArrayList<>(), length) : previous;
     if (message == null || message.id != id || message.transferredBytes != offset) {
       return null;
     }
-    System.arraycopy(
-        fragment.array(), fragment.position(), message.array, offset, fragment.remaining());
-    message.transferredBytes += fragment.remaining();
+    if (segmentLength != SAME_SEGMENT) {
+      message.segments.add(ByteSlice.of(new byte[segmentLength]));
+      message.segmentOffset = 0;
+    }
+    int count = fragment.remaining();
+    byte[] segment = message.segments.getLast().array();
+    System.arraycopy(fragment.array(), fragment.position(), segment, message.segmentOffset, count);
+    message.segmentOffset += count;
+    message.transferredBytes += count;
     return message;
   }
 
+  /** Writes fragments with the next {@link #FRAGMENT_BYTES} of the payload. */
   void writeNext(ByteBuf frame) {
-    int count = Math.min(FRAGMENT_BYTES, getRemainingBytes());
-    frame.writeInt(ADDRESS).writeInt(HEADER_BYTES + count);
-    frame.writeLong(id).writeInt(address).writeInt(length).writeInt(transferredBytes);
-    frame.writeBytes(array, start + transferredBytes, count);
-    transferredBytes += count;
+    int endBytes = Math.min(length, transferredBytes + FRAGMENT_BYTES);
+    while (transferredBytes < endBytes) {
+      ByteSlice segment = segments.get(segmentIndex);
+      int count = Math.min(endBytes - transferredBytes, segment.length() - segmentOffset);
+      frame.writeInt(ADDRESS).writeInt(HEADER_BYTES + count);
+      frame.writeLong(id).writeInt(address).writeInt(length).writeInt(transferredBytes);
+      frame.writeInt(segmentOffset == 0 ? segment.length() : SAME_SEGMENT);
+      frame.writeBytes(segment.array(), segment.offset() + segmentOffset, count);
+      transferredBytes += count;
+      segmentOffset += count;
+      if (segmentOffset == segment.length()) {
+        segmentIndex++;
+        segmentOffset = 0;
+      }
+    }
   }
 
   int getRemainingBytes() {
@@ -73,6 +101,6 @@ final class Fragments {
   }
 
   ByteReader openPayload() {
-    return new ByteReader(array, start, length);
+    return ByteReader.ofSegments(segments);
   }
 }

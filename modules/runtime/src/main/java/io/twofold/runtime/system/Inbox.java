@@ -59,7 +59,8 @@ final class Inbox {
   }
 
   synchronized boolean offer(int senderNodeId, Fragments message) {
-    if (largeMessages.stream().mapToLong(large -> large.payload.remaining()).sum() > MAX_BYTES) {
+    if (largeMessages.stream().mapToLong(large -> large.payload.countMessageBytes()).sum()
+        > MAX_BYTES) {
       return false;
     }
     largeMessages.add(new LargeMessage(senderNodeId, message.address, message.openPayload()));

@@ -3,7 +3,9 @@ package io.twofold.runtime.system;
 import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.SegmentBuilder;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -43,6 +45,7 @@ final class Outbox {
   private final AddressTable addresses;
   private final PeerTransport transport;
   private final Counter dropCounter;
+  private final SegmentBuilder segments = new SegmentBuilder(InternalLimit::defaultValue);
   private final Int2ObjectOpenHashMap<Target> targetsByNodeId = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Run> runsByDestination = new Long2ObjectOpenHashMap<>();
   private final List<Target> filledTargets = new ArrayList<>();
@@ -67,15 +70,15 @@ final class Outbox {
       buffer.writeInt(address).writeInt(0);
     }
     int payloadStart = buffer.writeInt(0).size();
-    message.encode(buffer);
-    int length = buffer.size() - payloadStart;
+    long length = segments.encode(message, buffer);
     if (length > MAX_MESSAGE_BYTES) {
       LOG.error("Dropping a message of {} bytes; the limit is {}", length, MAX_MESSAGE_BYTES);
-      buffer.detachArray(start);
-    } else if (length > Fragments.MAX_UNFRAGMENTED_BYTES && !message.keepsOrder()) {
-      sendLarge(nodeId, Fragments.wrap(address, buffer.detachArray(start), payloadStart, length));
+      segments.takeSegments(buffer, start);
+    } else if (segments.isLarge(length) && !message.keepsOrder()) {
+      sendLarge(
+          nodeId, Fragments.wrap(address, segments.takeSegments(buffer, start), (int) length));
     } else {
-      buffer.setInt(payloadStart - Integer.BYTES, length);
+      buffer.setInt(payloadStart - Integer.BYTES, (int) length);
       if (target.byteCount == 0) {
         filledTargets.add(target);
       }
@@ -90,7 +93,7 @@ final class Outbox {
     long destination = (long) nodeId << Integer.SIZE | address;
     Run run = runsByDestination.get(destination);
     if (run == null) {
-      run = new Run(targetsByNodeId.computeIfAbsent(nodeId, Target::new), new ByteWriter());
+      run = new Run(targetsByNodeId.computeIfAbsent(nodeId, Target::new), new ByteWriter(segments));
       runsByDestination.put(destination, run);
     }
     return run;

@@ -9,8 +9,10 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
@@ -119,10 +121,37 @@ class SystemRuntimeTest {
   }
 
   @Test
+  void deliversSharedStringsAmongWrittenBytes() throws Exception {
+    SystemRuntime sender = startNode(1);
+    SystemRuntime receiver = startNode(2);
+    connect(sender, 2, receiver);
+    SplittableRandom random = new SplittableRandom(1);
+    List<byte[]> strings = new ArrayList<>();
+    for (int size : new int[] {20_000, 0, 2 << 20, 5, 20_000, Fragments.FRAGMENT_BYTES}) {
+      strings.add(new byte[size]);
+      random.nextBytes(strings.getLast());
+    }
+    Message message = writer -> writer.writeList(strings, (bytes, out) -> out.writeShared(bytes));
+    CompletableFuture<byte[]> relayed = new CompletableFuture<>();
+    CompletableFuture<List<byte[]>> decoded = new CompletableFuture<>();
+    EventLoop target = receiver.loops().getFirst();
+    target.register(ADDRESS + 1, (_, reader) -> relayed.complete(reader.readRest().toBytes()));
+    target.register(
+        ADDRESS + 2, (_, reader) -> decoded.complete(reader.readList(ByteReader::readBytes)));
+    EventLoop loop = sender.loops().getFirst();
+
+    loop.execute(() -> loop.send(2, ADDRESS + 1, message));
+    loop.execute(() -> loop.send(2, ADDRESS + 2, message));
+
+    assertThat(relayed.get()).isEqualTo(message.toBytes());
+    assertThat(decoded.get()).containsExactlyElementsOf(strings);
+  }
+
+  @Test
   void fragmentsOfDifferentMessagesAreNeverJoined() {
     byte[] payload = new byte[2 * Fragments.FRAGMENT_BYTES];
-    Fragments first = Fragments.wrap(ADDRESS, payload, 0, payload.length);
-    Fragments second = Fragments.wrap(ADDRESS, payload, 0, payload.length);
+    Fragments first = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
+    Fragments second = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     Fragments incomplete = Fragments.receive(null, takeFragment(first));
     takeFragment(second);
 

@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -53,7 +54,7 @@ final class ColumnBinder {
     int partitionPrefixLength = 0;
     for (int index = fromIndex; index < toIndex; index++) {
       Column column = keyColumns.get(index);
-      FieldView field = values.find(column.name());
+      FieldView field = findKeyField(layout, values, index);
       if (field == null) {
         throw createKeyError(layout, fieldName, values, fromIndex, toIndex);
       }
@@ -87,7 +88,7 @@ final class ColumnBinder {
     LongArrayList entries = bound.takeScratchNumbers();
     for (int position = 0; position < values.size(); position++) {
       FieldView field = values.get(position);
-      int index = layout.findValueIndex(field.name());
+      int index = field.name().resolve(layout, TableLayout::findValueIndex);
       if (index >= 0) {
         Column column = layout.getValueColumns().get(index);
         convertValue(layout, column, field, rowKey != null && column.nullable());
@@ -102,7 +103,7 @@ final class ColumnBinder {
                 + fieldName);
       }
     }
-    Arrays.sort(entries.elements(), 0, entries.size());
+    LongArrays.quickSort(entries.elements(), 0, entries.size());
     return entries;
   }
 
@@ -166,6 +167,16 @@ final class ColumnBinder {
     return TwofoldException.invalid(code, "table " + layout.getName() + ": " + problem);
   }
 
+  private static @Nullable FieldView findKeyField(
+      TableLayout layout, ColumnsView values, int keyIndex) {
+    for (int position = 0; position < values.size(); position++) {
+      if (values.get(position).name().resolve(layout, TableLayout::findKeyIndex) == keyIndex) {
+        return values.get(position);
+      }
+    }
+    return null;
+  }
+
   private static void encodeKeyValue(Column column, FieldView field, ByteWriter key) {
     if (!field.isInPlaceAs(column.type())) {
       KeyCodec.encode(getStoredValue(column, field), key);
@@ -179,13 +190,14 @@ final class ColumnBinder {
 
   private static boolean isRepeatedKeyValue(
       TableLayout layout, FieldView field, @Nullable ColumnsView rowKey) {
-    requireKnownColumn(layout, field.name());
-    Column column = layout.getKeyColumns().get(layout.findKeyIndex(field.name()));
+    String name = field.name().toString();
+    requireKnownColumn(layout, name);
+    Column column = layout.getKeyColumns().get(layout.findKeyIndex(name));
     convertValue(layout, column, field, false);
     return rowKey != null
         && KeyCodec.compareValues(
                 getStoredValue(column, field),
-                getStoredValue(column, requireNonNull(rowKey.find(field.name()))))
+                getStoredValue(column, requireNonNull(rowKey.find(name))))
             == 0;
   }
 

@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import java.util.function.BiFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -34,7 +35,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   private final ShardCounts shardCounts;
   private final ScanBinder scanBinder;
-  private final TableLayouts layouts = new TableLayouts();
+  private final BiFunction<Catalog, String, TableLayout> layouts = new TableLayouts()::getLayout;
 
   public RowBinder(ShardCounts shardCounts) {
     this(shardCounts, MAX_PAGE_BYTES.defaultValue());
@@ -47,7 +48,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   /** Returns the shard of a partition key or whole row key, or throws if it is INVALID. */
   public ShardId locate(String table, Map<String, Value> partitionKey, Catalog catalog) {
-    TableLayout layout = layouts.getLayout(catalog, table);
+    TableLayout layout = layouts.apply(catalog, table);
     int columnCount =
         partitionKey.size() == layout.getKeyColumns().size()
             ? partitionKey.size()
@@ -65,7 +66,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   @Override
   public void bind(RowOperationView operation, Catalog catalog, BoundOperation bound) {
-    TableLayout layout = layouts.getLayout(catalog, operation.table());
+    TableLayout layout = getLayout(operation, catalog);
     if (operation.kind() == Kind.SCAN) {
       scanBinder.bind(operation, layout, bound);
       return;
@@ -74,7 +75,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     int partitionPrefixLength =
         ColumnBinder.appendKeyColumns(
             layout, "key", operation.key(), 0, layout.getKeyColumns().size(), key);
-    bound.shards().add(layout.locatePartition(key.array(), partitionPrefixLength, shardCounts));
+    bound.addShard(layout.locatePartition(key.array(), partitionPrefixLength, shardCounts));
     ByteWriter command = bound.commandWriter();
     boolean fitsRow = false;
     switch (operation.kind()) {
@@ -116,7 +117,7 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
       return Result.NONE;
     }
     RowResult first = RowResult.decode(shardResults.getFirst());
-    TableLayout layout = layouts.getLayout(catalog, operation.table());
+    TableLayout layout = getLayout(operation, catalog);
     if (first.columnCount() > layout.getColumnCount()) {
       throw new StaleCatalogException("table " + layout.getName() + " has gained a column");
     }
@@ -131,7 +132,11 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
   @Override
   public long estimateOverheadBytes(RowOperationView operation, Catalog catalog, Result result) {
     long rowCount = result instanceof Result.Rows page ? page.rows().size() : 1;
-    return rowCount * layouts.getLayout(catalog, operation.table()).getRowOverheadBytes();
+    return rowCount * getLayout(operation, catalog).getRowOverheadBytes();
+  }
+
+  private TableLayout getLayout(RowOperationView operation, Catalog catalog) {
+    return operation.table().resolve(catalog, layouts);
   }
 
   private static void bindCheck(

@@ -72,7 +72,7 @@ final class ScanBinder {
             scan.reverse());
     RowCommand.Scan meaning =
         new RowCommand.Scan(prefix, fromKey, toKey, limit, 0, 0, scan.reverse());
-    bound.shards().addAll(shards);
+    shards.forEach(bound::addShard);
     command.encode(bound.commandWriter());
     meaning.encode(bound.meaningWriter());
   }

@@ -1,4 +1,5 @@
 package io.twofold.transaction;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWriter;
@@ -10,14 +11,14 @@ import java.util.List;
 public final class BoundOperation {
   private final ByteWriter command = new ByteWriter(256);
   private final ByteWriter meaning = new ByteWriter(256);
-  private final List<ShardId> shards = new ArrayList<>();
+  private final IntArrayList shardCodes = new IntArrayList();
   private final ByteWriter scratch = new ByteWriter(256);
   private final LongArrayList scratchNumbers = new LongArrayList();
 
   public void clear() {
     command.truncate(0);
     meaning.truncate(0);
-    shards.clear();
+    shardCodes.clear();
   }
 
   public ByteWriter commandWriter() {
@@ -32,9 +33,21 @@ public final class BoundOperation {
     return meaning;
   }
 
-  /** Returns the mutable list of the shards that run the command: one, except for a scan. */
+  /** Adds a shard that runs the command. Only a scan has several. */
+  public void addShard(ShardId shard) {
+    shardCodes.add(shard.code());
+  }
+
+  public int getShardCount() {
+    return shardCodes.size();
+  }
+
+  public int getShardCode(int index) {
+    return shardCodes.getInt(index);
+  }
+
   public List<ShardId> shards() {
-    return shards;
+    return shardCodes.intStream().mapToObj(ShardId::fromCode).toList();
   }
 
   public byte[] command() {

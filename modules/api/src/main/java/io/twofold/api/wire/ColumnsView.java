@@ -1,4 +1,6 @@
 package io.twofold.api.wire;
+import java.util.ArrayList;
+import java.util.List;
 
 import io.twofold.model.Value;
 import java.io.IOException;
@@ -14,7 +16,12 @@ public final class ColumnsView {
 
   private FieldView[] fields = NO_FIELDS;
   private int size;
-  private @Nullable Map<String, FieldView> fieldsByName;
+
+  /** The distinct names of these fields, followed by those of an earlier, longer operation. */
+  private final List<String> names = new ArrayList<>();
+
+  /** The positions in {@link #names}, once those are too many to search. */
+  private @Nullable Map<String, Integer> positionsByName;
 
   ColumnsView() {}
 
@@ -31,15 +38,9 @@ public final class ColumnsView {
   }
 
   public @Nullable FieldView find(String name) {
-    if (fieldsByName != null) {
-      return fieldsByName.get(name);
-    }
-    for (int position = 0; position < size; position++) {
-      if (fields[position].name().equals(name)) {
-        return fields[position];
-      }
-    }
-    return null;
+    int position =
+        positionsByName == null ? names.indexOf(name) : positionsByName.getOrDefault(name, -1);
+    return position >= 0 && position < size ? fields[position] : null;
   }
 
   /** Returns the values, each as it was converted. */
@@ -47,7 +48,7 @@ public final class ColumnsView {
     Map<String, Value> columns = Map.of();
     for (int position = 0; position < size; position++) {
       FieldView field = fields[position];
-      columns = ValueWire.addColumn(columns, field.name(), field.getConvertedValue());
+      columns = ValueWire.addColumn(columns, names.get(position), field.getConvertedValue());
     }
     return columns;
   }
@@ -63,27 +64,39 @@ public final class ColumnsView {
 
   void clear() {
     size = 0;
-    fieldsByName = null;
   }
 
   void readField(WireReader reader) throws IOException {
     if (size == fields.length) {
       fields = Arrays.copyOf(fields, 2 * size + 2);
       for (int position = size; position < fields.length; position++) {
-        fields[position] = new FieldView();
+        fields[position] = new FieldView(reader);
       }
     }
     FieldView field = fields[size];
     field.read(reader);
-    if (find(field.name()) != null) {
-      throw ValueWire.createDuplicateException(field.name());
+    String name = field.name().toString();
+    if (size == names.size() || !name.equals(names.get(size))) {
+      appendName(name);
     }
-    if (++size > MAX_UNINDEXED_FIELDS) {
-      if (fieldsByName == null) {
-        fieldsByName = new HashMap<>();
+    size++;
+  }
+
+  private void appendName(String name) {
+    if (size < names.size()) {
+      names.subList(size, names.size()).clear();
+      positionsByName = null;
+    }
+    if (find(name) != null) {
+      throw ValueWire.createDuplicateException(name);
+    }
+    names.add(name);
+    if (names.size() > MAX_UNINDEXED_FIELDS) {
+      if (positionsByName == null) {
+        positionsByName = new HashMap<>();
       }
-      for (int position = fieldsByName.size(); position < size; position++) {
-        fieldsByName.put(fields[position].name(), fields[position]);
+      for (int position = positionsByName.size(); position < names.size(); position++) {
+        positionsByName.put(names.get(position), position);
       }
     }
   }

@@ -22,23 +22,28 @@ public final class DocumentOperationView implements OperationView {
 
   static final Kind[] KINDS = Kind.values();
 
-  private final TextView key = new TextView();
-  private final TextView pathText = new TextView();
-  private final TextView json = new TextView();
-  private Kind kind = Kind.GET;
-  private String collection = "";
-  private String path = "";
+  private final Kind kind;
+  private final NameView collection = new NameView();
+  private final TextView key;
+  private final NameView path = new NameView();
+  private final TextView json;
   private boolean create;
   private boolean forUpdate;
   private @Nullable Boolean exists;
   private @Nullable Integer length;
   private Operation.@Nullable ArraySlice slice;
-  private String from = "";
-  private String to = "";
+  private final TextView from;
+  private final TextView to;
   private int limit;
   private @Nullable String cursor;
 
-  DocumentOperationView() {}
+  DocumentOperationView(WireReader reader, Kind kind) {
+    this.kind = kind;
+    key = new TextView(reader);
+    json = new TextView(reader);
+    from = new TextView(reader);
+    to = new TextView(reader);
+  }
 
   /** Returns a view that nothing reuses. */
   public static DocumentOperationView of(Operation.DocumentOperation operation) {
@@ -50,19 +55,15 @@ public final class DocumentOperationView implements OperationView {
   }
 
   public String collection() {
-    return collection;
+    return collection.toString();
   }
 
   public TextView key() {
     return key;
   }
 
-  public String path() {
+  public NameView path() {
     return path;
-  }
-
-  public TextView pathText() {
-    return pathText;
   }
 
   public TextView json() {
@@ -96,62 +97,68 @@ public final class DocumentOperationView implements OperationView {
 
   @Override
   public int getStoreId(Catalog catalog) {
-    return catalog.getCollection(collection).id();
+    return collection.resolve(catalog, Catalog::getCollection).id();
   }
 
   @Override
   public Operation toOperation() {
     String name = key.toString();
+    String pointer = path.toString();
     return switch (kind) {
-      case GET -> new Operation.DocumentGet(collection, name, path, forUpdate, slice);
-      case INSERT -> new Operation.DocumentInsert(collection, name, json.toString());
-      case PUT -> new Operation.DocumentPut(collection, name, json.toString());
-      case SET -> new Operation.DocumentSet(collection, name, path, json.toString(), create);
-      case APPEND -> new Operation.DocumentAppend(collection, name, path, json.toString(), create);
-      case UNSET -> new Operation.DocumentUnset(collection, name, path);
-      case DELETE -> new Operation.DocumentDelete(collection, name);
+      case GET -> new Operation.DocumentGet(collection(), name, pointer, forUpdate, slice);
+      case INSERT -> new Operation.DocumentInsert(collection(), name, json.toString());
+      case PUT -> new Operation.DocumentPut(collection(), name, json.toString());
+      case SET -> new Operation.DocumentSet(collection(), name, pointer, json.toString(), create);
+      case APPEND -> new Operation.DocumentAppend(collection(), name, pointer, json.toString(), create);
+      case UNSET -> new Operation.DocumentUnset(collection(), name, pointer);
+      case DELETE -> new Operation.DocumentDelete(collection(), name);
       case CHECK ->
           new Operation.DocumentCheck(
-              collection, name, path, exists, json.toOptionalString(), length);
-      case SCAN -> new Operation.DocumentScan(collection, name, from, to, path, limit, cursor);
+              collection(), name, pointer, exists, json.toOptionalString(), length);
+      case SCAN -> new Operation.DocumentScan(collection(), name, from.toString(), to.toString(), pointer, limit, cursor);
     };
   }
 
-  DocumentOperationView read(WireReader reader, Kind newKind) throws IOException {
-    kind = newKind;
-    collection = "";
+  void read(WireReader reader) throws IOException {
+    boolean hasCollection = false;
+    boolean hasPath = false;
     key.clear();
-    path = "";
-    pathText.clear();
     json.clear();
     create = false;
     forUpdate = false;
     exists = null;
     length = null;
     slice = null;
-    from = "";
-    to = "";
+    from.clear();
+    to.clear();
     limit = 0;
     cursor = null;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case DocumentOperationWire.COLLECTION -> collection = reader.readName();
-        case DocumentOperationWire.KEY -> key.read(reader);
-        case DocumentOperationWire.PATH -> path = pathText.readName(reader);
-        case DocumentOperationWire.JSON -> json.read(reader);
+        case DocumentOperationWire.COLLECTION -> {
+ collection.read(reader);
+ hasCollection = true;
+}
+        case DocumentOperationWire.KEY -> key.read();
+        case DocumentOperationWire.PATH -> {
+ path.read(reader);
+ hasPath = true;
+}
+        case DocumentOperationWire.JSON -> json.read();
         case DocumentOperationWire.CREATE -> create = reader.readBoolean();
         case DocumentOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();
         case DocumentOperationWire.EXISTS -> exists = reader.readBoolean();
         case DocumentOperationWire.LENGTH -> length = reader.readInt();
         case DocumentOperationWire.SLICE -> slice = readSlice(reader);
-        case DocumentOperationWire.FROM -> from = reader.readString();
-        case DocumentOperationWire.TO -> to = reader.readString();
+        case DocumentOperationWire.FROM -> from.read();
+        case DocumentOperationWire.TO -> to.read();
         case DocumentOperationWire.LIMIT -> limit = reader.readInt();
         case DocumentOperationWire.CURSOR -> cursor = reader.readString();
         default -> throw reader.createUnknownFieldException("the document operation");
       }
     }
-    return this;
+    collection.clearUnless(hasCollection);
+    path.clearUnless(hasPath);
   }
 
   private static Operation.ArraySlice readSlice(WireReader reader) throws IOException {

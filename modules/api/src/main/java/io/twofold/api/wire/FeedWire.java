@@ -49,7 +49,7 @@ public final class FeedWire {
 
   /** Decodes operations or a schema change. The result's other fields are empty. */
   public static FeedTransaction decodeContent(byte[] bytes) {
-    return WireReader.decode(bytes, reader -> readTransaction(reader, new OperationReader()));
+    return WireReader.decode(bytes, reader -> readTransaction(reader, new OperationReader(reader)));
   }
 
   static boolean isRequestKind(int kind) {
@@ -123,7 +123,7 @@ public final class FeedWire {
   static Result readPage(WireReader reader) throws IOException {
     List<FeedTransaction> transactions = new ArrayList<>();
     String cursor = "";
-    OperationReader operationReader = new OperationReader();
+    OperationReader operationReader = new OperationReader(reader);
     int pageLimit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
@@ -151,7 +151,7 @@ public final class FeedWire {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case ID_FIELD_NUMBER -> id = reader.readString();
-        case OPERATIONS_FIELD_NUMBER -> operations.add(operationReader.read(reader).toOperation());
+        case OPERATIONS_FIELD_NUMBER -> operations.add(operationReader.read().toOperation());
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
         case POSITION_FIELD_NUMBER -> position = reader.readString();
         case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();

@@ -9,24 +9,33 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a {@code Field}. An int64 or a string becomes an object only on demand. */
 public final class FieldView {
-  private final TextView text = new TextView();
-  private String name = "";
+  private static final int INT64 = Proto.Value.INT64_VALUE_FIELD_NUMBER;
+  private static final int STRING = Proto.Value.STRING_VALUE_FIELD_NUMBER;
+
+  private final NameView name = new NameView();
+
+  /** The field number of the value's kind, or 0 for a null. */
+  private int kind;
+
+  private final TextView text;
   private long number;
 
-  /** Null while the value is in {@link #number} or {@link #text}. */
+  /** Set for the kinds that are in neither {@link #number} nor {@link #text}. */
   private @Nullable Value value;
 
   private @Nullable Value convertedValue;
 
-  FieldView() {}
+  FieldView(WireReader reader) {
+    text = new TextView(reader);
+  }
 
-  public String name() {
+  public NameView name() {
     return name;
   }
 
   /** Returns whether {@link #number} or {@link #text} holds a value of {@code type}. */
   public boolean isInPlaceAs(ColumnType type) {
-    return value == null && type == (text.isPresent() ? ColumnType.STRING : ColumnType.INT64);
+    return kind == INT64 ? type == ColumnType.INT64 : kind == STRING && type == ColumnType.STRING;
   }
 
   public long number() {
@@ -39,10 +48,11 @@ public final class FieldView {
 
   /** Returns the value as the client gave it. */
   public Value getValue() {
-    if (value != null) {
-      return value;
-    }
-    return text.isPresent() ? Value.of(text.toString()) : Value.of(number);
+    return switch (kind) {
+      case INT64 -> Value.of(number);
+      case STRING -> Value.of(text.toString());
+      default -> value == null ? Value.NULL : value;
+    };
   }
 
   /** Records the value in its column's type. */
@@ -55,34 +65,38 @@ public final class FieldView {
   }
 
   boolean isChangedByConversion() {
-    return convertedValue != null && !convertedValue.equals(value);
+    return convertedValue != null && !convertedValue.equals(getValue());
   }
 
   void read(WireReader reader) throws IOException {
-    name = "";
-    value = Value.NULL;
+    boolean hasName = false;
+    kind = 0;
+    value = null;
     convertedValue = null;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case Proto.Field.NAME_FIELD_NUMBER -> name = reader.readName();
+        case Proto.Field.NAME_FIELD_NUMBER -> {
+          name.read(reader);
+          hasName = true;
+        }
         case Proto.Field.VALUE_FIELD_NUMBER -> readValue(reader);
         default -> throw reader.createUnknownFieldException("Field");
       }
     }
     reader.endMessage(limit);
+    name.clearUnless(hasName);
   }
 
   private void readValue(WireReader reader) throws IOException {
-    value = Value.NULL;
+    kind = 0;
+    value = null;
     int limit = reader.beginMessage();
     for (int field; (field = reader.nextField()) != 0; ) {
-      value = null;
-      text.clear();
+      kind = field;
       switch (field) {
-        case Proto.Value.INT64_VALUE_FIELD_NUMBER ->
-            number = CodedInputStream.decodeZigZag64(reader.readLong());
-        case Proto.Value.STRING_VALUE_FIELD_NUMBER -> text.read(reader);
+        case INT64 -> number = CodedInputStream.decodeZigZag64(reader.readLong());
+        case STRING -> text.read();
         default -> value = ValueWire.readKind(reader, field);
       }
     }

@@ -4,36 +4,74 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.Operation;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Reads each {@code Operation} into the same two views. */
+/**
+ * Reads each {@code Operation} into the view that last held one of its kind and table or
+ * collection, whose {@link NameView}s are then likely to be resolved already.
+ */
 final class OperationReader {
-  private final RowOperationView row = new RowOperationView();
-  private final DocumentOperationView document = new DocumentOperationView();
+  private static final int MAX_VIEWS = 32;
+
+  /** A view keeps an object for each column, so larger operations share a view for each kind. */
+  private static final int MAX_KEYED_BYTES = 2048;
+
+  private final WireReader reader;
+
+  /** For each view, a hash of the name above the kind's field number. */
+  private final int[] keys = new int[MAX_VIEWS];
+
+  private final @Nullable OperationView[] views = new OperationView[MAX_VIEWS];
+  private int nextEvictedIndex;
+
+  OperationReader(WireReader reader) {
+    this.reader = reader;
+  }
 
   static OperationView createView(Operation operation) {
     return WireReader.decode(
         FeedWire.encodeOperations(List.of(operation)),
         reader -> {
           reader.nextField();
-          return new OperationReader().read(reader);
+          return new OperationReader(reader).read();
         });
   }
 
-  /** Reads the operation whose tag {@code reader} has just read. */
-  OperationView read(WireReader reader) throws IOException {
+  /** Reads the operation whose tag the reader has just read. */
+  OperationView read() throws IOException {
     int outerLimit = reader.beginMessage();
     int kind = reader.readKind("Operation");
     if (kind > Proto.Operation.DOCUMENT_SCAN_FIELD_NUMBER) {
       throw reader.createUnknownFieldException("Operation");
     }
     int limit = reader.beginMessage();
-    int documentKind = kind - Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
-    OperationView operation =
-        documentKind < 0
-            ? row.read(reader, RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
-            : document.read(reader, DocumentOperationView.KINDS[documentKind]);
+    int nameHash = reader.getRemainingBytes() > MAX_KEYED_BYTES ? 0 : reader.hashNextField();
+    OperationView operation = getView(nameHash << Byte.SIZE | kind, kind);
+    if (operation instanceof RowOperationView row) {
+      row.read(reader);
+    } else {
+      ((DocumentOperationView) operation).read(reader);
+    }
     reader.endKind(limit, "Operation");
     reader.endMessage(outerLimit);
     return operation;
+  }
+
+  private OperationView getView(int key, int kind) {
+    for (int index = 0; index < MAX_VIEWS; index++) {
+      OperationView view = views[index];
+      if (view != null && keys[index] == key) {
+        return view;
+      }
+    }
+    int documentKind = kind - Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
+    OperationView view =
+        documentKind < 0
+            ? new RowOperationView(RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
+            : new DocumentOperationView(reader, DocumentOperationView.KINDS[documentKind]);
+    keys[nextEvictedIndex] = key;
+    views[nextEvictedIndex] = view;
+    nextEvictedIndex = (nextEvictedIndex + 1) % MAX_VIEWS;
+    return view;
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a {@code Request} in place, and each of its operations on demand. Malformed input throws an
  * INVALID {@link TwofoldException}.
+ *
+ * <p>The views store numbers where they can. They are old objects, for which the collector's
+ * barrier makes storing a reference cost several times as much.
  */
 public final class RequestView {
   /** In the order of the fields of {@code Request}. */
@@ -42,11 +45,11 @@ public final class RequestView {
   private static final ThreadLocal<RequestView> VIEWS = ThreadLocal.withInitial(RequestView::new);
 
   private final WireReader reader = new WireReader();
-  private final OperationReader operationReader = new OperationReader();
-  private final TextView id = new TextView();
-  private Kind kind = Kind.TRANSACT;
+  private final OperationReader operationReader = new OperationReader(reader);
+  private final TextView id = new TextView(reader);
+  private int kindIndex;
   private int timeoutMs;
-  private String handle = "";
+  private @Nullable String handle;
   private int step;
   private int leaseMs;
   private @Nullable String fingerprint;
@@ -72,12 +75,12 @@ public final class RequestView {
   }
 
   public Kind kind() {
-    return kind;
+    return KINDS[kindIndex];
   }
 
   /** Returns whether the request is about a snapshot or the feed, and so needs no coordinator. */
   public boolean isAboutSnapshotOrFeed() {
-    return kind.compareTo(Kind.OPEN_SNAPSHOT) >= 0 || (kind == Kind.TRANSACT && snapshot != null);
+    return kindIndex >= Kind.OPEN_SNAPSHOT.ordinal() || (kind() == Kind.TRANSACT && snapshot != null);
   }
 
   public TextView id() {
@@ -89,7 +92,7 @@ public final class RequestView {
   }
 
   public String handle() {
-    return handle;
+    return handle == null ? "" : handle;
   }
 
   public int step() {
@@ -113,11 +116,10 @@ public final class RequestView {
   }
 
   public OperationView readOperation(int index) {
-    int start = operationStarts[Objects.checkIndex(index, operationCount)];
-    reader.wrap(reader.getBytes(), start, getByteCount() - start);
+    reader.seek(operationStarts[Objects.checkIndex(index, operationCount)]);
     try {
       reader.nextField();
-      return operationReader.read(reader);
+      return operationReader.read();
     } catch (IOException e) {
       throw WireReader.malformed(e);
     } catch (TwofoldException e) {
@@ -143,16 +145,16 @@ public final class RequestView {
     for (int index = 0; index < operationCount; index++) {
       operations.add(readOperation(index).toOperation());
     }
-    return switch (kind) {
+    return switch (kind()) {
       case TRANSACT ->
           Requests.createTransaction(id.toOptionalString(), snapshot, operations, timeoutMs);
       case BEGIN -> new Request.Begin(id.toOptionalString(), leaseMs, fingerprint);
-      case EXECUTE -> new Request.Execute(handle, step, operations, timeoutMs);
-      case COMMIT -> new Request.Commit(handle, step, operations, timeoutMs);
-      case ROLLBACK -> new Request.Rollback(handle);
+      case EXECUTE -> new Request.Execute(handle(), step, operations, timeoutMs);
+      case COMMIT -> new Request.Commit(handle(), step, operations, timeoutMs);
+      case ROLLBACK -> new Request.Rollback(handle());
       case RESOLVE -> new Request.Resolve(id.toString());
       case GET_OUTCOME -> new Request.GetOutcome(id.toString());
-      case ABANDON -> new Request.Abandon(handle);
+      case ABANDON -> new Request.Abandon(handle());
       case OPEN_SNAPSHOT -> new Request.OpenSnapshot(leaseMs);
       case CLOSE_SNAPSHOT -> new Request.CloseSnapshot(snapshot == null ? "" : snapshot);
       case FEED -> Objects.requireNonNull(feedRequest);
@@ -162,7 +164,7 @@ public final class RequestView {
   private void read(byte[] bytes) throws IOException {
     id.clear();
     timeoutMs = 0;
-    handle = "";
+    handle = null;
     step = 0;
     leaseMs = 0;
     fingerprint = null;
@@ -173,7 +175,8 @@ public final class RequestView {
     if (field > Proto.Request.READ_FEED_FIELD_NUMBER) {
       throw reader.createUnknownFieldException("Request");
     }
-    kind = KINDS[Math.min(field, KINDS.length) - 1];
+    kindIndex = Math.min(field, KINDS.length) - 1;
+    Kind kind = kind();
     int limit = reader.beginMessage();
     if (kind == Kind.FEED) {
       feedRequest = FeedWire.readRequest(reader, field);
@@ -192,7 +195,7 @@ public final class RequestView {
     int start = reader.getPosition();
     for (int field; (field = reader.nextField()) != 0; start = reader.getPosition()) {
       switch (field) {
-        case RequestWire.ID -> id.read(reader);
+        case RequestWire.ID -> id.read();
         case RequestWire.OPERATIONS -> skipOperation(start);
         case RequestWire.TIMEOUT_MS -> timeoutMs = reader.readInt();
         case RequestWire.HANDLE -> handle = reader.readString();

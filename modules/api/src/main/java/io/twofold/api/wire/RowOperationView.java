@@ -25,15 +25,17 @@ public final class RowOperationView implements OperationView {
   private final ColumnsView values = new ColumnsView();
   private final ColumnsView lowerBound = new ColumnsView();
   private final ColumnsView upperBound = new ColumnsView();
-  private Kind kind = Kind.GET;
-  private String table = "";
+  private final Kind kind;
+  private final NameView table = new NameView();
   private boolean forUpdate;
   private @Nullable Boolean exists;
   private int limit;
   private @Nullable String cursor;
   private boolean reverse;
 
-  RowOperationView() {}
+  RowOperationView(Kind kind) {
+    this.kind = kind;
+  }
 
   /** Returns a view that nothing reuses. */
   public static RowOperationView of(Operation.RowOperation operation) {
@@ -44,7 +46,7 @@ public final class RowOperationView implements OperationView {
     return kind;
   }
 
-  public String table() {
+  public NameView table() {
     return table;
   }
 
@@ -92,24 +94,25 @@ public final class RowOperationView implements OperationView {
 
   @Override
   public int getStoreId(Catalog catalog) {
-    return catalog.getTable(table).id();
+    return catalog.getTable(table.toString()).id();
   }
 
   @Override
   public Operation toOperation() {
+    String name = table.toString();
     return switch (kind) {
-      case GET -> new Operation.RowGet(table, key.toMap(), forUpdate);
+      case GET -> new Operation.RowGet(name, key.toMap(), forUpdate);
       case SCAN ->
           new Operation.RowScan(
-              table, key.toMap(), lowerBound.toMap(), upperBound.toMap(), limit, cursor, reverse);
-      case INSERT -> new Operation.RowInsert(table, key.toMap(), values.toMap());
-      case PUT -> new Operation.RowPut(table, key.toMap(), values.toMap());
-      case UPDATE -> new Operation.RowUpdate(table, key.toMap(), values.toMap());
-      case ADD -> new Operation.RowAdd(table, key.toMap(), values.toMap());
-      case DELETE -> new Operation.RowDelete(table, key.toMap());
+              name, key.toMap(), lowerBound.toMap(), upperBound.toMap(), limit, cursor, reverse);
+      case INSERT -> new Operation.RowInsert(name, key.toMap(), values.toMap());
+      case PUT -> new Operation.RowPut(name, key.toMap(), values.toMap());
+      case UPDATE -> new Operation.RowUpdate(name, key.toMap(), values.toMap());
+      case ADD -> new Operation.RowAdd(name, key.toMap(), values.toMap());
+      case DELETE -> new Operation.RowDelete(name, key.toMap());
       case CHECK ->
           new Operation.RowCheck(
-              table, key.toMap(), exists, values.toMap(), lowerBound.toMap(), upperBound.toMap());
+              name, key.toMap(), exists, values.toMap(), lowerBound.toMap(), upperBound.toMap());
     };
   }
 
@@ -117,9 +120,8 @@ public final class RowOperationView implements OperationView {
     return key.isChangedByConversion() || values.isChangedByConversion();
   }
 
-  RowOperationView read(WireReader reader, Kind newKind) throws IOException {
-    kind = newKind;
-    table = "";
+  void read(WireReader reader) throws IOException {
+    boolean hasTable = false;
     key.clear();
     values.clear();
     lowerBound.clear();
@@ -131,7 +133,10 @@ public final class RowOperationView implements OperationView {
     reverse = false;
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
-        case RowOperationWire.TABLE -> table = reader.readName();
+        case RowOperationWire.TABLE -> {
+ table.read(reader);
+ hasTable = true;
+}
         case RowOperationWire.KEY -> key.readField(reader);
         case RowOperationWire.VALUES -> values.readField(reader);
         case RowOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();
@@ -144,6 +149,6 @@ public final class RowOperationView implements OperationView {
         default -> throw reader.createUnknownFieldException("the row operation");
       }
     }
-    return this;
+    table.clearUnless(hasTable);
   }
 }

@@ -7,16 +7,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a string field's valid UTF-8. An absent field is empty. */
 public final class TextView {
-  private static final byte[] ABSENT = {};
+  private final WireReader reader;
 
-  private byte[] array = ABSENT;
+  /** 0 while the field is absent. */
   private int offset;
+
   private int length;
 
-  TextView() {}
+  TextView(WireReader reader) {
+    this.reader = reader;
+  }
 
   public byte[] array() {
-    return array;
+    return reader.getBytes();
   }
 
   public int offset() {
@@ -28,7 +31,7 @@ public final class TextView {
   }
 
   public boolean isPresent() {
-    return array.length > 0;
+    return offset > 0;
   }
 
   public @Nullable String toOptionalString() {
@@ -37,26 +40,16 @@ public final class TextView {
 
   @Override
   public String toString() {
-    return new String(array, offset, length, UTF_8);
+    return new String(array(), offset, length, UTF_8);
   }
 
   void clear() {
-    array = ABSENT;
     offset = 0;
     length = 0;
   }
 
-  void read(WireReader reader) throws IOException {
+  void read() throws IOException {
     length = reader.skipString();
     offset = reader.getPosition() - length;
-    array = reader.getBytes();
-  }
-
-  /** Reads a string that other requests are likely to repeat, and returns it decoded too. */
-  String readName(WireReader reader) throws IOException {
-    length = reader.skipMessage();
-    offset = reader.getPosition() - length;
-    array = reader.getBytes();
-    return reader.decodeName(length);
   }
 }

@@ -22,8 +22,9 @@ final class WireReader {
   }
 
   private static final VarHandle WORDS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int MIN_TAG = 1 << 3;
+  private static final long HASH_MULTIPLIER = 0x9E37_79B9_7F4A_7C15L;
   private static final long SIGN_BITS = 0x8080_8080_8080_8080L;
 
   private byte[] bytes = {};
@@ -39,6 +40,12 @@ final class WireReader {
     position = offset;
     limit = offset + length;
     return this;
+  }
+
+  /** Continues at {@code offset}, outside any message. */
+  void seek(int offset) {
+    position = offset;
+    limit = bytes.length;
   }
 
   static <T> T decode(byte[] bytes, Decoder<T> decoder) {
@@ -151,6 +158,23 @@ final class WireReader {
 
   int getPosition() {
     return position;
+  }
+
+  int getRemainingBytes() {
+    return limit - position;
+  }
+
+  /** Hashes both ends of the next field if it is a short string, and does not advance. */
+  int hashNextField() {
+    if (limit - position < Long.BYTES) {
+      return 0;
+    }
+    int end = Math.min(position + 2 + (bytes[position + 1] & 0x7F), limit);
+    // A string of under six bytes is followed by others within the word.
+    int excessBits = Math.max(0, position + Long.BYTES - end) * Byte.SIZE;
+    long first = (long) WORDS.get(bytes, position) << excessBits;
+    long last = (long) WORDS.get(bytes, Math.max(position, end - Long.BYTES)) << excessBits;
+    return Long.hashCode((first * HASH_MULTIPLIER + last) * HASH_MULTIPLIER);
   }
 
   long readLong() throws IOException {

@@ -1,4 +1,5 @@
 package io.twofold.coordinator.gateway;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.Work;
@@ -73,15 +74,15 @@ final class WorkBuilder {
   }
 
   void endOperation(boolean isRowOperation, boolean isWrite) {
-    List<ShardId> shards = operation.shards();
-    byteCount += (long) operation.commandWriter().size() * shards.size();
+    int shardCount = operation.getShardCount();
+    byteCount += (long) operation.commandWriter().size() * shardCount;
     if (byteCount > Limits.MAX_REQUEST_BYTES) {
       throw TwofoldException.invalid(
           ErrorCode.TOO_LARGE, "request exceeds " + Limits.MAX_REQUEST_BYTES + " bytes");
     }
     int indexAndFlag = (commandOffsets.size() - 1) << 1 | (isWrite ? 1 : 0);
-    for (int index = 0; index < shards.size(); index++) {
-      routes.add((long) shards.get(index).code() << Integer.SIZE | indexAndFlag);
+    for (int index = 0; index < shardCount; index++) {
+      routes.add((long) operation.getShardCode(index) << Integer.SIZE | indexAndFlag);
     }
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
     meanings.writeBoolean(isRowOperation).writeBytes(operation.meaningWriter());
@@ -91,7 +92,7 @@ final class WorkBuilder {
   Work build(long catalogVersion, int groupKey, byte[] feedWrites) {
     parts.reserve((int) byteCount + MAX_FRAMING_BYTES * routes.size());
     long[] sorted = routes.elements();
-    Arrays.sort(sorted, 0, routes.size());
+    LongArrays.quickSort(sorted, 0, routes.size());
     for (int start = 0, end = 0; start < routes.size(); start = end) {
       long shardCode = sorted[start] >>> Integer.SIZE;
       boolean partWrites = false;

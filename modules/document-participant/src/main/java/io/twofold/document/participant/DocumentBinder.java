@@ -71,7 +71,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       if (!allowsScans) {
         throw createError("with an external document store, document.scan runs only on a snapshot");
       }
-      bound.shards().addAll(shardCounts.listShards(Role.DOCUMENT));
+      shardCounts.listShards(Role.DOCUMENT).forEach(bound::addShard);
       ScanBinder.bind(
           (Operation.DocumentScan) operation.toOperation(), catalog, maxPageBytes, bound);
       return;
@@ -84,7 +84,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     requireKeyLength(name.length(), "document key");
     ByteWriter key = bound.takeScratch();
     DocumentKeys.encode(collectionId, name.array(), name.offset(), name.length(), key);
-    bound.shards().add(DocumentKeys.locate(key, shardCounts));
+    bound.addShard(DocumentKeys.locate(key, shardCounts));
     bound.meaningWriter().writeByte(MEANING_TAG);
     switch (operation.kind()) {
       case GET -> bindGet(operation, key, bound);
@@ -115,7 +115,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   }
 
   private static void bindGet(DocumentOperationView get, ByteWriter key, BoundOperation bound) {
-    JsonPointers.validate(get.path());
+    validatePath(get);
     Operation.ArraySlice slice = get.slice();
     if (slice != null && slice.count() < 0) {
       throw createError("the slice's count is " + slice.count() + ", expected at least 0");
@@ -124,7 +124,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     command
         .writeByte(slice == null ? DocumentCommand.GET : DocumentCommand.GET_SLICE)
         .writeBytes(key);
-    writePath(get, command).writeBoolean(get.forUpdate());
+    command.writeBytes(get.path().utf8()).writeBoolean(get.forUpdate());
     if (slice != null) {
       command.writeSignedVarint(slice.start()).writeVarint(slice.count());
     }
@@ -132,7 +132,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
   }
 
   private static void bindCheck(DocumentOperationView check, ByteWriter key, BoundOperation bound) {
-    JsonPointers.validate(check.path());
+    validatePath(check);
     Integer length = check.length();
     if (check.exists() == null && !check.json().isPresent() && length == null) {
       throw createError("document.check needs at least one of exists, value and length");
@@ -141,7 +141,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       throw createError("length is " + length + ", expected at least 0");
     }
     ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK).writeBytes(key);
-    writePath(check, command)
+    command.writeBytes(check.path().utf8())
         .writeOptional(check.exists(), (flag, output) -> output.writeBoolean(flag))
         .writeBoolean(check.json().isPresent());
     bound.meaningWriter().writeRaw(command);
@@ -160,7 +160,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     command.writeEnum(getPrecondition(write));
     int depth = 0;
     if (kind == Kind.SET || kind == Kind.APPEND || kind == Kind.UNSET) {
-      depth = JsonPointers.validate(write.path());
+      depth = validatePath(write);
       if (kind == Kind.UNSET && depth == 0) {
         throw createError("document.unset needs a path; document.delete removes it all");
       }
@@ -168,7 +168,7 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
           kind == Kind.SET
               ? Edit.Type.ASSIGN
               : kind == Kind.APPEND ? Edit.Type.APPEND : Edit.Type.UNSET);
-      writePath(write, command);
+      command.writeBytes(write.path().utf8());
     } else {
       command.writeEnum(kind == Kind.DELETE ? Edit.Type.DELETE : Edit.Type.REPLACE);
     }
@@ -186,9 +186,9 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
     };
   }
 
-  private static ByteWriter writePath(DocumentOperationView operation, ByteWriter writer) {
-    TextView path = operation.pathText();
-    return writer.writeVarint(path.length()).writeRaw(path.array(), path.offset(), path.length());
+  /** Returns the number of tokens in the operation's path. */
+  private static int validatePath(DocumentOperationView operation) {
+    return operation.path().resolve(operation.kind(), (_, path) -> JsonPointers.validate(path));
   }
 
   /** Appends a value's compact text to the command, and its canonical form to the meaning. */

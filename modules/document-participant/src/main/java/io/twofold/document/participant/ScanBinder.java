@@ -42,7 +42,7 @@ final class ScanBinder {
               ScanPage.parseCursor(
                   scan.cursor(), fromKey.bytes(), toKey.bytes(), DocumentBinder::createError));
     }
-    int shardCount = bound.shards().size();
+    int shardCount = bound.getShardCount();
     int shardLimit = ScanPage.estimateShardEntryCount(limit, shardCount);
     new DocumentCommand.Scan(fromKey, toKey, scan.path(), shardLimit, maxPageBytes / shardCount)
         .encode(bound.commandWriter());

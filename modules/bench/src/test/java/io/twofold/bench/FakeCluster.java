@@ -84,7 +84,7 @@ final class FakeCluster implements TransactionService, ClusterService {
         return new Result.Row(Map.copyOf(getRow(get)));
       }
       case Operation.DocumentGet get -> {
-        return new Result.Document(getReadings(get.key()).toString());
+        return new Result.Document("[" + String.join(",", getReadings(get.key())) + "]");
       }
       default -> throw new UnsupportedOperationException(operation.toString());
     }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,23 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final TransactionError TIMED_OUT_UNSENT =
       new TransactionError(ErrorCode.OVERLOADED, "the timeout passed in the client's queue");
 
+  /** Numbers the nodes that lead shards. A shard without a known leader counts to the first. */
+  record Leaders(int nodeCount, int[] nodeIndexesByShard) {
+    static Leaders of(@Nullable NodeStream[] leadersByShard) {
+      List<NodeStream> nodes =
+          Arrays.stream(leadersByShard).filter(Objects::nonNull).distinct().toList();
+      return new Leaders(
+          Math.max(1, nodes.size()),
+          Arrays.stream(leadersByShard)
+              .mapToInt(leader -> leader == null ? 0 : nodes.indexOf(leader))
+              .toArray());
+    }
+
+    int getNodeIndex(int shardIndex) {
+      return shardIndex < nodeIndexesByShard.length ? nodeIndexesByShard[shardIndex] : 0;
+    }
+  }
+
   private final EventLoop loop;
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
@@ -50,6 +68,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
+  private volatile Leaders leaders = new Leaders(1, new int[0]);
   private volatile boolean isClosed;
 
   private final Map<String, NodeStream> streams = new HashMap<>();
@@ -96,6 +115,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   /** Thread-safe. */
   int getRefusedPermitCount() {
     return refusedCalls.getPermitCount();
+  }
+
+  /** Thread-safe. */
+  Leaders getLeaders() {
+    return leaders;
   }
 
   boolean isCurrentThread() {
@@ -227,6 +251,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     for (NodeStream stream : readyStreams) {
       stream.getLedShards().forEach(shardIndex -> addClaim(shardIndex, stream));
     }
+    leaders = Leaders.of(leadersByShard);
     resubmitUnroutedCalls();
   }
 

@@ -20,10 +20,12 @@ import java.util.concurrent.ThreadLocalRandom;
  * Admits calls within {@code maxInFlight} and divides them among the dispatchers. Thread-safe.
  *
  * <p>Each active dispatcher costs wake-ups and packets on both sides, so their number follows the
- * calls in flight. That count also rises when a thread of either side cannot keep up.
+ * calls in flight. That count also rises when a thread of either side cannot keep up. Each active
+ * connection costs system calls, so the dispatchers divide the nodes before they share one.
  */
 final class DispatcherPool {
   private static final int PERMITS_PER_DISPATCHER = 3072;
+  private static final int PERMITS_PER_CONNECTION = 6144;
 
   private final ClientOptions options;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
@@ -126,6 +128,13 @@ final class DispatcherPool {
       }
     }
     int activeCount = Math.min(1 + permitCount / PERMITS_PER_DISPATCHER, count);
-    return dispatchers.get(ThreadLocalRandom.current().nextInt(activeCount));
+    Dispatcher.Leaders leaders = dispatchers.get(0).getLeaders();
+    int nodeCount = leaders.nodeCount();
+    int connectionsPerNode =
+        Math.min(1 + permitCount / (PERMITS_PER_CONNECTION * nodeCount), count);
+    int connectionIndex =
+        leaders.getNodeIndex(call.shardIndex)
+            + nodeCount * ThreadLocalRandom.current().nextInt(connectionsPerNode);
+    return dispatchers.get(connectionIndex % activeCount);
   }
 }

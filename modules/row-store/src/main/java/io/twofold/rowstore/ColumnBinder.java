@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,7 +17,7 @@ import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;

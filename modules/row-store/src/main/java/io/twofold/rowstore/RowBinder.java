@@ -1,5 +1,4 @@
 package io.twofold.rowstore;
-import java.util.function.BiFunction;
 
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +26,7 @@ import io.twofold.transaction.StaleCatalogException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 
 /** Translates row operations to commands, and the shards' results back. Thread-safe. */
 public final class RowBinder implements OperationBinder<RowOperationView> {

@@ -1,10 +1,9 @@
 package io.twofold.transaction;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
 import java.util.List;
 
 /** The reusable buffers into which an {@link OperationBinder} encodes and routes one operation. */

@@ -1,11 +1,11 @@
 package io.twofold.api.wire;
-import java.util.ArrayList;
-import java.util.List;
 
 import io.twofold.model.Value;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -109,13 +109,16 @@ public final class DocumentOperationView implements OperationView {
       case INSERT -> new Operation.DocumentInsert(collection(), name, json.toString());
       case PUT -> new Operation.DocumentPut(collection(), name, json.toString());
       case SET -> new Operation.DocumentSet(collection(), name, pointer, json.toString(), create);
-      case APPEND -> new Operation.DocumentAppend(collection(), name, pointer, json.toString(), create);
+      case APPEND ->
+          new Operation.DocumentAppend(collection(), name, pointer, json.toString(), create);
       case UNSET -> new Operation.DocumentUnset(collection(), name, pointer);
       case DELETE -> new Operation.DocumentDelete(collection(), name);
       case CHECK ->
           new Operation.DocumentCheck(
               collection(), name, pointer, exists, json.toOptionalString(), length);
-      case SCAN -> new Operation.DocumentScan(collection(), name, from.toString(), to.toString(), pointer, limit, cursor);
+      case SCAN ->
+          new Operation.DocumentScan(
+              collection(), name, from.toString(), to.toString(), pointer, limit, cursor);
     };
   }
 
@@ -136,14 +139,14 @@ public final class DocumentOperationView implements OperationView {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case DocumentOperationWire.COLLECTION -> {
- collection.read(reader);
- hasCollection = true;
-}
+          collection.read(reader);
+          hasCollection = true;
+        }
         case DocumentOperationWire.KEY -> key.read();
         case DocumentOperationWire.PATH -> {
- path.read(reader);
- hasPath = true;
-}
+          path.read(reader);
+          hasPath = true;
+        }
         case DocumentOperationWire.JSON -> json.read();
         case DocumentOperationWire.CREATE -> create = reader.readBoolean();
         case DocumentOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();

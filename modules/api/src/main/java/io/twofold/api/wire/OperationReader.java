@@ -67,7 +67,8 @@ final class OperationReader {
     int documentKind = kind - Proto.Operation.DOCUMENT_GET_FIELD_NUMBER;
     OperationView view =
         documentKind < 0
-            ? new RowOperationView(RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
+            ? new RowOperationView(
+                RowOperationView.KINDS[kind - Proto.Operation.ROW_GET_FIELD_NUMBER])
             : new DocumentOperationView(reader, DocumentOperationView.KINDS[documentKind]);
     keys[nextEvictedIndex] = key;
     views[nextEvictedIndex] = view;

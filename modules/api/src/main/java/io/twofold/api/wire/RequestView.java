@@ -80,7 +80,8 @@ public final class RequestView {
 
   /** Returns whether the request is about a snapshot or the feed, and so needs no coordinator. */
   public boolean isAboutSnapshotOrFeed() {
-    return kindIndex >= Kind.OPEN_SNAPSHOT.ordinal() || (kind() == Kind.TRANSACT && snapshot != null);
+    return kindIndex >= Kind.OPEN_SNAPSHOT.ordinal()
+        || (kind() == Kind.TRANSACT && snapshot != null);
   }
 
   public TextView id() {

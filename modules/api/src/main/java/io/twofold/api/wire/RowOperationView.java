@@ -134,9 +134,9 @@ public final class RowOperationView implements OperationView {
     for (int field; (field = reader.nextField()) != 0; ) {
       switch (field) {
         case RowOperationWire.TABLE -> {
- table.read(reader);
- hasTable = true;
-}
+          table.read(reader);
+          hasTable = true;
+        }
         case RowOperationWire.KEY -> key.readField(reader);
         case RowOperationWire.VALUES -> values.readField(reader);
         case RowOperationWire.FOR_UPDATE -> forUpdate = reader.readBoolean();

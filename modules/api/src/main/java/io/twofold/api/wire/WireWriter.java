@@ -161,12 +161,12 @@ public final class WireWriter {
   }
 
   private static boolean containsQuestionMark(byte[] bytes) {
+    // Without an early exit the compiler vectorizes the loop.
+    int zeroFlags = 0;
     for (byte value : bytes) {
-      if (value == '?') {
-        return true;
-      }
+      zeroFlags |= ((value ^ '?') & 0xFF) - 1;
     }
-    return false;
+    return zeroFlags < 0;
   }
 
   /** Writes a tag, and reserves the space for a length or a number after it. */

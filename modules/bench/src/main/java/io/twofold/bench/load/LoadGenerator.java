@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 
 /** Sends a phase's traffic as Poisson arrivals, whatever the cluster's speed. */
 public final class LoadGenerator {
-  private static final double RATE_PER_THREAD = 150_000;
+  private static final double RATE_PER_THREAD = 250_000;
 
   /** The shortest sleep. It bounds wake-ups, and adds half its length to the mean latency. */
   private static final long TICK_NANOS = 400_000;

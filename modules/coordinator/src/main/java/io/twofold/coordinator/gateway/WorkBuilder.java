@@ -1,17 +1,15 @@
 package io.twofold.coordinator.gateway;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.Work;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
-import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
 
 /** Collects a request's bound operations, and groups them by shard. Reusable. */

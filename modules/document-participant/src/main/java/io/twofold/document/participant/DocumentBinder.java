@@ -141,7 +141,8 @@ public final class DocumentBinder implements OperationBinder<DocumentOperationVi
       throw createError("length is " + length + ", expected at least 0");
     }
     ByteWriter command = bound.commandWriter().writeByte(DocumentCommand.CHECK).writeBytes(key);
-    command.writeBytes(check.path().utf8())
+    command
+        .writeBytes(check.path().utf8())
         .writeOptional(check.exists(), (flag, output) -> output.writeBoolean(flag))
         .writeBoolean(check.json().isPresent());
     bound.meaningWriter().writeRaw(command);

@@ -32,9 +32,8 @@ record ResultLimits(ClientBuffer buffer, @Nullable AtomicLong batchBytes) {
   private static final TransactionError BUFFER_FULL =
       new TransactionError(ErrorCode.OVERLOADED, "unsent replies fill the node's buffer_budget");
 
-  /** Returns {@code reply}, or what replaces it if its results do not fit. */
-  Reply reserveResults(ClientCall call, Reply reply) {
-    long byteCount = ResultSizes.estimateByteCount(reply);
+  /** Returns {@code reply}, or what replaces it if its {@code byteCount} of results do not fit. */
+  Reply reserveResults(ClientCall call, Reply reply, long byteCount) {
     if (byteCount == 0) {
       return reply;
     }

@@ -1,5 +1,7 @@
 package io.twofold.server.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.netty.buffer.ByteBufUtil;
 import io.twofold.api.SchemaProtos;
 import io.twofold.model.FeedTransaction;
@@ -12,6 +14,7 @@ import java.util.Map;
 /** Estimates the encoded size of results. */
 public final class ResultSizes {
   private static final int FRAMING_BYTES_PER_COLUMN = 16;
+  private static final int MAX_COPIED_CHARS = 64 << 10;
 
   private ResultSizes() {}
 
@@ -36,7 +39,7 @@ public final class ResultSizes {
       case Result.Documents page ->
           page.documents().stream().mapToLong(ResultSizes::estimateByteCount).sum()
               + (page.cursor() == null ? 0 : page.cursor().length());
-      case Result.Document document -> ByteBufUtil.utf8Bytes(document.json());
+      case Result.Document document -> countUtf8Bytes(document.json());
     };
   }
 
@@ -47,7 +50,7 @@ public final class ResultSizes {
           FRAMING_BYTES_PER_COLUMN
               + column.getKey().length()
               + switch (column.getValue()) {
-                case Value.Text text -> ByteBufUtil.utf8Bytes(text.value());
+                case Value.Text text -> countUtf8Bytes(text.value());
                 case Value.Bytes bytes -> bytes.value().length;
                 default -> 0;
               };
@@ -57,8 +60,8 @@ public final class ResultSizes {
 
   private static long estimateByteCount(Result.ScannedDocument document) {
     return (long) FRAMING_BYTES_PER_COLUMN
-        + ByteBufUtil.utf8Bytes(document.key())
-        + (document.json() == null ? 0 : ByteBufUtil.utf8Bytes(document.json()));
+        + countUtf8Bytes(document.key())
+        + (document.json() == null ? 0 : countUtf8Bytes(document.json()));
   }
 
   private static long estimateByteCount(FeedTransaction transaction) {
@@ -70,6 +73,13 @@ public final class ResultSizes {
       byteCount += FRAMING_BYTES_PER_COLUMN + estimateKeyBytes(write) + estimateValueBytes(write);
     }
     return byteCount;
+  }
+
+  /** The JDK's encoder is vectorized for ASCII, but makes a copy. */
+  private static int countUtf8Bytes(String text) {
+    return text.length() <= MAX_COPIED_CHARS
+        ? text.getBytes(UTF_8).length
+        : ByteBufUtil.utf8Bytes(text);
   }
 
   private static long estimateKeyBytes(Operation write) {

@@ -90,8 +90,8 @@ public final class Session {
     return services.timer();
   }
 
-  Reply reserveResults(SessionCall call, Reply reply) {
-    return resultLimits.reserveResults(call, reply);
+  Reply reserveResults(SessionCall call, Reply reply, long byteCount) {
+    return resultLimits.reserveResults(call, reply, byteCount);
   }
 
   public static Reply createFailureReply(@Nullable String id, RuntimeException failure) {

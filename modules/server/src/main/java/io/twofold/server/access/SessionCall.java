@@ -7,6 +7,7 @@ import io.twofold.model.Reply;
 public abstract class SessionCall extends ClientCall {
   private final Session session;
   private final long startNanos;
+  private long reservedResultBytes;
 
   protected SessionCall(Session session, byte[] encodedRequest) {
     super(encodedRequest);
@@ -25,7 +26,15 @@ public abstract class SessionCall extends ClientCall {
   @Override
   protected final void onReply(Reply reply) {
     stopTimer();
-    sendReply(session.reserveResults(this, reply));
+    long byteCount = ResultSizes.estimateByteCount(reply);
+    Reply limitedReply = session.reserveResults(this, reply, byteCount);
+    reservedResultBytes = limitedReply.results().isEmpty() ? 0 : byteCount;
+    sendReply(limitedReply);
+  }
+
+  /** Returns the {@link ResultSizes} of the reply, which the session's buffer is charged for. */
+  protected final long getReservedResultBytes() {
+    return reservedResultBytes;
   }
 
   protected final void stopTimer() {

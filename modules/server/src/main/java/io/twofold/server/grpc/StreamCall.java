@@ -4,7 +4,6 @@ import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
-import io.twofold.server.access.ResultSizes;
 import io.twofold.server.access.Session;
 import io.twofold.server.access.SessionCall;
 import org.jspecify.annotations.Nullable;
@@ -32,14 +31,14 @@ final class StreamCall extends SessionCall {
     this.startsTransaction = RequestWire.startsTransaction(encodedRequest, 0, requestBytes);
   }
 
-  /** Adds the reply to {@code batch}, and returns its {@link ResultSizes}. */
+  /** Adds the reply to {@code batch}, and returns the size of its results. */
   long encodeReply(WireWriter batch) {
     if (reply == null) {
       StreamWire.addCommit(batch, tag, getId(), getOperationCount());
       return 0;
     }
     StreamWire.addReply(batch, tag, reply);
-    return ResultSizes.estimateByteCount(reply);
+    return getReservedResultBytes();
   }
 
   /** Runs the queued decoder, which answers the call, or returns false if there is none. */

@@ -30,6 +30,8 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   /** Binding a whole backlog at once would delay replies until clients take the node for dead. */
   private static final long MAX_SLICE_NANOS = 2_000_000;
 
+  private static final int PRELOADED_CALLS = 32;
+
   private static final Reply OVERLOADED =
       Reply.ofError(
           null,
@@ -50,6 +52,10 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   private final List<RequestStream> answeredStreams = new ArrayList<>();
   private long batchNanos;
   private boolean isAccepting;
+
+  /** Keeps the compiler from removing the reads of {@link #preloadIds}. */
+  @SuppressWarnings("UnusedVariable")
+  private int preloadedSum;
 
   StreamScheduler(EventExecutor ioThread, CallService service) {
     this.ioThread = ioThread;
@@ -93,9 +99,12 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
     batchNanos = System.nanoTime();
     answeredStreams.clear();
     isAccepting = true;
-    for (StreamCall call : calls) {
-      if (!call.tryRunDecoder()) {
-        addAnswer(call);
+    for (int index = 0; index < calls.size(); index++) {
+      if (index % PRELOADED_CALLS == 0) {
+        preloadIds(calls, index);
+      }
+      if (!calls.get(index).tryRunDecoder()) {
+        addAnswer(calls.get(index));
       }
     }
     isAccepting = false;
@@ -107,6 +116,18 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
   @Override
   public boolean isBehind() {
     return !waitingCalls.isEmpty() && !service.isSaturated();
+  }
+
+  /** Lets the cache misses on the next calls and their ids overlap. */
+  private void preloadIds(List<StreamCall> calls, int startIndex) {
+    int endIndex = Math.min(startIndex + PRELOADED_CALLS, calls.size());
+    for (int index = startIndex; index < endIndex; index++) {
+      preloadedSum += calls.get(index).requestBytes + calls.get(index).getOperationCount();
+    }
+    for (int index = startIndex; index < endIndex; index++) {
+      String id = calls.get(index).getId();
+      preloadedSum += id == null || id.isEmpty() ? 0 : id.charAt(id.length() - 1);
+    }
   }
 
   private void addAnswer(StreamCall call) {

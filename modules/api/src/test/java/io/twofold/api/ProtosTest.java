@@ -135,11 +135,11 @@ class ProtosTest {
             new SchemaChange.CreateCollection("old"),
             new SchemaChange.CreateCollection("trips"),
             new SchemaChange.DropCollection("old"),
-            new SchemaChange.AttachTable("existing"),
             new SchemaChange.AttachCollection("existing"),
             new SchemaChange.CreateTable(
                 new TableSchema(
                     "t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.BYTES)))),
+            new SchemaChange.AttachTable("t"),
             new SchemaChange.AddColumn("t", stock))) {
       assertThat(SchemaProtos.fromProto(SchemaProtos.toProto(change))).isEqualTo(change);
       catalog = catalog.apply(change);

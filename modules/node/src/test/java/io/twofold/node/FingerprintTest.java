@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.RequestWire;
+import io.twofold.coordinator.Work;
 import io.twofold.coordinator.gateway.OperationCodec;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
@@ -14,17 +15,21 @@ import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 
 /** Fingerprints are stored with outcomes (R15), so they must never change. */
@@ -130,6 +135,59 @@ class FingerprintTest {
     fingerprints.add(formatFingerprint(OPERATIONS));
 
     assertThat(fingerprints).containsExactlyElementsOf(EXPECTED_FINGERPRINTS.lines().toList());
+  }
+
+  /** A thread's views memoize names and their meaning in a catalog. A new thread has none. */
+  @Test
+  void bindingDoesNotDependOnEarlierRequestsOrCatalogs() throws Exception {
+    List<Catalog> catalogs =
+        List.of(
+            CATALOG,
+            CATALOG
+                .apply(new SchemaChange.RenameColumn("events", "int64", "other"))
+                .apply(
+                    new SchemaChange.AddColumn(
+                        "events", Column.of("int64", ColumnType.INT64).withNullable())),
+            CATALOG
+                .apply(new SchemaChange.DropColumn("events", "bool"))
+                .apply(new SchemaChange.DropTable("keys"))
+                .apply(new SchemaChange.DropCollection("trips"))
+                .apply(new SchemaChange.CreateCollection("trips")));
+    Random random = new Random(1);
+    for (int count = 0; count < 3000; count++) {
+      byte[] request =
+          RequestWire.encode(new Request.OneShot("id", List.of(chooseOperation(random))));
+      if (random.nextInt(4) == 0) {
+        request[random.nextInt(request.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
+      }
+      Catalog catalog = catalogs.get(random.nextInt(catalogs.size()));
+      FutureTask<String> expected = new FutureTask<>(() -> describeBinding(request, catalog));
+      Thread.startVirtualThread(expected);
+
+      assertThat(describeBinding(request, catalog)).isEqualTo(expected.get());
+    }
+  }
+
+  private static Operation chooseOperation(Random random) {
+    if (random.nextBoolean()) {
+      return OPERATIONS.get(random.nextInt(OPERATIONS.size()));
+    }
+    List<Map.Entry<String, Value>> columns = new ArrayList<>(TYPED.entrySet());
+    Collections.swap(columns, random.nextInt(columns.size()), random.nextInt(columns.size()));
+    Map<String, Value> values = new LinkedHashMap<>();
+    columns
+        .subList(0, random.nextInt(columns.size() + 1))
+        .forEach(column -> values.put(column.getKey(), column.getValue()));
+    return new Operation.RowPut("events", KEY, values);
+  }
+
+  private String describeBinding(byte[] request, Catalog catalog) {
+    try {
+      Work work = codec.bind(RequestView.open(request), catalog);
+      return HexFormat.of().formatHex(work.fingerprint()) + HexFormat.of().formatHex(work.parts());
+    } catch (TwofoldException e) {
+      return e.getError().toString();
+    }
   }
 
   private String formatFingerprint(List<Operation> operations) {

@@ -1,6 +1,5 @@
 package io.twofold.coordinator;
 
-import io.twofold.coordinator.Calls.Call;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -38,6 +37,9 @@ final class Admission {
   private int countedTicks = MIN_COUNTED_TICKS;
   private long tick;
   private int runningCount;
+  private int lookupCount;
+  private int reportedQueueLength;
+  private boolean isStarting;
   private int limit;
 
   /** Since the limit was last sized: the sum of the running counts at the ticks. */
@@ -45,7 +47,7 @@ final class Admission {
 
   private boolean wasAlwaysQueuing;
 
-  /** {@code starter} handles a queued call anew, once it is that call's turn. */
+  /** {@code starter} handles a queued call, once it is that call's turn. */
   Admission(int minLimit, Consumer<Call> starter) {
     this.sizer = new WindowSizer(minLimit);
     this.limit = minLimit;
@@ -57,27 +59,29 @@ final class Admission {
   }
 
   void clearQueue() {
-    queueListener.accept(-queue.size());
     queue.clear();
+    reportQueueLength();
   }
 
   int getQueueLength() {
     return queue.size();
   }
 
-  /** Returns whether a call may start now. Otherwise it is queued. */
-  boolean admit(Call call) {
-    if (runningCount < limit && (call.wasQueued || queue.isEmpty())) {
-      return true;
+  /** Adds a call, which the next {@link #startQueuedCalls} may start. */
+  void enqueue(Call call) {
+    queue.addLast(call);
+  }
+
+  /** A call whose outcome is being read may start after that, and so counts against the limit. */
+  void onLookupStarted() {
+    lookupCount++;
+  }
+
+  void onLookupEnded() {
+    lookupCount--;
+    if (reportedQueueLength > 0) {
+      startQueuedCalls();
     }
-    if (call.wasQueued) {
-      queue.addFirst(call);
-    } else {
-      call.wasQueued = true;
-      queue.addLast(call);
-    }
-    queueListener.accept(1);
-    return false;
   }
 
   long acquirePermit() {
@@ -124,10 +128,20 @@ final class Admission {
   }
 
   void startQueuedCalls() {
-    for (int freeCount = limit - runningCount; freeCount > 0 && !queue.isEmpty(); freeCount--) {
-      queueListener.accept(-1);
+    if (queue.isEmpty() || isStarting) {
+      return;
+    }
+    isStarting = true;
+    while (runningCount + lookupCount < limit && !queue.isEmpty()) {
       starter.accept(queue.removeFirst());
     }
+    isStarting = false;
+    reportQueueLength();
+  }
+
+  private void reportQueueLength() {
+    queueListener.accept(queue.size() - reportedQueueLength);
+    reportedQueueLength = queue.size();
   }
 
   /** Returns 0 if no transaction has ended, so that stuck ones soon make room for others. */

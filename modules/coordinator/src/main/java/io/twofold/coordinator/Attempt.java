@@ -169,16 +169,21 @@ final class Attempt implements AttemptRef {
     stageStartMs = coordinator.loop.nowMs();
   }
 
+  /** Frees the participants' array, unless {@link #onCommitted} has locks to release. */
+  void forgetVoters() {
+    if (participants.getVoteCount() == participants.count()) {
+      participants.releaseArray(coordinator.enlistmentPool);
+    }
+  }
+
   /** Releases the locks of the participants that the durable commit record does not list. */
   void onCommitted() {
-    if (participants.getVoteCount() > 0) {
+    if (isPreparing) {
       recordStage(StageTimers.Stage.DECISION);
     }
-    if (participants.getVoteCount() < participants.count()) {
-      for (int index = 0; index < participants.count(); index++) {
-        if (!participants.hasVoted(index)) {
-          send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
-        }
+    for (int index = 0; index < participants.count(); index++) {
+      if (!participants.hasVoted(index)) {
+        send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
       }
     }
     close();

@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads what a group of responses or durable decisions will need, so that the cache misses overlap
- * (journal/flat-coordinator.md). Each pass follows one more reference, and no read in a pass
- * depends on another.
+ * Reads what a group of calls, responses or durable decisions will need, so that the cache misses
+ * overlap (journal/flat-coordinator.md). Each pass follows one more reference, and no read in a
+ * pass depends on another.
  */
 final class AttemptPreloader {
   private final TransactionTable table;
@@ -22,6 +22,22 @@ final class AttemptPreloader {
 
   AttemptPreloader(TransactionTable table) {
     this.table = table;
+  }
+
+  /** The calls were written by other threads. */
+  void preloadCalls(List<? extends Call> calls) {
+    int sum = 0;
+    for (Call call : calls) {
+      sum += call.keyHash;
+    }
+    for (Call call : calls) {
+      sum += call.getRequest().timeoutMs() + (call.key == null ? 0 : call.key[0]);
+    }
+    for (Call call : calls) {
+      byte[] parts = call.getRequest().work().parts();
+      sum += parts.length == 0 ? 0 : parts[parts.length / 2] + parts[parts.length - 1];
+    }
+    checksum = sum;
   }
 
   void preloadResponses(MessageGroup messages) {

@@ -134,7 +134,8 @@ final class CommitDelivery {
           .limit(InspectionOrder.MAX_ENTRIES + 1)
           .map(commit -> new SentCommit(commit.message().attempt(), commit.sentAtMs()))
           .forEach(
-              commit -> awaitedShards.computeIfAbsent(commit, _ -> new ArrayList<>()).add(shardName));
+              commit ->
+                  awaitedShards.computeIfAbsent(commit, _ -> new ArrayList<>()).add(shardName));
     }
     return awaitedShards.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> entry.getKey().sentAtMs))

@@ -3,7 +3,6 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
-import io.twofold.coordinator.Calls.Call;
 import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
@@ -71,7 +70,8 @@ public final class Coordinator {
   final CoordinatorInspector inspector = new CoordinatorInspector(this);
   private final ReplicatedStore store;
 
-  private final Calls calls;
+  private final Call unansweredCalls = Call.createListHead();
+  private final SeenIds seenIds;
   private final AttemptPreloader preloader;
   private final ParticipantResponse.Decoder decoder = new ParticipantResponse.Decoder();
   private final int maxRunningTransactions;
@@ -93,7 +93,7 @@ public final class Coordinator {
     shardIndex = store.shard().index();
     term = store.term();
     table = new TransactionTable(loop, term);
-    calls = new Calls(table::hashKey);
+    seenIds = new SeenIds(loop::getLimit);
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
     catalogFence = new CatalogFence(store, context.catalog());
@@ -163,17 +163,33 @@ public final class Coordinator {
   }
 
   /**
-   * Handles a request on the shard's loop. Its timeout counts from {@code arrivalTimeMs}, and
-   * {@code responder} is called exactly once.
+   * Readies a call for {@link #submitAll}, on the thread that has its request in the processor's
+   * cache. The request's timeout counts from {@code nowMs}.
    */
-  public void submit(
-      CoordinatorRequest request, Consumer<CoordinatorReply> responder, long arrivalTimeMs) {
+  public void prepareCall(Call call, long nowMs) {
+    call.prepare(table, nowMs);
+  }
+
+  /**
+   * Handles prepared calls on the shard's loop. One-shot transactions wait for admission, so the
+   * steps of transactions that hold locks go first. One that is refused does not wait, but still
+   * gets its id's outcome if there is one.
+   */
+  public void submitAll(List<? extends Call> calls) {
     if (isClosed) {
-      responder.accept(NOT_LEADER);
-    } else {
-      // The loop may have sampled its clock before the request arrived.
-      handle(calls.add(request, responder, Math.min(arrivalTimeMs, loop.nowMs())));
+      calls.forEach(call -> call.onLeaderReply(NOT_LEADER));
+      return;
     }
+    preloader.preloadCalls(calls);
+    for (Call call : calls) {
+      call.open(unansweredCalls, loop.nowMs());
+      if (call.getRequest() instanceof CoordinatorRequest.OneShot && findRefusal(call) == null) {
+        admission.enqueue(call);
+      } else {
+        handle(call);
+      }
+    }
+    admission.startQueuedCalls();
   }
 
   /** Returns the Unix time, which is read once for each value of the loop's clock. */
@@ -189,18 +205,24 @@ public final class Coordinator {
     byte[] key = call.key;
     if (key == null) {
       handleUndecided(call, null);
-    } else if (decisionLog.isKnownUndecided(key)) {
+    } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)) {
       handleWithOutcome(call, key, null);
     } else {
-      decisionLog.findOutcome(key, outcome -> handleWithOutcome(call, key, outcome));
+      admission.onLookupStarted();
+      decisionLog.findOutcome(
+          key,
+          outcome -> {
+            handleWithOutcome(call, key, outcome);
+            admission.onLookupEnded();
+          });
     }
   }
 
   private void handleWithOutcome(Call call, byte[] key, @Nullable Outcome outcome) {
     if (decisionLog.isExpired(key)) {
       replyExpired(key, call::reply);
-    } else if (outcome != null && !outcome.isReplacedBy(call.request())) {
-      store.whenDurable(() -> call.reply(outcome.replyTo(call.request())));
+    } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
+      store.whenDurable(() -> call.reply(outcome.replyTo(call.getRequest())));
     } else {
       handleUndecided(call, table.findByKey(key, call.keyHash));
     }
@@ -236,22 +258,23 @@ public final class Coordinator {
           }
         });
     inspector.serve(store.shard());
+    seenIds.scheduleScan(store);
     loop.scheduleRepeating(TICK_MS, this::onTick);
     store.onClose(
         () -> {
           isClosed = true;
           admission.clearQueue();
-          calls.replyToAll(NOT_LEADER);
+          unansweredCalls.replyToList(NOT_LEADER);
         });
   }
 
   /** Handles a call whose id, if it has one, has no outcome and belongs to {@code running}. */
   private void handleUndecided(Call call, @Nullable Transaction running) {
-    if (!admits(call.request().work())) {
+    if (!admits(call.getRequest().work())) {
       call.reply(STALE_CATALOG);
       return;
     }
-    switch (call.request()) {
+    switch (call.getRequest()) {
       case CoordinatorRequest.RequireCatalogVersion(long version) ->
           catalogFence.raise(version, () -> call.reply(CoordinatorReply.COMMITTED));
       case CoordinatorRequest.OneShot _, CoordinatorRequest.Begin _ ->
@@ -276,7 +299,7 @@ public final class Coordinator {
 
   private void replyUndecided(Call call, @Nullable Transaction running) {
     store.confirmLeadership(
-        () -> call.reply(CoordinatorReply.ofUndecided(call.request().id(), running != null)));
+        () -> call.reply(CoordinatorReply.ofUndecided(call.getRequest().id(), running != null)));
   }
 
   private void importOutcome(Call call, Outcome outcome, @Nullable Transaction running) {
@@ -285,7 +308,7 @@ public final class Coordinator {
           new TransactionError(ErrorCode.LOCK_LOST, "an outcome was imported for this id"));
     }
     decisionLog.logOutcome(
-        requireNonNull(call.key), outcome, () -> call.reply(outcome.replyTo(call.request())));
+        requireNonNull(call.key), outcome, () -> call.reply(outcome.replyTo(call.getRequest())));
   }
 
   private void checkId(Call call, CoordinatorRequest.CheckId check, @Nullable Transaction running) {
@@ -321,10 +344,10 @@ public final class Coordinator {
     CoordinatorReply refusal = findRefusal(call);
     if (refusal != null) {
       call.reply(refusal);
-    } else if (call.request() instanceof CoordinatorRequest.Begin begin) {
+    } else if (call.getRequest() instanceof CoordinatorRequest.Begin begin) {
       AttemptId attempt = new InteractiveTransaction(this, call, begin).attempt.attempt();
       call.reply(new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt, null));
-    } else if (admission.admit(call)) {
+    } else {
       writeGroups.start(new OneShotTransaction(this, call));
     }
   }
@@ -332,7 +355,7 @@ public final class Coordinator {
   /** Returns why a call may not start a transaction, or null if it may. */
   private @Nullable CoordinatorReply findRefusal(Call call) {
     boolean isPreemptible =
-        call.request() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible();
+        call.getRequest() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible();
     int limit = isPreemptible ? maxRunningTransactions / 2 : maxRunningTransactions;
     int freeCount = limit - table.size() - admission.getQueueLength();
     if (freeCount <= 0) {
@@ -344,7 +367,7 @@ public final class Coordinator {
     if (loop.nowMs() >= call.deadlineMs) {
       return timeoutRefusal;
     }
-    ShardId lagging = participantLoad.findShardOverShare(call.request().work(), freeCount);
+    ShardId lagging = participantLoad.findShardOverShare(call.getRequest().work(), freeCount);
     return lagging == null
         ? null
         : createRefusal("shard " + lagging + " has used its share of max_running_transactions");
@@ -355,10 +378,10 @@ public final class Coordinator {
   }
 
   private void continueTransaction(Call call) {
-    AttemptId attempt = requireNonNull(call.request().attempt());
+    AttemptId attempt = requireNonNull(call.getRequest().attempt());
     Attempt running = table.findAttempt(attempt);
     if (running != null && running.transaction instanceof InteractiveTransaction transaction) {
-      if (Objects.equals(call.request().id(), transaction.id)) {
+      if (Objects.equals(call.getRequest().id(), transaction.id)) {
         transaction.onCall(call);
       } else {
         call.replyWithError(
@@ -375,7 +398,8 @@ public final class Coordinator {
     byte[] key = requireNonNull(call.key);
     TransactionError error =
         new TransactionError(
-            ErrorCode.RESOLVED, "id " + call.request().id() + " was resolved before it committed");
+            ErrorCode.RESOLVED,
+            "id " + call.getRequest().id() + " was resolved before it committed");
     Runnable reply = () -> call.reply(CoordinatorReply.ofError(Status.ABORTED, error));
     if (running == null) {
       decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error), reply);

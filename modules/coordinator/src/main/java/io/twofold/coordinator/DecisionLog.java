@@ -6,7 +6,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
-import io.twofold.runtime.ReadResult;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -44,12 +43,6 @@ final class DecisionLog {
             commitRecords.recover(
                 (entry, handle) -> visitor.accept(CommitRecord.decode(entry), handle),
                 onRecovered));
-  }
-
-  /** Returns whether memory alone shows that {@code key} has no outcome. */
-  boolean isKnownUndecided(byte[] key) {
-    outcomeBytes.truncate(0);
-    return store.readFromMemory(keyView.wrap(key), outcomeBytes) == ReadResult.ABSENT;
   }
 
   /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */

@@ -2,7 +2,6 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.Calls.Call;
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.ErrorCode;
@@ -66,7 +65,7 @@ final class InteractiveTransaction extends Transaction {
 
   /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
   void onCall(Call call) {
-    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.request();
+    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.getRequest();
     renewLease();
     if (request.action() == Action.ROLLBACK && !isCommitting()) {
       rollBack(call);
@@ -100,7 +99,7 @@ final class InteractiveTransaction extends Transaction {
   @Override
   boolean isCommitting() {
     return activeCall != null
-        && activeCall.request() instanceof CoordinatorRequest.Step step
+        && activeCall.getRequest() instanceof CoordinatorRequest.Step step
         && step.action() == Action.COMMIT;
   }
 
@@ -117,7 +116,7 @@ final class InteractiveTransaction extends Transaction {
               ErrorCode.LOCK_LOST, "the change feed was enabled after the transaction wrote"));
       return true;
     }
-    long stepVersion = requireNonNull(activeCall).request().work().catalogVersion();
+    long stepVersion = requireNonNull(activeCall).getRequest().work().catalogVersion();
     if (coordinator.catalogFence.areUnchanged(storeIds, boundVersion, stepVersion)) {
       return false;
     }
@@ -178,7 +177,7 @@ final class InteractiveTransaction extends Transaction {
     List<ShardResult> results = attempt.getResults();
     retainStep(
         new CompletedStep(
-            ++lastStep, requireNonNull(activeCall).request().work().fingerprint(), results));
+            ++lastStep, requireNonNull(activeCall).getRequest().work().fingerprint(), results));
     renewLease();
     finishCall(CoordinatorReply.ofResults(Status.ACTIVE, results));
   }
@@ -196,7 +195,7 @@ final class InteractiveTransaction extends Transaction {
   }
 
   private void runStep(Call call) {
-    Work work = call.request().work();
+    Work work = call.getRequest().work();
     long stepBytes = PartCursor.countCommandBytes(work);
     if (commandBytes + stepBytes > Limits.MAX_REQUEST_BYTES) {
       call.replyWithError(
@@ -228,7 +227,7 @@ final class InteractiveTransaction extends Transaction {
   }
 
   private void repeatStep(Call call) {
-    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.request();
+    CoordinatorRequest.Step request = (CoordinatorRequest.Step) call.getRequest();
     for (CompletedStep step : completedSteps) {
       if (step.number == request.number()
           && Arrays.equals(step.workFingerprint, request.work().fingerprint())) {

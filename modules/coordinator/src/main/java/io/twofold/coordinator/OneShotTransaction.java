@@ -2,7 +2,6 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import java.util.ArrayList;
@@ -29,8 +28,8 @@ final class OneShotTransaction extends Transaction {
   private boolean preparesSeparately;
 
   OneShotTransaction(Coordinator coordinator, Call call) {
-    super(coordinator, call, call.request().fingerprint());
-    this.work = call.request().work();
+    super(coordinator, call, call.getRequest().fingerprint());
+    this.work = call.getRequest().work();
     this.activeCall = call;
     this.admissionPermit =
         coordinator.participantLoad.needsSlowShard(work)

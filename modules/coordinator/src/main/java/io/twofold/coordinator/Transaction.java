@@ -2,7 +2,6 @@ package io.twofold.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.coordinator.Calls.Call;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;
@@ -36,11 +35,11 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   @Nullable Call activeCall;
 
   /** For {@link TransactionTable} alone. */
-  @Nullable Transaction nextWithSameHash;
+  @Nullable Transaction nextInBucket;
 
   Transaction(Coordinator coordinator, Call call, byte[] fingerprint) {
     this.coordinator = coordinator;
-    this.id = call.request().id();
+    this.id = call.getRequest().id();
     this.key = call.key;
     this.keyHash = call.keyHash;
     this.fingerprint = fingerprint;
@@ -152,7 +151,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
    */
   private void resumeCall(Call call, CoordinatorReply earlierReply) {
     if (earlierReply.status() == Status.RETRY
-        && call.request() instanceof CoordinatorRequest.OneShot
+        && call.getRequest() instanceof CoordinatorRequest.OneShot
         && coordinator.loop.nowMs() >= call.deadlineMs) {
       call.reply(earlierReply);
     } else {
@@ -191,6 +190,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     long stamp = coordinator.feed.isEnabled() ? appendToFeed(commitTimeMs) : 0;
     if (hasVotes) {
       coordinator.commitDelivery.logAndDeliver(attempt, stamp);
+      attempt.forgetVoters();
     }
     logCommit(key, commitTimeMs);
     onCommitLogged(commitTimeMs);
@@ -217,7 +217,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   }
 
   final int preloadCommitted() {
-    return activeCall == null ? 0 : activeCall.preload();
+    return activeCall == null ? 0 : activeCall.keyHash;
   }
 
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {
@@ -225,7 +225,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     Outcome.StoredResults stored =
         results.isEmpty()
             ? null
-            : Outcome.StoredResults.of(requireNonNull(activeCall).request().work(), results);
+            : Outcome.StoredResults.of(requireNonNull(activeCall).getRequest().work(), results);
     coordinator.decisionLog.logCommit(
         outcomeKey, attempt, fingerprint, stored, commitTimeMs, listStepDigests());
     coordinator.committing.add(this);
@@ -275,7 +275,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   private boolean endIfResultsCouldBeLost() {
     if (key == null
         || Outcome.canStore(attempt.getResults())
-        || !requireNonNull(activeCall).request().isBatched()) {
+        || !requireNonNull(activeCall).getRequest().isBatched()) {
       return false;
     }
     discardAttempt();

@@ -13,7 +13,6 @@ import io.twofold.runtime.SequenceRing;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.AttemptRef;
 import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -31,6 +30,8 @@ final class TransactionTable {
   private static final InternalLimit KEY_HASH_MASK =
       new InternalLimit("key_hash_mask", Integer.MAX_VALUE, 1);
 
+  private static final int KEY_BUCKET_COUNT = 1 << 13;
+
   private final EventLoop loop;
   private final long term;
   private final int keyHashMask;
@@ -38,8 +39,8 @@ final class TransactionTable {
   /** It has a random seed, so that a client cannot choose ids that collide. */
   private final Hasher64 keyHasher;
 
-  /** The heads of the lists that {@link Transaction#nextWithSameHash} links. */
-  private final Int2ObjectOpenHashMap<Transaction> byKeyHash = new Int2ObjectOpenHashMap<>(2_048);
+  /** The heads of the lists that {@link Transaction#nextInBucket} links. */
+  private final @Nullable Transaction[] byKeyHash = new Transaction[KEY_BUCKET_COUNT];
 
   /** The attempts, by sequence, that are too young to need ticks. Most end while they are. */
   private final SequenceRing<Attempt> recent = new SequenceRing<>(1);
@@ -103,34 +104,41 @@ final class TransactionTable {
   }
 
   @Nullable Transaction findByKey(byte[] key, int keyHash) {
-    Transaction transaction = byKeyHash.get(keyHash);
-    while (transaction != null && !Arrays.equals(transaction.key, key)) {
-      transaction = transaction.nextWithSameHash;
+    Transaction transaction = byKeyHash[getBucket(keyHash)];
+    while (transaction != null
+        && !(transaction.keyHash == keyHash && Arrays.equals(transaction.key, key))) {
+      transaction = transaction.nextInBucket;
     }
     return transaction;
   }
 
   /** Gives a transaction the sole right to decide its id. */
   void claimId(Transaction transaction) {
-    transaction.nextWithSameHash = byKeyHash.put(transaction.keyHash, transaction);
-    for (Transaction other = transaction.nextWithSameHash;
-        other != null;
-        other = other.nextWithSameHash) {
-      Invariants.check(
-          !Arrays.equals(other.key, transaction.key), "an id has one running transaction");
-    }
+    Invariants.check(
+        findByKey(requireNonNull(transaction.key), transaction.keyHash) == null,
+        "an id has one running transaction");
+    int bucket = getBucket(transaction.keyHash);
+    transaction.nextInBucket = byKeyHash[bucket];
+    byKeyHash[bucket] = transaction;
   }
 
   @SuppressWarnings("ReferenceEquality") // A transaction has no other equality.
   void releaseId(Transaction transaction) {
-    Transaction other = byKeyHash.remove(transaction.keyHash);
-    while (other != null) {
-      Transaction next = other.nextWithSameHash;
-      if (other != transaction) {
-        other.nextWithSameHash = byKeyHash.put(other.keyHash, other);
+    int bucket = getBucket(transaction.keyHash);
+    Transaction other = byKeyHash[bucket];
+    if (other == transaction) {
+      byKeyHash[bucket] = transaction.nextInBucket;
+    } else {
+      while (requireNonNull(other).nextInBucket != transaction) {
+        other = other.nextInBucket;
       }
-      other = next;
+      other.nextInBucket = transaction.nextInBucket;
     }
+    transaction.nextInBucket = null;
+  }
+
+  private static int getBucket(int keyHash) {
+    return keyHash & (KEY_BUCKET_COUNT - 1);
   }
 
   @Nullable Attempt findAttempt(AttemptRef id) {

@@ -65,14 +65,16 @@ final class WriteGroups {
   }
 
   void onLeaderEnded(int key) {
-    if (leaderCountsByKey.get(key) == 1 && waitingGroupsByKey.containsKey(key)) {
+    int leaderCount = leaderCountsByKey.remove(key);
+    if (leaderCount > 1) {
+      leaderCountsByKey.put(key, leaderCount - 1);
+    } else if (waitingGroupsByKey.containsKey(key)) {
+      leaderCountsByKey.put(key, 1);
       loop.execute(
           () -> {
             startWaiters(key);
             onLeaderEnded(key);
           });
-    } else if (leaderCountsByKey.addTo(key, -1) == 1) {
-      leaderCountsByKey.remove(key);
     }
   }
 

@@ -2,14 +2,12 @@ package io.twofold.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.twofold.coordinator.Calls.Call;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AdmissionTest {
-  private final Calls calls = new Calls(_ -> 0);
   private final List<Call> started = new ArrayList<>();
   private final List<Long> permits = new ArrayList<>();
   private final Admission admission = new Admission(2, this::start);
@@ -25,6 +23,17 @@ class AdmissionTest {
 
     assertThat(started).isEqualTo(submitted.subList(0, 3));
     assertThat(admission.getQueueLength()).isEqualTo(2);
+  }
+
+  @Test
+  void outcomeLookupsCountAgainstTheLimit() {
+    admission.onLookupStarted();
+    submit(3);
+    assertThat(started).hasSize(1);
+
+    admission.onLookupEnded();
+
+    assertThat(started).hasSize(2);
   }
 
   @Test
@@ -64,17 +73,14 @@ class AdmissionTest {
   }
 
   private List<Call> submit(int count) {
-    CoordinatorRequest request = new CoordinatorRequest.OneShot(null, 1_000, Work.NONE, false);
-    List<Call> submitted =
-        Stream.generate(() -> calls.add(request, _ -> {}, 0)).limit(count).toList();
-    submitted.forEach(this::start);
+    List<Call> submitted = Stream.generate(Call::createListHead).limit(count).toList();
+    submitted.forEach(admission::enqueue);
+    admission.startQueuedCalls();
     return submitted;
   }
 
   private void start(Call call) {
-    if (admission.admit(call)) {
-      started.add(call);
-      permits.add(admission.acquirePermit());
-    }
+    started.add(call);
+    permits.add(admission.acquirePermit());
   }
 }

@@ -52,7 +52,7 @@ final class CallResponder {
         return false;
       }
     }
-    CoordinatorRequest sent = call.getCoordinatorRequest();
+    CoordinatorRequest sent = call.getRequest();
     if (results == null && sent instanceof CoordinatorRequest.OneShot && !sent.work().writes()) {
       // It has changed nothing and has no logged outcome, so it can still be reported as aborted.
       refuse(call, Status.ABORTED, OperationCodec.OVERSIZE_RESULTS);
@@ -102,7 +102,7 @@ final class CallResponder {
   }
 
   private ReplyCounters getCounters(ClientCall call) {
-    CoordinatorRequest request = call.getCoordinatorRequest();
+    CoordinatorRequest request = call.getRequest();
     return request instanceof CoordinatorRequest.GetOutcome
             || request instanceof CoordinatorRequest.Resolve
         ? lookupCounters

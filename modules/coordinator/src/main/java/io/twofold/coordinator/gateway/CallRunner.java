@@ -115,7 +115,7 @@ final class CallRunner {
             && request.id().isPresent();
     call.id = isUnloggedId ? request.id().toString() : bound.id();
     call.operationCount = request.getOperationCount();
-    call.setCoordinatorRequest(bound);
+    call.setRequest(bound);
     if (hasPendingChange(request, call.catalog)) {
       timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {
@@ -170,7 +170,7 @@ final class CallRunner {
 
   /** Runs a call again whose reply cannot be read without a newer catalog. */
   private void restartAnsweredCall(ClientCall call) {
-    CoordinatorRequest sent = call.getCoordinatorRequest();
+    CoordinatorRequest sent = call.getRequest();
     call.isInDoubt |= sent.canDecide() && sent.attempt() == null;
     restartWithNewestCatalog(call);
   }
@@ -251,8 +251,7 @@ final class CallRunner {
     if (local.version() > call.catalog.version()) {
       call.catalog = local;
       run(call, call.openRequest(), waitedMs);
-    } else if (waitedMs
-        >= Math.min(call.getCoordinatorRequest().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS)) {
+    } else if (waitedMs >= Math.min(call.getRequest().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS)) {
       refuseAsUnavailable(
           call, "a schema change that the request depends on is not in the feed yet");
     } else {
@@ -264,7 +263,7 @@ final class CallRunner {
 
   /** Binds again, until the request's timeout has passed since its first stale catalog. */
   private void restartStaleCall(ClientCall call) {
-    CoordinatorRequest sent = call.getCoordinatorRequest();
+    CoordinatorRequest sent = call.getRequest();
     long nowMs = timerLoop.nowMs();
     call.rebindDeadlineMs = Math.min(call.rebindDeadlineMs, nowMs + sent.timeoutMs());
     if (nowMs < call.rebindDeadlineMs) {

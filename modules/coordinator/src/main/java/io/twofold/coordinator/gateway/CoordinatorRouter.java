@@ -86,14 +86,14 @@ final class CoordinatorRouter {
 
   /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
   void deliver(RoutedCall call) {
-    deliver(chooseShard(call.getCoordinatorRequest()), call);
+    deliver(chooseShard(call.getRequest()), call);
   }
 
   void deliver(ShardId shard, RoutedCall call) {
     Forwarder forwarder = forwarders.get(shard.index() % forwarders.size());
     LocalLeader leader = localLeaders.get(shard.index());
     if (leader == null) {
-      forwardWithinLimit(forwarder, shard, call.getCoordinatorRequest(), call::onCoordinatorReply);
+      forwardWithinLimit(forwarder, shard, call.getRequest(), call::onCoordinatorReply);
     } else {
       call.setFallback(forwarder, shard);
       leader.submit(call);

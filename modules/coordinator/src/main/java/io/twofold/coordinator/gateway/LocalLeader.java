@@ -12,10 +12,7 @@ final class LocalLeader {
   private final Backlog backlog;
   private final Runnable submitter = this::submitArrivals;
 
-  /** The requests with a handle. They go first, since their transactions hold locks. */
-  private List<RoutedCall> steps = new ArrayList<>();
-
-  private List<RoutedCall> others = new ArrayList<>();
+  private List<RoutedCall> arrivals = new ArrayList<>();
 
   /** {@code loop} outlives the coordinator's term. */
   LocalLeader(EventLoop loop, Coordinator coordinator, Backlog backlog) {
@@ -27,7 +24,7 @@ final class LocalLeader {
 
   /** The call gets its reply on the leader's loop. */
   void submit(RoutedCall call) {
-    call.arrivalTimeMs = loop.readClockMs();
+    coordinator.prepareCall(call, loop.readClockMs());
     backlog.add(1);
     if (addArrival(call) == 1) {
       loop.execute(submitter);
@@ -36,27 +33,17 @@ final class LocalLeader {
 
   /** Returns the number of waiting arrivals. */
   private synchronized int addArrival(RoutedCall call) {
-    (call.getCoordinatorRequest().attempt() != null ? steps : others).add(call);
-    return steps.size() + others.size();
+    arrivals.add(call);
+    return arrivals.size();
   }
 
   private void submitArrivals() {
-    List<RoutedCall> takenSteps;
-    List<RoutedCall> takenOthers;
+    List<RoutedCall> calls;
     synchronized (this) {
-      takenSteps = steps;
-      takenOthers = others;
-      steps = new ArrayList<>(takenSteps.size() * 3 / 2);
-      others = new ArrayList<>(takenOthers.size() * 3 / 2);
-    }
-    submitAll(takenSteps);
-    submitAll(takenOthers);
-  }
-
-  private void submitAll(List<RoutedCall> calls) {
-    for (RoutedCall call : calls) {
-      coordinator.submit(call.getCoordinatorRequest(), call, call.arrivalTimeMs);
+      calls = arrivals;
+      arrivals = new ArrayList<>(calls.size() * 3 / 2);
     }
     backlog.add(-calls.size());
+    coordinator.submitAll(calls);
   }
 }

@@ -6,6 +6,7 @@ import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.ClusterMetadata;
+import io.twofold.topology.LinkMonitor;
 import io.twofold.topology.Topology;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -46,6 +47,7 @@ final class LeadershipPolicy {
 
   private static final int SHEDDING_DELAY_MS = 700;
 
+  private static final int LASTING_IMPAIRMENT_MS = 500;
   private static final int MIN_TAKEOVER_INTERVAL_MS = 2_000;
   private static final int MAX_TOLERATED_TIMEOUTS = 4;
   private static final int ROUND_TRIP_MS_PER_TIMEOUT = 100;
@@ -64,6 +66,7 @@ final class LeadershipPolicy {
   private int returnNodeId;
   private long returnProgressMs;
   private long saturatedMs;
+  private long leaderImpairedMs;
   private long nextTakeoverMs = Long.MIN_VALUE;
 
   /** All replicas of a node share {@code nextSheddingMs}. */
@@ -148,26 +151,40 @@ final class LeadershipPolicy {
   }
 
   /**
-   * The first successor takes over, provided that the leader is the only voter with a fault. After
-   * a second fault or a restart, a slow leader is more likely overloaded, and its load would
-   * overwhelm the successor too. A new leader would also restart the snapshot of a voter that is
-   * catching up (R29).
+   * The first successor takes over, provided that the leader is the only voter with a fault. A new
+   * leader would restart the snapshot of a voter that is catching up (R29).
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
-    if (!topology.getLinks().isImpaired(leaderNodeId) || loop.nowMs() < nextTakeoverMs) {
+    if (!topology.getLinks().isImpaired(leaderNodeId)) {
+      leaderImpairedMs = 0;
       return;
     }
+    leaderImpairedMs += POLL_INTERVAL_MS;
     List<Integer> successors =
         leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList();
-    if (successors.size() > 1
+    if (loop.nowMs() >= nextTakeoverMs
+        && successors.size() > 1
         && successors.getFirst() == loop.nodeId()
         && successors.stream().allMatch(topology::canLead)
-        && successors.stream().allMatch(topology.getLinks()::isStable)
         && successors.stream().noneMatch(nodeId -> topology.hasWarning(nodeId, shard))
-        && !topology.getLinks().isImpairmentWidespread()) {
+        && !isOverloadLikely(successors)
+        && raft.tryTakeOverLeadership()) {
       nextTakeoverMs = loop.nowMs() + MIN_TAKEOVER_INTERVAL_MS;
-      raft.takeOverLeadership();
     }
+  }
+
+  /**
+   * After another fault or a restart, a slow leader may only be overloaded, and its load would
+   * overwhelm the successors too. So its impairment must last, and they must have idle cores.
+   */
+  private boolean isOverloadLikely(List<Integer> successors) {
+    LinkMonitor links = topology.getLinks();
+    if (successors.stream().allMatch(links::isStable) && !links.isImpairmentWidespread()) {
+      return false;
+    }
+    return leaderImpairedMs < LASTING_IMPAIRMENT_MS
+        || isStartingUp()
+        || successors.stream().anyMatch(id -> topology.getCpuPercent(id) >= SATURATED_CPU_PERCENT);
   }
 
   /** Hands over to the most preferred node that is ready, once it has been for long enough. */

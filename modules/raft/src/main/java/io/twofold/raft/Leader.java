@@ -6,6 +6,7 @@ import io.twofold.raft.RaftMessage.TimeoutNow;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.Invariants;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Appends, replicates and commits the entries of one term.
@@ -259,7 +260,13 @@ final class Leader implements RaftRole {
   }
 
   private boolean handOverToBestVoter(String reason) {
-    Replicator successor = peers.findSuccessor(state.getConfiguration().voters());
+    // The order of preference alternates among a node's shards, so its peers share the load.
+    List<Integer> voters = state.getConfiguration().voters();
+    Replicator successor =
+        peers.findSuccessor(
+            Stream.concat(state.listSuccessors(state.nodeId).stream(), voters.stream())
+                .filter(voters::contains)
+                .toList());
     if (successor != null) {
       state.logInfo("seeking a successor because " + reason);
       transferLeadership(successor.getNodeId());

@@ -23,10 +23,10 @@ public interface RaftGroup {
 
   /**
    * Campaigns at once against a live leader, which may be too slow to hand over. If this log is too
-   * short, the voter with the longer one wins and hands over. Does nothing unless this replica
+   * short, the voter with the longer one wins and hands over. Returns false unless this replica
    * follows a leader and could serve.
    */
-  void takeOverLeadership();
+  boolean tryTakeOverLeadership();
 
   void setCampaignDelay(CampaignDelay delay);
 

@@ -119,12 +119,19 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public void takeOverLeadership() {
-    if (role instanceof Follower && role.hasLiveLeader() && canCampaign() && !applier.isBehind()) {
+  public boolean tryTakeOverLeadership() {
+    boolean isReady =
+        role instanceof Follower
+            && role.hasLiveLeader()
+            && canCampaign()
+            && !applier.isBehind()
+            && state.getTicksSinceSync() <= 1;
+    if (isReady) {
       state.logInfo("campaigning because leader " + role.getLeaderNodeId() + " is impaired");
       state.counters.takeovers().increment();
       becomeCandidate();
     }
+    return isReady;
   }
 
   @Override

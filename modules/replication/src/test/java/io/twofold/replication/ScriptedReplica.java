@@ -246,7 +246,9 @@ final class ScriptedReplica implements RaftGroup {
   }
 
   @Override
-  public void takeOverLeadership() {}
+  public boolean tryTakeOverLeadership() {
+    return false;
+  }
 
   @Override
   public void setCampaignDelay(CampaignDelay delay) {}

@@ -64,6 +64,24 @@ class PartialFailureTest {
     assertThatServiceAvoids(nodeId);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 7})
+  void delayedNodeLosesItsLeadershipsSoonAfterAnotherNodesFault(int earlierNodeId) {
+    pauseUntilImpaired(earlierNodeId);
+    world.network().setSendDelayMs(6, 150);
+    world.runFor(RECOVERY_MS);
+    assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-6");
+  }
+
+  @Test
+  void slowLeaderKeepsItsShardsAfterAnotherFaultWhileASuccessorIsSaturated() {
+    pauseUntilImpaired(3);
+    setDocumentCpuPercents(95, 90, 88);
+    world.network().setSendDelayMs(6, 150);
+    world.runFor(2 * RECOVERY_MS);
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
   @Test
   void slowLeaderKeepsItsShardsWhileAnEmptiedReplicaCatchesUp() {
     assertThat(writeEveryShard().isCommitted()).isTrue();
@@ -244,6 +262,14 @@ class PartialFailureTest {
   }
 
   @Test
+  void nodeWithAStalledDiskDividesItsLeadershipsBetweenItsPeers() {
+    world.getNode(6).setMaxWorkerDelayMs(10_000_000);
+    submitBacklog(100);
+    world.runFor(RECOVERY_MS);
+    assertThat(countDocumentLeaderships()).containsExactly(0, 3, 3);
+  }
+
+  @Test
   void saturatedNodeGivesAllButOneShardToItsLeastBusyPeerUntilItRecovers() {
     setDocumentCpuPercents(90, 70, 50);
     world.runFor(8_000);
@@ -310,6 +336,14 @@ class PartialFailureTest {
     return cluster.config().shardCounts().listShards(Role.DOCUMENT).stream()
         .map(Endpoint.RAFT::getAddress)
         .toList();
+  }
+
+  private void pauseUntilImpaired(int nodeId) {
+    world.getNode(nodeId).pause();
+    world.runFor(RECOVERY_MS);
+    world.getNode(nodeId).resume();
+    world.runFor(RECOVERY_MS);
+    cluster.waitUntilSettled();
   }
 
   private void setDocumentCpuPercents(int... percents) {

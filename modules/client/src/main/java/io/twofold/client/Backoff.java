@@ -1,6 +1,5 @@
 package io.twofold.client;
 
-import io.twofold.api.RetryBudget;
 import io.twofold.model.TransactionError;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

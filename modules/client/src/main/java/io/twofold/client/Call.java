@@ -38,8 +38,10 @@ final class Call extends CompletableFuture<Reply> {
   /** Whether the call belongs to an open transaction, which may hold locks while it waits. */
   final boolean isStep;
 
+  final boolean startsTransaction;
   final int permitCount;
-  private final long timeoutEndNanos;
+  private final long submitNanos = System.nanoTime();
+  final long timeoutEndNanos;
   private final boolean canApply;
   private byte[] encodedRequest;
 
@@ -68,6 +70,7 @@ final class Call extends CompletableFuture<Reply> {
     }
     permitCount = 1 + encodedRequest.length / BYTES_PER_PERMIT;
     isStep = Requests.getHandle(request) != null;
+    startsTransaction = Requests.startsTransaction(request);
     canApply = canApply(request) && (id != null || !isStep);
     int timeoutMs = Requests.getTimeoutMs(request);
     boolean hasOperations =
@@ -77,7 +80,7 @@ final class Call extends CompletableFuture<Reply> {
             || request instanceof Request.Commit;
     nodeTimeoutMs = hasOperations && timeoutMs == 0 ? Limits.DEFAULT_TIMEOUT_MS : timeoutMs;
     timeoutEndNanos =
-        System.nanoTime()
+        submitNanos
             + TimeUnit.MILLISECONDS.toNanos(timeoutMs > 0 ? timeoutMs : defaultTimeout.toMillis());
   }
 
@@ -102,6 +105,10 @@ final class Call extends CompletableFuture<Reply> {
 
   boolean canSendAt(long timeNanos) {
     return timeoutEndNanos - timeNanos > 0;
+  }
+
+  boolean hasUsedHalfOfTimeout(long nowNanos) {
+    return nowNanos - submitNanos > timeoutEndNanos - nowNanos;
   }
 
   /** Returns the request with a timeout at which the node gives up before the client does. */

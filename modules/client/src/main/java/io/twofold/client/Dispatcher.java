@@ -38,6 +38,10 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private static final int RECONNECT_TICKS = 250 / NodeStream.TICK_MS;
   private static final int MIN_SILENCE_TICKS = 400 / NodeStream.TICK_MS;
   private static final int SILENCE_RESET_TICKS = 5000 / NodeStream.TICK_MS;
+
+  /** More than a batch adds, and few enough that a falling limit does not delay replies. */
+  private static final int MAX_EVICTIONS_PER_BATCH = 8192;
+
   static final TransactionError CLOSED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the client is closed");
 
@@ -65,10 +69,12 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final ClientOptions options;
   private final Batcher<Call> submittedCalls;
   private final InFlightLimit inFlight;
+  private final RetryBudget retryBudget;
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
   private volatile Leaders leaders = new Leaders(1, new int[0]);
+  private volatile int evictablePermitCount;
   private volatile boolean isClosed;
 
   private final Map<String, NodeStream> streams = new HashMap<>();
@@ -89,8 +95,10 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private int silenceTicks = MIN_SILENCE_TICKS;
   private long lastSilenceTick;
 
-  /** {@code inFlight} counts the calls of all dispatchers. */
-  Dispatcher(EventLoop loop, ClientOptions options, InFlightLimit inFlight) {
+  /** All dispatchers share {@code inFlight} and {@code retryBudget}. */
+  Dispatcher(
+      EventLoop loop, ClientOptions options, InFlightLimit inFlight, RetryBudget retryBudget) {
+    this.retryBudget = retryBudget;
     this.loop = loop;
     this.options = options;
     submittedCalls = new Batcher<>(loop, this);
@@ -112,9 +120,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     return new ClientStatistics(retriedRequests.get(), resends.get());
   }
 
-  /** Thread-safe. */
-  int getRefusedPermitCount() {
-    return refusedCalls.getPermitCount();
+  /** Returns the permits of the calls that were refused or that a node keeps back. Thread-safe. */
+  int getEvictablePermitCount() {
+    return evictablePermitCount;
   }
 
   /** Thread-safe. */
@@ -153,11 +161,11 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     for (int i = 0; i < calls.size(); i++) {
       route(calls.get(i));
     }
-    evictRefusedCalls();
     int streamCount = 0;
     for (NodeStream stream : readyStreams) {
       streamCount += stream.flush() ? 1 : 0;
     }
+    evictCalls();
     return streamCount;
   }
 
@@ -184,12 +192,27 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
   }
 
-  private void evictRefusedCalls() {
-    for (Call evicted;
-        inFlight.getUsedPermits() > inFlight.getLimit()
-            && (evicted = refusedCalls.evict()) != null; ) {
-      complete(evicted, evicted.toFailureReply());
+  /** Ends the oldest calls of the largest backlogs while the client is over its limit. */
+  private void evictCalls() {
+    UnsentCalls largest = null;
+    int unsentPermitCount = 0;
+    for (NodeStream stream : readyStreams) {
+      unsentPermitCount += stream.unsentCalls.getPermitCount();
+      if (largest == null || stream.unsentCalls.getPermitCount() > largest.getPermitCount()) {
+        largest = stream.unsentCalls;
+      }
     }
+    for (int count = 0; count < MAX_EVICTIONS_PER_BATCH && inFlight.isExceeded(); count++) {
+      Call evicted;
+      if (largest != null && largest.getPermitCount() > refusedCalls.getPermitCount()) {
+        evicted = largest.removeOldest();
+        unsentPermitCount -= evicted.permitCount;
+      } else if ((evicted = refusedCalls.evict()) == null) {
+        break;
+      }
+      failUnsent(evicted, inFlight.overloadError);
+    }
+    evictablePermitCount = unsentPermitCount + refusedCalls.getPermitCount();
   }
 
   @Override
@@ -214,12 +237,16 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     TransactionError earlierError = call.getLastError();
     if (call.recordReply(reply) && options.resend()) {
       sendLater(call, requireNonNull(reply.error()), nowNanos);
+      submittedCalls.requestDrain();
       return;
     }
     if (earlierError != null) {
       refusedCalls.onResendSucceeded(call, earlierError, nowNanos);
     }
     if (call.isStep) {
+      if (call.id != null && options.resend()) {
+        retryBudget.recordStep(call.id, reply, nowNanos);
+      }
       complete(call, call.toFinalReply(reply));
     } else {
       answeredCalls.add(call);
@@ -253,6 +280,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
     leaders = Leaders.of(leadersByShard);
     resubmitUnroutedCalls();
+    for (NodeStream stream : ready) {
+      stream.unsentCalls.removeIf(call -> chooseStream(call) != stream).forEach(this::enqueue);
+    }
   }
 
   /** A deposed leader keeps its claim until it learns of its successor, so the newest counts. */
@@ -282,7 +312,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         complete(call, call.toFailureReply());
       }
     }
-    stream.removeUnsentCalls(call -> true).forEach(this::enqueue);
+    stream.unsentCalls.removeIf(call -> true).forEach(this::enqueue);
   }
 
   private @Nullable NodeStream chooseStream(Call call) {
@@ -317,7 +347,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     expiredCalls.forEach(call -> failUnsent(call, lastFailure.getError()));
     for (NodeStream stream : List.copyOf(streams.values())) {
       stream
-          .removeUnsentCalls(call -> !call.canSendAt(nowNanos))
+          .unsentCalls
+          .removeExpired(nowNanos)
           .forEach(call -> failUnsent(call, TIMED_OUT_UNSENT));
       for (Call call : stream.removeExpiredCalls(nowNanos)) {
         call.recordLostReply(

@@ -3,7 +3,6 @@ package io.twofold.client;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.twofold.api.Requests;
 import io.twofold.model.ClusterStatus;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -30,7 +29,7 @@ final class DispatcherPool {
   private final ClientOptions options;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
   private final InFlightLimit inFlight;
-  private final TransactionError overloadError;
+  private final RetryBudget retryBudget = new RetryBudget();
   private volatile ShardCounts shardCounts;
 
   DispatcherPool(EventLoopGroup ioThreads, ClientOptions options, ClusterStatus status) {
@@ -38,11 +37,8 @@ final class DispatcherPool {
     inFlight =
         new InFlightLimit(options.maxInFlight(), options.maxBurstInFlight(), System.nanoTime());
     shardCounts = status.shardCounts();
-    overloadError =
-        new TransactionError(
-            ErrorCode.OVERLOADED, "the client has reached maxInFlight = " + options.maxInFlight());
     for (int i = 0; i < options.ioThreads(); i++) {
-      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight));
+      dispatchers.add(new Dispatcher(ioThreads.next(), options, inFlight, retryBudget));
     }
     updateMembership(status);
     dispatchers.forEach(Dispatcher::start);
@@ -57,7 +53,13 @@ final class DispatcherPool {
   /** Sends a request. Completing the future from outside ends its resends. */
   CompletableFuture<Reply> submit(Request request) {
     if (!hasPermitFor(request)) {
-      return refuse(request, Status.RETRY, overloadError);
+      return refuse(request, Status.RETRY, inFlight.overloadError);
+    }
+    if (request instanceof Request.Begin begin && begin.id() != null) {
+      TransactionError refusal = retryBudget.findRefusal(begin.id(), System.nanoTime());
+      if (refusal != null) {
+        return refuse(request, Status.RETRY, refusal);
+      }
     }
     Call call;
     try {
@@ -93,9 +95,9 @@ final class DispatcherPool {
     // A lock holder must be able to finish while the waiters for its lock fill the limit.
     long limit = (Requests.startsTransaction(request) ? 1L : 2L) * inFlight.getLimit();
     long excess = inFlight.getUsedPermits() - limit;
-    // Refused calls yield their permits, or one unavailable shard would stop all others.
+    // Waiting calls yield their permits, or one slow or unavailable shard would stop all others.
     for (int i = 0; i < dispatchers.size() && excess >= 0; i++) {
-      excess -= dispatchers.get(i).getRefusedPermitCount();
+      excess -= dispatchers.get(i).getEvictablePermitCount();
     }
     return excess < 0;
   }

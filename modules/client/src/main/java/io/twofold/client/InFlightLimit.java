@@ -1,5 +1,7 @@
 package io.twofold.client;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TransactionError;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -12,6 +14,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class InFlightLimit {
   private static final long MAX_BURST_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  final TransactionError overloadError;
   private final int sustainedLimit;
   private final int burstLimit;
   private final AtomicInteger usedPermits = new AtomicInteger();
@@ -21,12 +24,19 @@ final class InFlightLimit {
   InFlightLimit(int sustainedLimit, int burstLimit, long nowNanos) {
     this.sustainedLimit = sustainedLimit;
     this.burstLimit = burstLimit;
+    overloadError =
+        new TransactionError(
+            ErrorCode.OVERLOADED, "the client has reached maxInFlight = " + sustainedLimit);
     limit = burstLimit;
     burstStartNanos = nowNanos;
   }
 
   int getLimit() {
     return limit;
+  }
+
+  boolean isExceeded() {
+    return usedPermits.get() > limit;
   }
 
   int getUsedPermits() {

@@ -20,22 +20,19 @@ import io.twofold.api.wire.WireWriter;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import java.io.InputStream;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 
 /**
  * One connection to one node, from its first ping until it fails. Confined to its dispatcher's
  * thread.
  *
  * <p>gRPC would buffer any backlog in order. New transactions therefore wait here while the
- * connection is congested, where steps pass them and their timeout can end them unsent.
+ * connection is congested or at the node's request limit, where steps pass them and their timeout
+ * can end them unsent.
  *
  * <p>A paused node causes no TCP error, so silence while requests are in flight counts as failure.
  * Silence is counted in ticks, not in time, so that a pause of this process is not taken for one of
@@ -66,15 +63,17 @@ final class NodeStream {
     void onFailure(NodeStream stream, TwofoldException cause, List<Call> unansweredCalls);
   }
 
+  final UnsentCalls unsentCalls = new UnsentCalls();
   private final String address;
   private final EventLoop loop;
   private final Listener listener;
   private final ManagedChannel channel;
   private final CallStreamObserver<InputStream> sender;
-  private final Queue<Call> unsentCalls = new ArrayDeque<>();
   private final CallTable calls = new CallTable();
   private final WireWriter batch = new WireWriter(1024);
   private long earliestDeadlineNanos = System.nanoTime();
+  private long sentCount;
+  private long requestLimit = Long.MAX_VALUE;
   private int silentTicks;
   private int largestInFlightBytes;
   private final Map<Integer, Long> claimNanosByShard = new HashMap<>();
@@ -123,21 +122,21 @@ final class NodeStream {
 
   /** Takes a call for the next {@link #flush}. */
   void add(Call call) {
-    if (call.isStep) {
-      write(call, System.nanoTime());
-    } else {
+    if (call.startsTransaction) {
       unsentCalls.add(call);
+    } else {
+      write(call, System.nanoTime());
     }
   }
 
-  /** Sends the steps, and other calls until the connection is congested. Returns whether any. */
+  /** Sends the added calls, except for new transactions that must wait. Returns whether any. */
   boolean flush() {
     boolean hasSent = false;
     while (!isClosed) {
-      if (!unsentCalls.isEmpty() && sender.isReady()) {
+      if (canSendTransaction() && sender.isReady()) {
         long nowNanos = System.nanoTime();
-        while (batch.size() < Batcher.TARGET_MESSAGE_BYTES && !unsentCalls.isEmpty()) {
-          write(unsentCalls.remove(), nowNanos);
+        while (batch.size() < Batcher.TARGET_MESSAGE_BYTES && canSendTransaction()) {
+          write(unsentCalls.removeNext(nowNanos), nowNanos);
         }
       }
       if (batch.size() == 0) {
@@ -147,12 +146,6 @@ final class NodeStream {
       hasSent = true;
     }
     return hasSent;
-  }
-
-  List<Call> removeUnsentCalls(Predicate<Call> filter) {
-    List<Call> removedCalls = new ArrayList<>();
-    unsentCalls.removeIf(call -> filter.test(call) && removedCalls.add(call));
-    return removedCalls;
   }
 
   /** Removes and returns the calls whose deadline has passed. */
@@ -198,6 +191,10 @@ final class NodeStream {
     }
   }
 
+  private boolean canSendTransaction() {
+    return !unsentCalls.isEmpty() && sentCount < requestLimit;
+  }
+
   private void write(Call call, long nowNanos) {
     if (listener.beginSend(call, nowNanos)) {
       // Many large steps in one pass must not exceed the size limit of a message.
@@ -205,6 +202,7 @@ final class NodeStream {
         batch.sendTo(sender);
       }
       recordInFlight(call);
+      sentCount++;
       StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
     }
   }
@@ -253,6 +251,10 @@ final class NodeStream {
         Proto.Leadership leadership = replies.getLeadership();
         if (leadership != null) {
           updateClaims(leadership.getCoordinatorShardsList(), nowNanos);
+        }
+        if (replies.getRequestLimit() != 0) {
+          requestLimit = replies.getRequestLimit();
+          executeUnlessStopping(NodeStream.this::flush);
         }
         preloadCalls();
         for (int i = 0; i < replies.getReplyCount(); i++) {

@@ -1,8 +1,7 @@
 package io.twofold.client;
 
-import static io.twofold.api.RetryBudget.MAX_TOKENS;
+import static io.twofold.client.RetryBudget.MAX_TOKENS;
 
-import io.twofold.api.RetryBudget;
 import io.twofold.model.TransactionError;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -37,7 +36,7 @@ final class ResendScheduler {
   private @Nullable Bucket largestBucket;
   private int overloadBucketCount;
   private long tickCount;
-  private volatile int permitCount;
+  private int permitCount;
 
   private record Cause(TransactionError error, boolean isStep) {}
 
@@ -99,7 +98,7 @@ final class ResendScheduler {
     this.sender = sender;
   }
 
-  /** Returns the permits that {@link #evict} can free. Thread-safe. */
+  /** Returns the permits that {@link #evict} can free. */
   int getPermitCount() {
     return permitCount;
   }
@@ -164,7 +163,6 @@ final class ResendScheduler {
     }
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes it.
   private void addPermits(Call call, int sign) {
     permitCount += call.isStep ? 0 : sign * call.permitCount;
   }

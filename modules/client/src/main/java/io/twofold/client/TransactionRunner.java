@@ -2,7 +2,6 @@ package io.twofold.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.api.RetryBudget;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
@@ -17,12 +16,9 @@ final class TransactionRunner {
   private final TwofoldClient client;
   private final Request.Begin begin;
   private final Consumer<Transaction> body;
-  private final RetryBudget budget;
   private @Nullable Reply unknownReply;
 
-  TransactionRunner(
-      TwofoldClient client, RetryBudget budget, Request.Begin begin, Consumer<Transaction> body) {
-    this.budget = budget;
+  TransactionRunner(TwofoldClient client, Request.Begin begin, Consumer<Transaction> body) {
     this.client = client;
     this.begin = begin;
     this.body = body;
@@ -44,11 +40,7 @@ final class TransactionRunner {
         return unknownReply != null ? unknownReply : reply;
       }
       LockSupport.parkNanos(backoffNanos);
-      if (budget.tryRetry(reply, System.nanoTime())) {
-        Reply refusal = reply;
-        reply = runAttempt();
-        budget.recordRetry(refusal, reply);
-      }
+      reply = runAttempt();
     }
   }
 

@@ -10,7 +10,6 @@ import io.grpc.netty.shaded.io.netty.util.concurrent.DefaultThreadFactory;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
 import io.twofold.api.InspectionProtos;
 import io.twofold.api.Requests;
-import io.twofold.api.RetryBudget;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
@@ -75,7 +74,6 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private final DispatcherPool dispatchers;
   private final List<BiConsumer<Request, CompletableFuture<Reply>>> observers =
       new CopyOnWriteArrayList<>();
-  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   TwofoldClient(ClientOptions options) {
@@ -229,7 +227,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
 
   /** Like {@link #runInTransaction(String, Consumer)}, with a lease or a fingerprint. */
   public Reply runInTransaction(Request.Begin request, Consumer<Transaction> body) {
-    return new TransactionRunner(this, retryBudget, request, body).run(options.timeout());
+    return new TransactionRunner(this, request, body).run(options.timeout());
   }
 
   /** Creates a table unless an identical one exists, or throws {@link TwofoldException}. */

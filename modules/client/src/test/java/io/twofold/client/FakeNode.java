@@ -42,6 +42,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   final AtomicInteger pingCount = new AtomicInteger();
   volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
   volatile int shardCount = 4;
+  volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
   private final Queue<Stream> streams = new ConcurrentLinkedQueue<>();
   private final Server server;
@@ -102,6 +103,10 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     return received.stream().map(request -> request.getClass().getSimpleName()).toList();
   }
 
+  void sendRequestLimit(long limit) {
+    streams.forEach(stream -> stream.send(Proto.ReplyBatch.newBuilder().setRequestLimit(limit)));
+  }
+
   /** Ends the open streams, as a restart does. */
   void closeStreams() {
     for (Stream stream; (stream = streams.poll()) != null; ) {
@@ -135,7 +140,8 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     ((ServerCallStreamObserver<Proto.ReplyBatch>) sender).setOnCancelHandler(() -> {});
     Stream stream = new Stream(sender);
     streams.add(stream);
-    Proto.ReplyBatch.Builder greeting = Proto.ReplyBatch.newBuilder();
+    Proto.ReplyBatch.Builder greeting =
+        Proto.ReplyBatch.newBuilder().setRequestLimit(initialRequestLimit);
     IntStream.range(0, shardCount).forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
     stream.send(greeting);
     return stream;

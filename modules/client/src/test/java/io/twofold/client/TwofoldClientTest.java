@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,57 @@ class TwofoldClientTest {
       assertThat(refused.stream().filter(CompletableFuture::isDone).map(CompletableFuture::join))
           .hasSizeBetween(200, 201)
           .allMatch(reply -> reply.error().code() == ErrorCode.UNAVAILABLE);
+    }
+  }
+
+  @Test
+  void onlyNewTransactionsWaitForTheRequestLimit() {
+    node.initialRequestLimit = 1;
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      client.transact("first", WRITE);
+      CompletableFuture<Reply> second = client.transactAsync("second", WRITE);
+      client.submit(new Request.Resolve("other")).join();
+      client.submit(new Request.Rollback(HANDLE)).join();
+      assertThat(node.listReceivedKinds()).containsExactly("OneShot", "Resolve", "Rollback");
+      node.sendRequestLimit(4);
+      assertThat(second.join().status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
+  @Test
+  void oldestUnsentCallYieldsMaxInFlight() {
+    node.initialRequestLimit = 1;
+    try (TwofoldClient client =
+        node.createClientBuilder().maxInFlight(1).timeout(LONG_TIMEOUT).connect()) {
+      client.transact("first", WRITE);
+      CompletableFuture<Reply> oldest = client.transactAsync("oldest", WRITE);
+      waitUntil(() -> !client.transactAsync("newer", WRITE).isDone());
+      assertThat(oldest.join().status()).isEqualTo(Status.RETRY);
+      assertThat(node.received).hasSize(1);
+    }
+  }
+
+  @Test
+  void beginsOfRefusedIdsAreNotAllSent() {
+    node.script =
+        request ->
+            request instanceof Request.Begin
+                ? FakeNode.succeed(request)
+                : FakeNode.fail(Status.RETRY, ErrorCode.LOCK_TIMEOUT);
+    try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+      client.submit(new Request.Execute(HANDLE, 1, List.of(WRITE), 0)).join();
+      Request begin = new Request.Begin("id", 0, null);
+      waitUntil(
+          () ->
+              Stream.generate(() -> client.submit(begin).getNow(null))
+                  .limit(RetryBudget.MAX_TOKENS)
+                  .anyMatch(
+                      reply ->
+                          reply != null
+                              && reply.status() == Status.RETRY
+                              && reply.error().code() == ErrorCode.LOCK_TIMEOUT));
+      assertThat(client.submit(new Request.Begin("new", 0, null)).join().status())
+          .isEqualTo(Status.ACTIVE);
     }
   }
 

@@ -1,19 +1,19 @@
 package io.twofold.experiments;
-import java.util.Optional;
-import java.lang.reflect.Proxy;
-import io.twofold.bench.NodeProcesses;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
 import io.twofold.bench.BenchmarkTarget;
+import io.twofold.bench.NodeProcesses;
 import io.twofold.bench.driver.Workloads;
 import io.twofold.bench.workload.Workload;
 import io.twofold.client.TwofoldClient;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Runs a workload of the benchmark at one rate after another, to show what goodput and the cost of
@@ -42,7 +42,10 @@ public final class LoadCurve {
           new BenchmarkRun(
               BenchmarkOptions.of(arguments[0], 1, seconds, 0, vehicleCount, 1),
               new BenchmarkTarget(
-                  client, client, () -> client.getStatistics().retriedRequests(), createProcesses()),
+                  client,
+                  client,
+                  () -> client.getStatistics().retriedRequests(),
+                  createProcesses()),
               workload.getDepotLayout(),
               System.out);
       workload.load(run, run.loadFleet());

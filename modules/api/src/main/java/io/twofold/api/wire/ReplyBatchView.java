@@ -27,11 +27,13 @@ public final class ReplyBatchView {
 
   private int replyCount;
   private Proto.@Nullable Leadership leadership;
+  private long requestLimit;
 
   public void wrap(byte[] batch) {
     bytes = batch;
     replyCount = 0;
     leadership = null;
+    requestLimit = 0;
     reader.wrap(batch, 0, batch.length);
     try {
       for (int field; (field = reader.nextField()) != 0; ) {
@@ -39,6 +41,7 @@ public final class ReplyBatchView {
           case ENTRIES -> readEntry();
           case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
               leadership = Proto.Leadership.parseFrom(reader.readBytes());
+          case Proto.ReplyBatch.REQUEST_LIMIT_FIELD_NUMBER -> requestLimit = reader.readLong();
           default -> reader.skipField();
         }
       }
@@ -54,6 +57,11 @@ public final class ReplyBatchView {
 
   public Proto.@Nullable Leadership getLeadership() {
     return leadership;
+  }
+
+  /** Returns 0 if the batch leaves the limit unchanged. */
+  public long getRequestLimit() {
+    return requestLimit;
   }
 
   public int getReplyCount() {

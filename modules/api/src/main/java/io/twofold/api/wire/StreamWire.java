@@ -75,6 +75,10 @@ public final class StreamWire {
     batch.writeBytes(Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER, leadership.toByteArray());
   }
 
+  public static void addRequestLimit(WireWriter batch, long requestLimit) {
+    batch.writeVarint(Proto.ReplyBatch.REQUEST_LIMIT_FIELD_NUMBER, requestLimit);
+  }
+
   /**
    * Reads a batch, into {@code buffer} if it fits, and returns its size. Throws an INVALID {@link
    * TwofoldException} if the batch itself is malformed.

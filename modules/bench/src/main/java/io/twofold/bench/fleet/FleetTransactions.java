@@ -5,7 +5,6 @@ import static io.twofold.bench.fleet.FleetSchema.DISTANCE;
 import static io.twofold.bench.fleet.FleetSchema.READING_COUNT;
 import static io.twofold.bench.fleet.FleetSchema.STOCK;
 
-import io.twofold.api.RetryBudget;
 import io.twofold.bench.load.Arrival;
 import io.twofold.bench.load.InteractiveCall;
 import io.twofold.bench.load.Measurement;
@@ -42,7 +41,6 @@ public final class FleetTransactions {
   private final VehicleRecords vehicles;
   private final List<Operation> stockTakes;
   private final TransactionService service;
-  private final RetryBudget retryBudget = new RetryBudget(System.nanoTime());
   private final ThreadLocal<VehicleChooser> choosers;
   private final AtomicLong eventCount = new AtomicLong();
 
@@ -123,7 +121,7 @@ public final class FleetTransactions {
               new Operation.RowUpdate(schema.depots(), depotKey, Map.of(STOCK, stock)));
         };
     List<Operation> reads = List.of(new Operation.RowGet(schema.depots(), depotKey, true));
-    new InteractiveCall(service, retryBudget, arrival, reading.id(), reads, computeWrites)
+    new InteractiveCall(service, arrival, reading.id(), reads, computeWrites)
         .run()
         .thenAccept(new TimedCheckIn(arrival, vehicle, reading));
   }
@@ -145,7 +143,7 @@ public final class FleetTransactions {
         };
     String id = fleet.createTransactionId("correction-" + eventCount.incrementAndGet());
     List<Operation> reads = listComparedReads(vehicle, earlier, true);
-    new InteractiveCall(service, retryBudget, arrival, id, reads, computeWrites)
+    new InteractiveCall(service, arrival, id, reads, computeWrites)
         .run()
         .thenAccept(
             reply -> {

@@ -2,7 +2,6 @@ package io.twofold.bench.load;
 
 import static java.util.Objects.requireNonNull;
 
-import io.twofold.api.RetryBudget;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -19,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Runs a read step and then a write step as one interactive transaction, without blocking. */
 public record InteractiveCall(
     TransactionService service,
-    RetryBudget budget,
     Arrival arrival,
     String id,
     List<Operation> reads,
@@ -32,39 +30,29 @@ public record InteractiveCall(
    */
   public CompletableFuture<Reply> run() {
     CompletableFuture<Reply> result = new CompletableFuture<>();
-    runAttempt().thenAccept(reply -> handleReply(reply, result, null, FIRST_BACKOFF_MS));
+    runAttempt(result, null, FIRST_BACKOFF_MS);
     return result;
   }
 
-  /** {@code unknown} is the reply of an earlier attempt that may have committed. */
-  private void handleReply(
-      Reply reply, CompletableFuture<Reply> result, @Nullable Reply unknown, long backoffMs) {
-    Reply latestUnknown = reply.status() == Status.UNKNOWN ? reply : unknown;
-    if (reply.status() != Status.RETRY && reply.status() != Status.UNKNOWN) {
-      result.complete(reply);
-    } else if (arrival.getRemainingMs() > backoffMs) {
-      long nextBackoffMs = Math.min(4 * backoffMs, MAX_BACKOFF_MS);
-      CompletableFuture.delayedExecutor(backoffMs, TimeUnit.MILLISECONDS, Runnable::run)
-          .execute(
-              () ->
-                  retry(reply)
-                      .thenAccept(next -> handleReply(next, result, latestUnknown, nextBackoffMs)));
-    } else {
-      result.complete(latestUnknown != null ? latestUnknown : reply);
-    }
-  }
-
-  /** Returns the reply of another attempt, or {@code refusal} again if the budget allows none. */
-  private CompletableFuture<Reply> retry(Reply refusal) {
-    return budget.tryRetry(refusal, System.nanoTime())
-        ? runAttempt().whenComplete((reply, _) -> budget.recordRetry(refusal, reply))
-        : CompletableFuture.completedFuture(refusal);
-  }
-
-  private CompletableFuture<Reply> runAttempt() {
-    return service
+  /** Runs one attempt. {@code unknown} is the reply of an earlier one that may have committed. */
+  private void runAttempt(
+      CompletableFuture<Reply> result, @Nullable Reply unknown, long backoffMs) {
+    service
         .submit(new Request.Begin(id, 0, null))
-        .thenCompose(begun -> continueIfActive(begun, () -> runSteps(begun)));
+        .thenCompose(begun -> continueIfActive(begun, () -> runSteps(begun)))
+        .thenAccept(
+            reply -> {
+              Reply latestUnknown = reply.status() == Status.UNKNOWN ? reply : unknown;
+              if (reply.status() != Status.RETRY && reply.status() != Status.UNKNOWN) {
+                result.complete(reply);
+              } else if (arrival.getRemainingMs() > backoffMs) {
+                long nextBackoffMs = Math.min(4 * backoffMs, MAX_BACKOFF_MS);
+                CompletableFuture.delayedExecutor(backoffMs, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> runAttempt(result, latestUnknown, nextBackoffMs));
+              } else {
+                result.complete(latestUnknown != null ? latestUnknown : reply);
+              }
+            });
   }
 
   private CompletableFuture<Reply> runSteps(Reply begun) {

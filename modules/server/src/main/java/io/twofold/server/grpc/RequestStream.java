@@ -42,6 +42,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   final StreamScheduler scheduler;
   private final ByteBudget.Account requestMemory;
   private final ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
+  private final StreamWindow window = new StreamWindow();
   private final WireWriter batch = new WireWriter(1024);
   private @Nullable List<Integer> sentShardIndexes;
   private @Nullable Future<?> ticker;
@@ -108,6 +109,7 @@ final class RequestStream implements StreamObserver<InputStream> {
     boolean startsTransaction = RequestWire.startsTransaction(requests, offset, length);
     if (!tryAdmit(length + REQUEST_OVERHEAD_BYTES, startsTransaction)) {
       batchRefusalCount++;
+      window.onPassed();
       StreamWire.addReply(batch, tag, startsTransaction ? TRANSACTION_REFUSAL : STEP_REFUSAL);
       sendBatchIfFull();
       return;
@@ -116,8 +118,10 @@ final class RequestStream implements StreamObserver<InputStream> {
     byte[] request = Arrays.copyOfRange(requests, offset, offset + length);
     StreamCall call = new StreamCall(this, tag, batchArrivalNanos, request);
     if (startsTransaction) {
+      window.onQueued();
       scheduler.startTransaction(call);
     } else {
+      window.onPassed();
       LargeRequests.start(call);
     }
   }
@@ -158,6 +162,14 @@ final class RequestStream implements StreamObserver<InputStream> {
     return isClosed;
   }
 
+  /** Records that a new transaction has left the scheduler's queue. */
+  void onDequeued(long waitedNanos) {
+    window.onDequeued(waitedNanos);
+    if (window.isUpdateDue()) {
+      flush();
+    }
+  }
+
   void addAnswer(StreamCall call) {
     hasUnflushedAnswers = true;
     inFlightCount--;
@@ -176,6 +188,9 @@ final class RequestStream implements StreamObserver<InputStream> {
 
   void flush() {
     hasUnflushedAnswers = false;
+    if (window.isUpdateDue()) {
+      StreamWire.addRequestLimit(batch, window.takeLimit());
+    }
     if (batch.size() > 0) {
       sendBatch();
     }

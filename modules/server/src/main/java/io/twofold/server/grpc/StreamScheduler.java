@@ -146,10 +146,12 @@ final class StreamScheduler implements Batcher.Sink<StreamCall> {
       long waitedNanos = startNanos - call.arrivalNanos;
       if (call.stream.isClosed()
           || waitedNanos > (mustWait ? MAX_SATURATED_WAIT_NANOS : MAX_WAIT_NANOS)) {
+        call.stream.onDequeued(waitedNanos);
         call.complete(OVERLOADED);
       } else if (mustWait || System.nanoTime() - startNanos > MAX_SLICE_NANOS) {
         return;
       } else {
+        call.stream.onDequeued(waitedNanos);
         call.setQueuedMs((int) TimeUnit.NANOSECONDS.toMillis(waitedNanos));
         LargeRequests.start(call);
       }

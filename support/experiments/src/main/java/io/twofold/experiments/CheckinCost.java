@@ -1,4 +1,5 @@
 package io.twofold.experiments;
+import java.util.Arrays;
 
 import io.twofold.experiments.ThreadCosts.Cost;
 import java.nio.file.Files;
@@ -10,13 +11,12 @@ import java.util.TreeSet;
 /**
  * Measures the CPU time and allocation of a check-in, by thread and by part.
  *
- * <p>Usage: {@code taskset -c 0-3 bin/experiment CheckinCost [IN_FLIGHT [CHECK_INS]]}. It sends a
+ * <p>Usage: {@code taskset -c 0-3 bin/experiment CheckinCost [IN_FLIGHT [CHECK_INS [VEHICLES [SETTING=VALUE...]]]]}. It sends a
  * fixed number of check-ins with a fixed number in flight, so that every version of the code meets
  * the same data and similar batches. The threads' figures are exact, and their parts are sampled.
  * The stacks stay in {@code .build/checkin-cost}.
  */
 public final class CheckinCost {
-  private static final int VEHICLE_COUNT = 2_000_000;
   private static final Path OUTPUT_DIRECTORY = Path.of(".build", "checkin-cost");
   private static final double MIN_PRINTED_NANOS = 150;
   private static final double MIN_PRINTED_BYTES = 30;
@@ -26,8 +26,10 @@ public final class CheckinCost {
   public static void main(String[] arguments) throws Exception {
     int inFlightCount = arguments.length > 0 ? Integer.parseInt(arguments[0]) : 3_000;
     long checkInCount = arguments.length > 1 ? Long.parseLong(arguments[1]) : 500_000;
+    int vehicleCount = arguments.length > 2 ? Integer.parseInt(arguments[2]) : 2_000_000;
+    String[] settings = Arrays.stream(arguments).skip(3).toArray(String[]::new);
     Files.createDirectories(OUTPUT_DIRECTORY);
-    try (CheckinCluster cluster = new CheckinCluster(VEHICLE_COUNT, inFlightCount, 1)) {
+    try (CheckinCluster cluster = new CheckinCluster(vehicleCount, inFlightCount, 1, settings)) {
       cluster.sendCheckIns(2 * checkInCount);
 
       ThreadCosts start = ThreadCosts.read();

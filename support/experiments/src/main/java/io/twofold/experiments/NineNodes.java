@@ -33,8 +33,14 @@ final class NineNodes implements AutoCloseable {
   final TwofoldClient client;
   private final EmbeddedNodes nodes;
 
-  NineNodes() throws Exception {
-    ClusterConfig config = createConfig();
+  /** Starts the nodes with {@code assignments} of the form {@code SETTING=VALUE}. */
+  NineNodes(String... assignments) throws Exception {
+    Settings settings = SETTINGS;
+    for (String assignment : assignments) {
+      String[] parts = assignment.split("=", 2);
+      settings = settings.with(parts[0], parts[1]);
+    }
+    ClusterConfig config = createConfig(settings);
     nodes = new EmbeddedNodes(config);
     try {
       for (NodeConfig node : config.nodes()) {
@@ -69,7 +75,7 @@ final class NineNodes implements AutoCloseable {
     start.get();
   }
 
-  private static ClusterConfig createConfig() {
+  private static ClusterConfig createConfig(Settings settings) {
     int basePort = Ports.findRandomFreeRange();
     List<NodeConfig> nodes = new ArrayList<>();
     for (Role role : List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)) {
@@ -82,6 +88,6 @@ final class NineNodes implements AutoCloseable {
       }
     }
     return new ClusterConfig(
-        UUID.randomUUID().toString(), SHARD_COUNTS, REPLICA_COUNT, nodes, SETTINGS);
+        UUID.randomUUID().toString(), SHARD_COUNTS, REPLICA_COUNT, nodes, settings);
   }
 }

@@ -128,7 +128,7 @@ final class DocumentBranch extends Branch implements Runnable {
 
   @Override
   protected long preload() {
-    long checksum = super.preload() + pendingWriteCount;
+    long checksum = preloadFields();
     DocumentHold hold = (DocumentHold) getLastHold();
     if (hold != null && hold.isPrepared) {
       byte[] intent = hold.intentPatch.bytes();
@@ -136,6 +136,10 @@ final class DocumentBranch extends Branch implements Runnable {
       checksum += hold.key.bytes().length + intent[intent.length / 2] + intent[intent.length - 1];
     }
     return checksum;
+  }
+
+  long preloadFields() {
+    return super.preload() + pendingWriteCount + getScannedRanges().size();
   }
 
   long getWaitDeadlineMs() {

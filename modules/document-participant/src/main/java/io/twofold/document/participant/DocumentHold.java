@@ -1,4 +1,5 @@
 package io.twofold.document.participant;
+import io.twofold.document.store.Preloadable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * An attempt's lock on a document, with what it has read and written there. It is open once the
  * document is read, and it is the callback of a write's get and compare-and-sets.
  */
-final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer {
+final class DocumentHold extends Hold implements Consumer<Document>, LongConsumer, Preloadable {
   @SuppressWarnings("NullAway.Init") // DocumentAccess sets both before it returns the hold.
   DocumentBranch branch;
 
@@ -91,6 +92,11 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
     return intentPatch.editCount() == 1
         ? intentPatch.bytes()
         : Intent.encode(branch, version, intentPatch);
+  }
+
+  @Override
+  public long preload() {
+    return branch.preloadFields() + (isCommitting ? 0 : intentVersion + key.bytes().length);
   }
 
   @Override

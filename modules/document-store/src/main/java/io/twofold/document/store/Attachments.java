@@ -1,4 +1,7 @@
 package io.twofold.document.store;
+import java.util.Collection;
+import java.util.TreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,7 +14,6 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +29,10 @@ import org.jspecify.annotations.Nullable;
  * the document's key followed by 0xFF, the version and the piece's offset.
  */
 final class Attachments {
-  /** Sparse, because each other key in a bucket costs a cache miss. */
-  private static final float LOAD_FACTOR = 0.25f;
+  /** Keeps the table from shrinking and growing as the load varies. */
+  private static final int EXPECTED_COUNT = 128;
+
+  private static final float LOAD_FACTOR = 0.5f;
 
   /** No name contains this byte, since names are UTF-8. */
   private static final byte PIECE_MARK = (byte) 0xFF;
@@ -36,7 +40,13 @@ final class Attachments {
   private static final int PIECE_SUFFIX_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
   private final TransientLog log;
-  private final Map<ByteKey, Attached> attachedByKey = new HashMap<>(16, LOAD_FACTOR);
+
+  /** A probe reads no other key, and the table shrinks after a backlog, so it stays cached. */
+  private final Int2ObjectOpenHashMap<Attached> attachedByHash =
+      new Int2ObjectOpenHashMap<>(EXPECTED_COUNT, LOAD_FACTOR);
+
+  /** Those whose hash was taken when they were added. */
+  private final Map<ByteKey, Attached> collidingByKey = new TreeMap<>();
 
   /**
    * A document that has an attachment, and so will soon be written again. Its copy of the head
@@ -49,10 +59,12 @@ final class Attachments {
     /** False if an earlier leader wrote the attachment. */
     boolean hasHead;
 
+    private final ByteKey key;
     private final LongList pieceHandles;
     private long handle;
 
-    private Attached(long attachedVersion, byte[] bytes, LongList pieceHandles) {
+    private Attached(ByteKey key, long attachedVersion, byte[] bytes, LongList pieceHandles) {
+      this.key = key;
       this.attachedVersion = attachedVersion;
       this.bytes = bytes;
       this.pieceHandles = pieceHandles;
@@ -99,23 +111,35 @@ final class Attachments {
   }
 
   @Nullable Attached find(ByteKey key) {
-    return attachedByKey.get(key);
+    Attached attached = attachedByHash.get(key.hashCode());
+    if (attached != null && attached.key.equals(key)) {
+      return attached;
+    }
+    return collidingByKey.isEmpty() ? null : collidingByKey.get(key);
+  }
+
+  /** Reads the attachment that {@code key} probably has, and returns a checksum. */
+  long preload(ByteKey key) {
+    Attached attached = attachedByHash.get(key.hashCode());
+    return attached == null ? 0 : attached.size + attached.handle;
   }
 
   /** Adds the attachment of a document that has none, with all of its pieces if it was staged. */
   void add(ByteKey key, long version, byte[] bytes, Head head, LongList pieceHandles) {
-    Attached attached = new Attached(version, bytes, pieceHandles);
+    Attached attached = new Attached(key, version, bytes, pieceHandles);
     attached.copyFrom(head);
     attached.hasHead = true;
     log.beginKey().writeRaw(key.bytes());
     new Attachment(version, pieceHandles.isEmpty() ? bytes : DocumentStore.NO_ATTACHMENT)
         .encode(log.beginValue());
     attached.handle = log.endRecord();
-    attachedByKey.put(key, attached);
+    register(attached);
   }
 
-  void remove(ByteKey key) {
-    Attached attached = requireNonNull(attachedByKey.remove(key));
+  void remove(Attached attached) {
+    if (collidingByKey.isEmpty() || collidingByKey.remove(attached.key) == null) {
+      attachedByHash.remove(attached.key.hashCode());
+    }
     log.remove(attached.handle);
     removePieces(attached.pieceHandles);
   }
@@ -135,12 +159,21 @@ final class Attachments {
 
   List<ByteKey> listKeys(ByteKey fromKey, int limit) {
     NavigableSet<ByteKey> lowestKeys = new TreeSet<>();
-    for (ByteKey key : attachedByKey.keySet()) {
-      if (key.compareTo(fromKey) >= 0 && lowestKeys.add(key) && lowestKeys.size() > limit) {
-        lowestKeys.removeLast();
+    for (Collection<Attached> part : List.of(attachedByHash.values(), collidingByKey.values())) {
+      for (Attached attached : part) {
+        ByteKey key = attached.key;
+        if (key.compareTo(fromKey) >= 0 && lowestKeys.add(key) && lowestKeys.size() > limit) {
+          lowestKeys.removeLast();
+        }
       }
     }
     return List.copyOf(lowestKeys);
+  }
+
+  private void register(Attached attached) {
+    if (attachedByHash.putIfAbsent(attached.key.hashCode(), attached) != null) {
+      collidingByKey.put(attached.key, attached);
+    }
   }
 
   private void restore(ByteKey key, Map<ByteKey, byte[]> values, Map<ByteKey, Long> unusedHandles) {
@@ -155,9 +188,9 @@ final class Attachments {
               }
               return values.get(recordKey);
             });
-    Attached attached = new Attached(attachment.version(), attachment.bytes(), handles);
+    Attached attached = new Attached(key, attachment.version(), attachment.bytes(), handles);
     attached.handle = handles.removeLong(0);
-    attachedByKey.put(key, attached);
+    register(attached);
   }
 
   /** Looks up the record of {@code key}, and then any pieces in order. */

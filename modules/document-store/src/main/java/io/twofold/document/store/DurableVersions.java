@@ -19,6 +19,9 @@ final class DurableVersions {
     final long[] versions = new long[BATCH_CAPACITY];
     int size;
 
+    @SuppressWarnings("UnusedVariable") // See Preloadable.
+    long preloadChecksum;
+
     void add(LongConsumer callback, long version) {
       callbacks[size] = callback;
       versions[size++] = version;
@@ -26,6 +29,9 @@ final class DurableVersions {
 
     @Override
     public void run() {
+      for (int index = 0; index < size; index++) {
+        preloadChecksum += Preloadable.preloadIfSupported(callbacks[index]);
+      }
       for (int index = 0; index < size; index++) {
         callbacks[index].accept(versions[index]);
       }

@@ -213,7 +213,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
               () -> compareAndApply(update));
       return false;
     }
-    writeUpdate(update, head, attached != null);
+    writeUpdate(update, head, attached);
     return true;
   }
 
@@ -226,15 +226,15 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   }
 
   /** Writes the records, and reports the new version once they are durable. */
-  private void writeUpdate(Update update, Head oldHead, boolean wasAttached) {
+  private void writeUpdate(Update update, Head oldHead, @Nullable Attached oldAttached) {
     unwrittenUpdateCount--;
     Head newHead = oldHead;
     if (update.result.kind != Kind.NOT_COMPUTED) {
       newHead = update.result.head;
       writeBodyAndHead(update, oldHead);
     }
-    if (wasAttached) {
-      attachments.remove(update.key);
+    if (oldAttached != null) {
+      attachments.remove(oldAttached);
     }
     boolean isAttached = update.attachment.length > 0;
     if (isAttached) {
@@ -251,7 +251,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     stagedWrites.onVersionChanged(update.key);
     LongConsumer callback = update.callback;
     long version = update.version;
-    if (wasAttached || isAttached || oldHead.exists() || newHead.exists()) {
+    if (oldAttached != null || isAttached || oldHead.exists() || newHead.exists()) {
       durableVersions.add(callback, version);
     } else {
       // Nothing was written, so durability alone would not show that the comparison was current.
@@ -344,8 +344,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
 
   @Override
   public long preloadForUpdate(ByteKey key) {
-    Attached attached = attachments.find(key);
-    return attached == null ? 0 : attached.size + attached.attachedVersion;
+    return attachments.preload(key);
   }
 
   @Override

@@ -3,56 +3,100 @@ package io.twofold.document.store;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.MessageHandler;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Serves a {@link DocumentStore} to {@link RemoteDocumentStore}s. */
-public final class DocumentStoreServer {
+/**
+ * Serves a {@link DocumentStore} to {@link RemoteDocumentStore}s.
+ *
+ * <pre>
+ * request  = call number (8 bytes), {@link StoreRequest}
+ * response = call number (8 bytes), congested?, result
+ * </pre>
+ */
+public final class DocumentStoreServer implements MessageHandler {
+  private final EventLoop loop;
   private final DocumentStore store;
-  private final MessageBatch results;
+  private final int responseAddress;
+  private long congestionCheckTimeMs = Long.MIN_VALUE;
+  private boolean isCongested;
 
-  /** The caller to which the open batch of results goes. */
-  private long resultSessionId;
+  /** The callback of one call, and then its response. */
+  private final class Response implements LongConsumer, Message {
+    final int nodeId;
+    final long callNumber;
+    long version;
 
-  private record Call(int nodeId, long sessionId, long number) {}
+    /** Null if the result is {@link #version}. */
+    @Nullable Message result;
+
+    Response(int nodeId, long callNumber) {
+      this.nodeId = nodeId;
+      this.callNumber = callNumber;
+    }
+
+    void send(Message newResult) {
+      result = newResult;
+      loop.send(nodeId, responseAddress, this);
+    }
+
+    @Override
+    public void accept(long newVersion) {
+      version = newVersion;
+      loop.send(nodeId, responseAddress, this);
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeLong(callNumber).writeBoolean(checkCongestion());
+      if (result == null) {
+        writer.writeSignedVarint(version);
+      } else {
+        result.encode(writer);
+      }
+    }
+  }
 
   private DocumentStoreServer(EventLoop loop, ShardId shard, DocumentStore store) {
+    this.loop = loop;
     this.store = store;
-    this.results =
-        new MessageBatch(
-            loop,
-            Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard),
-            writer -> writer.writeLong(resultSessionId).writeBoolean(store.isCongested()));
+    this.responseAddress = Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard);
   }
 
   public static void register(EventLoop loop, ShardId shard, DocumentStore store) {
     loop.register(
-        Endpoint.DOCUMENT_STORE.getAddress(shard),
-        new DocumentStoreServer(loop, shard, store)::onCalls);
+        Endpoint.DOCUMENT_STORE.getAddress(shard), new DocumentStoreServer(loop, shard, store));
   }
 
-  private void onCalls(int senderNodeId, ByteReader batch) {
-    long sessionId = batch.readLong();
-    while (batch.hasRemaining()) {
-      long number = batch.readVarint();
-      execute(
-          new Call(senderNodeId, sessionId, number),
-          StoreRequest.decode(MessageBatch.readItem(batch)));
+  @Override
+  public void preload(MessageGroup messages) {
+    for (ByteSlice key = new ByteSlice(); messages.hasNext(); ) {
+      ByteReader request = messages.readNext();
+      request.skip(Long.BYTES);
+      store.announceGet(StoreRequest.readKey(request, key));
     }
+    store.preloadAnnounced();
   }
 
-  private void execute(Call call, StoreRequest request) {
-    switch (request) {
+  @Override
+  public void onMessage(int senderNodeId, ByteReader reader) {
+    Response response = new Response(senderNodeId, reader.readLong());
+    switch (StoreRequest.decode(reader)) {
       case StoreRequest.Get get ->
-          store.get(
-              get.key(), get.projection(), get.consistency(), document -> respond(call, document));
+          store.get(get.key(), get.projection(), get.consistency(), response::send);
       case StoreRequest.CompareAndSet update ->
           store.compareAndSet(
               update.key(),
               update.expectedVersion(),
               update.patch(),
               update.attachment(),
-              version -> respond(call, writer -> writer.writeSignedVarint(version)));
+              response);
       case StoreRequest.ListRange range ->
           ((RangeLister) store)
               .listRange(
@@ -60,25 +104,25 @@ public final class DocumentStoreServer {
                   range.toKey(),
                   range.limit(),
                   range.sinceVersion(),
-                  listing -> respond(call, listing));
+                  response::send);
       case StoreRequest.ScanKeys scan ->
           store.scanKeys(
               scan.key(),
               scan.filter(),
               scan.limit(),
               keys ->
-                  respond(
-                      call,
+                  response.send(
                       writer ->
                           writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
     }
   }
 
-  private void respond(Call call, Message result) {
-    if (call.sessionId != resultSessionId) {
-      results.flush();
-      resultSessionId = call.sessionId;
+  /** Asks the store at most once a millisecond. */
+  private boolean checkCongestion() {
+    if (congestionCheckTimeMs != loop.nowMs()) {
+      congestionCheckTimeMs = loop.nowMs();
+      isCongested = store.isCongested();
     }
-    results.add(call.nodeId, call.number, result);
+    return isCongested;
   }
 }

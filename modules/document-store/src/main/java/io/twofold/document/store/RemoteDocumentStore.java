@@ -1,4 +1,9 @@
 package io.twofold.document.store;
+import io.twofold.runtime.SequenceRing;
+import io.twofold.runtime.MessageHandler;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.ByteWriter;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
@@ -11,15 +16,13 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMaps;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A document shard on another node. Calls travel in batches, and each is resent until it is
+ * A document shard on another node. Each call is resent until it is
  * answered: at once to a new leader, and with backoff to the same one.
  */
 public final class RemoteDocumentStore implements DocumentStore, RangeLister {
@@ -36,16 +39,19 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   /** Polls become rarer as calls pile up, so that they cannot take over the loop. */
   private static final int POLLED_CALLS_PER_MS = 20;
 
+  /** A poll passes this many completed calls in the time that it spends on a pending one. */
+  private static final int EMPTY_SLOTS_PER_CALL = 100;
+
   private final EventLoop loop;
   private final ShardRouter router;
   private final ShardId shard;
-  private final long sessionId;
-  private final MessageBatch requests;
+  private final int requestAddress;
   private final PathCache paths = new PathCache();
   private final EditCursor cursor = new EditCursor();
-  private final Long2ObjectLinkedOpenHashMap<Call> pendingCalls =
-      new Long2ObjectLinkedOpenHashMap<>(256);
-  private long nextCallNumber;
+
+  /** The numbers start at random, so no response to another instance matches one. */
+  private final SequenceRing<Call> pendingCalls;
+
   private long congestedUntilMs = Long.MIN_VALUE;
   private int slowUpdateCount;
   private boolean isPollScheduled;
@@ -53,17 +59,53 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   /** Of the last call that was sent only once. A slow leader must not get copies on top. */
   private long latencyMs;
 
-  private static final class Call {
+  private abstract static class Call implements Message {
     final StoreRequest request;
-    final Consumer<ByteReader> callback;
+
+    /** The caller's, for {@link Preloadable}. */
+    final Object callback;
+
+    long number;
     long sentInTerm = NOT_SENT;
     long sentAtMs;
     int resendDelayMs = FIRST_RESEND_DELAY_MS;
     boolean isResent;
 
-    Call(StoreRequest request, Consumer<ByteReader> callback) {
+    Call(StoreRequest request, Object callback) {
       this.request = request;
       this.callback = callback;
+    }
+
+    abstract void complete(ByteReader result);
+
+    @Override
+    public void encode(ByteWriter writer) {
+      request.encode(writer.writeLong(number));
+    }
+  }
+
+  private final class ResponseHandler implements MessageHandler {
+    @SuppressWarnings("UnusedVariable") // See Preloadable.
+    private long preloadChecksum;
+
+    @Override
+    public void preload(MessageGroup responses) {
+      while (responses.hasNext()) {
+        Call call = pendingCalls.find(responses.readNext().readLong());
+        preloadChecksum += call == null ? 0 : Preloadable.preloadIfSupported(call.callback);
+      }
+    }
+
+    @Override
+    public void onMessage(int senderNodeId, ByteReader response) {
+      Call call = pendingCalls.remove(response.readLong());
+      if (call != null) {
+        if (response.readBoolean()) {
+          congestedUntilMs = loop.nowMs() + CONGESTION_REPORT_LIFETIME_MS;
+        }
+        latencyMs = call.isResent ? latencyMs : loop.nowMs() - call.sentAtMs;
+        call.complete(response);
+      }
     }
   }
 
@@ -71,14 +113,9 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     this.loop = loop;
     this.router = router;
     this.shard = shard;
-    this.sessionId = loop.random().nextLong();
-    this.requests =
-        new MessageBatch(
-            loop,
-            Endpoint.DOCUMENT_STORE.getAddress(shard),
-            writer -> writer.writeLong(this.sessionId));
-    loop.register(
-        Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard), (_, batch) -> onResults(batch));
+    this.requestAddress = Endpoint.DOCUMENT_STORE.getAddress(shard);
+    this.pendingCalls = new SequenceRing<>(loop.random().nextLong() >>> 2);
+    loop.register(Endpoint.DOCUMENT_STORE_RESPONSES.getAddress(shard), new ResponseHandler());
   }
 
   @Override
@@ -86,23 +123,34 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
       ByteKey key,
       @Nullable String projection,
       Consistency consistency,
-      Consumer<Document> callback) {
-    call(
-        new StoreRequest.Get(key, projection, consistency),
-        result -> callback.accept(Document.decode(result, paths)));
+      Consumer<Document> onRead) {
+    startCall(
+        new Call(new StoreRequest.Get(key, projection, consistency), onRead) {
+          @Override
+          void complete(ByteReader result) {
+            onRead.accept(Document.decode(result, paths));
+          }
+        });
   }
 
   @Override
   public void compareAndSet(
-      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer onWritten) {
     int slowCount = isQuick(patch) ? 0 : 1;
     slowUpdateCount += slowCount;
-    call(
-        new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch),
-        result -> {
-          slowUpdateCount -= slowCount;
-          callback.accept(result.readSignedVarint());
-        });
+    Call call =
+        new Call(new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch), onWritten) {
+          @Override
+          void complete(ByteReader result) {
+            slowUpdateCount -= slowCount;
+            onWritten.accept(result.readSignedVarint());
+          }
+        };
+    call.resendDelayMs =
+        Math.min(
+            MAX_RESEND_DELAY_MS,
+            FIRST_RESEND_DELAY_MS + (attachment.length + patch.size()) / MIN_WRITE_BYTES_PER_MS);
+    startCall(call);
   }
 
   /**
@@ -125,7 +173,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   @Override
   public void scanKeys(
       ByteKey fromKey, KeyFilter filter, int limit, Consumer<List<ByteKey>> callback) {
-    call(
+    startCall(
         new StoreRequest.ScanKeys(fromKey, filter, limit),
         result -> callback.accept(result.readList(input -> new ByteKey(input.readBytes()))));
   }
@@ -133,7 +181,7 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   @Override
   public void listRange(
       ByteKey fromKey, ByteKey toKey, int limit, long sinceVersion, Consumer<Listing> callback) {
-    call(
+    startCall(
         new StoreRequest.ListRange(fromKey, toKey, limit, sinceVersion),
         result -> callback.accept(Listing.decode(result)));
   }
@@ -144,19 +192,20 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
         || loop.nowMs() < congestedUntilMs;
   }
 
-  private void call(StoreRequest request, Consumer<ByteReader> callback) {
-    Call call = new Call(request, callback);
-    if (request instanceof StoreRequest.CompareAndSet update) {
-      call.resendDelayMs +=
-          (int)
-              Math.min(
-                  MAX_RESEND_DELAY_MS - FIRST_RESEND_DELAY_MS,
-                  (update.attachment().length + update.patch().size()) / MIN_WRITE_BYTES_PER_MS);
-    }
-    long number = nextCallNumber++;
-    pendingCalls.put(number, call);
+  private void startCall(StoreRequest request, Consumer<ByteReader> onResult) {
+    startCall(
+        new Call(request, onResult) {
+          @Override
+          void complete(ByteReader result) {
+            onResult.accept(result);
+          }
+        });
+  }
+
+  private void startCall(Call call) {
+    call.number = pendingCalls.add(call);
     if (hasLeader()) {
-      send(number, call);
+      send(call);
     }
     schedulePoll();
   }
@@ -165,18 +214,19 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     return router.getAvailability(shard) == ShardRouter.Availability.AVAILABLE;
   }
 
-  private void send(long number, Call call) {
+  private void send(Call call) {
     call.isResent = call.sentInTerm != NOT_SENT;
     call.sentInTerm = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
     call.sentAtMs = loop.nowMs();
-    requests.add(router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard), number, call.request);
+    loop.send(router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard), requestAddress, call);
   }
 
   private void schedulePoll() {
     if (!isPollScheduled && !pendingCalls.isEmpty()) {
       isPollScheduled = true;
-      loop.schedule(
-          Math.max(POLL_INTERVAL_MS, pendingCalls.size() / POLLED_CALLS_PER_MS), this::poll);
+      long slotCount = pendingCalls.getNextNumber() - pendingCalls.getFirstNumber();
+      long callCount = pendingCalls.size() + slotCount / EMPTY_SLOTS_PER_CALL;
+      loop.schedule(Math.max(POLL_INTERVAL_MS, callCount / POLLED_CALLS_PER_MS), this::poll);
     }
   }
 
@@ -184,38 +234,20 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     isPollScheduled = false;
     if (hasLeader()) {
       long term = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
-      Long2ObjectMaps.fastForEach(
-          pendingCalls, entry -> resendIfDue(entry.getLongKey(), entry.getValue(), term));
+      pendingCalls.forEach((call, _) -> resendIfDue(call, term));
     }
     schedulePoll();
   }
 
-  private void resendIfDue(long number, Call call, long term) {
+  private void resendIfDue(Call call, long term) {
     if (term != call.sentInTerm) {
       // A new leader is announced just before it has opened its store.
       call.resendDelayMs = POLL_INTERVAL_MS;
-      send(number, call);
+      send(call);
     } else if (loop.nowMs() - call.sentAtMs
         >= Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS)) {
       call.resendDelayMs = Math.min(2 * call.resendDelayMs, MAX_RESEND_DELAY_MS);
-      send(number, call);
-    }
-  }
-
-  private void onResults(ByteReader batch) {
-    if (batch.readLong() != sessionId) {
-      return;
-    }
-    if (batch.readBoolean()) {
-      congestedUntilMs = loop.nowMs() + CONGESTION_REPORT_LIFETIME_MS;
-    }
-    while (batch.hasRemaining()) {
-      Call call = pendingCalls.remove(batch.readVarint());
-      ByteReader result = MessageBatch.readItem(batch);
-      if (call != null) {
-        latencyMs = call.isResent ? latencyMs : loop.nowMs() - call.sentAtMs;
-        call.callback.accept(result);
-      }
+      send(call);
     }
   }
 }

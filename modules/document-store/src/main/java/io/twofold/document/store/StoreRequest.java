@@ -1,4 +1,5 @@
 package io.twofold.document.store;
+import io.twofold.runtime.ByteSlice;
 
 import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
@@ -47,6 +48,12 @@ sealed interface StoreRequest extends Message {
       writer.writeByte(3).writeBytes(key.bytes()).writeBytes(toKey.bytes()).writeVarint(limit);
       Versions.encode(sinceVersion, writer);
     }
+  }
+
+  /** Moves {@code view} to the key of an encoded request. */
+  static ByteSlice readKey(ByteReader reader, ByteSlice view) {
+    reader.skip(1);
+    return reader.readBytes(view);
   }
 
   static StoreRequest decode(ByteReader reader) {

@@ -1,4 +1,6 @@
 package io.twofold.document.store;
+import java.util.HashMap;
+import java.util.Map;
 
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
@@ -80,6 +82,30 @@ public abstract class DocumentStoreContract {
     world.runUntil("both are answered", 1_000, () -> results.size() == 2);
     assertThat(results).containsOnlyOnce(CONFLICT);
     assertThat(read("")).isIn("{\"a\":1}", "{\"b\":1}");
+  }
+
+  @Test
+  void keysWithEqualHashesKeepTheirOwnAttachments() {
+    Map<Integer, ByteKey> keysByHash = new HashMap<>();
+    ByteKey second;
+    ByteKey first;
+    SplittableRandom random = new SplittableRandom(1);
+    do {
+      second = DocumentKeys.encode(1, Long.toString(random.nextLong()));
+      first = keysByHash.put(second.hashCode(), second);
+    } while (first == null);
+    compareAndSet(first, get(first, null).version(), new byte[] {1});
+    compareAndSet(second, get(second, null).version(), new byte[] {2});
+    assertThat(get(first, null).attachment()).containsExactly(1);
+
+    write(first, replace("1"));
+    assertThat(get(first, null).attachment()).isEmpty();
+    assertThat(get(second, null).attachment()).containsExactly(2);
+
+    compareAndSet(first, get(first, null).version(), new byte[] {3});
+    write(second, replace("2"));
+    assertThat(get(first, null).attachment()).containsExactly(3);
+    assertThat(get(second, null).attachment()).isEmpty();
   }
 
   @Test

@@ -191,6 +191,13 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public void getLarge(byte[] key, Consumer<byte @Nullable []> callback) {
+    if (!closed) {
+      state.getLarge(key, callback);
+    }
+  }
+
+  @Override
   public ReadResult readFromMemory(ByteSlice key, ByteWriter output) {
     return closed ? ReadResult.UNKNOWN : state.readFromMemory(key, output);
   }

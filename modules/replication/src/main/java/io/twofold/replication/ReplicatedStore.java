@@ -94,6 +94,12 @@ public interface ReplicatedStore {
   void get(byte[] key, Consumer<byte @Nullable []> callback);
 
   /**
+   * Reads a value that is too large to copy on the loop, or null. It reflects exactly the writes
+   * made before this call.
+   */
+  void getLarge(byte[] key, Consumer<byte @Nullable []> callback);
+
+  /**
    * Appends a value to {@code output} if it is in memory, without allocating. After {@link
    * ReadResult#UNKNOWN} the caller uses {@link #get}.
    */

@@ -142,7 +142,7 @@ final class SimulatedProcess implements NodeRuntime {
       return;
     }
     try {
-      task.run();
+      world.runTask(task, workerResults == null);
     } catch (RuntimeException | Error failure) {
       halt(failure);
     }

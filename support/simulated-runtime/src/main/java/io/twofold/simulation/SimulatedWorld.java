@@ -46,6 +46,7 @@ public final class SimulatedWorld {
   private final Map<PeerIdentity, PeerIdentity> identities = new HashMap<>();
   private BiConsumer<SimulatedNode, Throwable> haltHandler = this::failOnHalt;
   private ToIntFunction<InternalLimit> limits = InternalLimit::defaultValue;
+  private @Nullable AllocationLimit allocationLimit;
   private @Nullable AssertionError failure;
 
   public SimulatedWorld(long seed) {
@@ -73,6 +74,19 @@ public final class SimulatedWorld {
   /** Sets the value of each internal limit. It must precede the start of the first node. */
   public void setLimits(ToIntFunction<InternalLimit> limits) {
     this.limits = limits;
+  }
+
+  /** From now on, halts a node whose loop allocates more than {@code maxBytes} in one callback. */
+  public void limitCallbackAllocation(long maxBytes) {
+    allocationLimit = new AllocationLimit(maxBytes);
+  }
+
+  void runTask(Runnable task, boolean isOnLoop) {
+    if (allocationLimit == null) {
+      task.run();
+    } else {
+      allocationLimit.run(task, isOnLoop);
+    }
   }
 
   int getLimit(InternalLimit limit) {

@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
 
 import io.twofold.document.json.Draft;
+import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonScanner;
 import io.twofold.document.json.ValueMapping;
@@ -17,10 +18,12 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.SegmentBuilder;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,20 +144,50 @@ final class CommandRunner {
       reject(branch, ErrorCode.TOO_LARGE, hold.key, excess);
       return;
     }
+    int byteCount = bytes.length();
+    if (byteCount > participant.loop().getLimit(SegmentBuilder.MAX_SMALL_MESSAGE_BYTES)) {
+      applyLargeWrite(branch, hold, bytes);
+      return;
+    }
     boolean isApplied;
     try {
       isApplied = hold.tryApply(command.getEdit(), buffer);
     } catch (EditException e) {
-      reject(branch, e.getCode(), hold.key, "cannot be changed: " + e.getMessage());
+      rejectEdit(branch, hold, e);
       return;
     }
+    onWriteTried(branch, hold, isApplied, byteCount);
+  }
+
+  /** Has a worker copy the edit into the draft. The bytes of so large a message never change. */
+  private void applyLargeWrite(DocumentBranch branch, DocumentHold hold, ByteSlice bytes) {
+    int byteCount = bytes.length();
+    EditCursor edit = new CommandView().wrap(bytes).getEdit();
+    Supplier<Runnable> task =
+        () -> {
+          try {
+            boolean isApplied = hold.tryApply(edit, new ByteWriter());
+            return () -> onWriteTried(branch, hold, isApplied, byteCount);
+          } catch (EditException e) {
+            return () -> rejectEdit(branch, hold, e);
+          }
+        };
+    access.compute(branch, byteCount, task, Runnable::run);
+  }
+
+  private void onWriteTried(
+      DocumentBranch branch, DocumentHold hold, boolean isApplied, int byteCount) {
     if (isApplied) {
-      branch.writtenBytes += bytes.length();
+      branch.writtenBytes += byteCount;
       branch.writtenDocument = null;
       completeCommand(branch, CommandResults.EMPTY);
     } else {
       access.loadBody(hold, branch);
     }
+  }
+
+  private void rejectEdit(DocumentBranch branch, DocumentHold hold, EditException cause) {
+    reject(branch, cause.getCode(), hold.key, "cannot be changed: " + cause.getMessage());
   }
 
   private void startRead(DocumentBranch branch, DocumentCommand.Read read) {

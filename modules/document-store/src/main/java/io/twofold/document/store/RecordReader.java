@@ -91,41 +91,43 @@ final class RecordReader {
         key,
         head -> {
           if (worker.isInline(head.size)) {
-            readAndProcessBody(key, task, callback);
+            readBodyRecord(
+                key, (current, record) -> runOnBody(record, task.create(current), callback));
             return;
           }
           largeReads.add(
-              () ->
-                  readAndProcessBody(
-                      key,
-                      task,
-                      result -> {
-                        finishLargeRead();
-                        callback.accept(result);
-                      }));
+              () -> readHead(key, current -> processLargeBody(key, current, task, callback)));
           if (largeReads.size() == 1) {
             largeReads.getFirst().run();
           }
         });
   }
 
-  private void finishLargeRead() {
-    largeReads.removeFirst();
-    if (!largeReads.isEmpty()) {
-      records.loop().execute(largeReads.getFirst());
+  private <T> void processLargeBody(
+      ByteKey key, Head head, BodyTask<T> task, Consumer<T> callback) {
+    Function<JsonTree, T> work = task.create(head);
+    Consumer<T> onResult =
+        result -> {
+          largeReads.removeFirst();
+          if (!largeReads.isEmpty()) {
+            records.loop().execute(largeReads.getFirst());
+          }
+          callback.accept(result);
+        };
+    if (head.exists()) {
+      records.getLarge(
+          toRecordKey(head.getBodyKeyspace(), key), record -> runOnBody(record, work, onResult));
+    } else {
+      runOnBody(null, work, onResult);
     }
   }
 
-  private <T> void readAndProcessBody(ByteKey key, BodyTask<T> task, Consumer<T> callback) {
-    readBodyRecord(
-        key,
-        (head, record) -> {
-          Function<JsonTree, T> work = task.create(head);
-          worker.run(
-              record == null ? 0 : record.length,
-              () -> work.apply(DocumentFormat.decodeBody(record)),
-              callback);
-        });
+  private <T> void runOnBody(
+      byte @Nullable [] record, Function<JsonTree, T> work, Consumer<T> callback) {
+    worker.run(
+        record == null ? 0 : record.length,
+        () -> work.apply(DocumentFormat.decodeBody(record)),
+        callback);
   }
 
   /**

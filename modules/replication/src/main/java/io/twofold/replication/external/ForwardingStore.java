@@ -99,6 +99,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public void getLarge(byte[] key, Consumer<byte @Nullable []> callback) {
+    delegate.getLarge(key, callback);
+  }
+
+  @Override
   public void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
     delegate.scan(fromKey, toKey, maxCount, maxBytes, callback);

@@ -15,6 +15,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.UrgentHandler;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -118,6 +119,30 @@ class SystemRuntimeTest {
     for (int size : new int[] {1, 2, 3 << 20, 2 << 20}) {
       assertThat(received.take().payload.length).isEqualTo(size);
     }
+  }
+
+  @Test
+  void urgentMessagesOvertakeABacklog() throws Exception {
+    EventLoop loop = startNode(1).loops().getFirst();
+    List<Integer> addresses = new ArrayList<>();
+    CompletableFuture<List<Integer>> firstTwo = new CompletableFuture<>();
+    loop.register(ADDRESS + 1, new UrgentHandler((_, _) -> addresses.add(ADDRESS + 1)));
+    loop.register(
+        ADDRESS + 2,
+        (_, _) -> {
+          addresses.add(ADDRESS + 2);
+          firstTwo.complete(List.copyOf(addresses));
+        });
+
+    loop.execute(
+        () -> {
+          for (int count = 0; count < 1_000; count++) {
+            loop.send(1, ADDRESS + 2, _ -> {});
+          }
+          loop.send(1, ADDRESS + 1, _ -> {});
+        });
+
+    assertThat(firstTwo.get()).containsExactly(ADDRESS + 1, ADDRESS + 2);
   }
 
   @Test

@@ -29,11 +29,14 @@ public final class Memtable {
   static final int TOMBSTONE = 1;
   static final int SUFFIX = 2;
 
+  private static final byte[] NO_BYTES = {};
+
   private final SlabPool pool;
   private final RecordTable table;
   private final long hashSeed;
   private final RecordArena arena;
   private final AtomicInteger referenceCount = new AtomicInteger(1);
+  private final AtomicInteger pinCount = new AtomicInteger();
   private final List<KeyRange> deletedRanges = new ArrayList<>();
 
   /** For each deleted range, the address bound below which it hides records. */
@@ -86,6 +89,21 @@ public final class Memtable {
     }
   }
 
+  /**
+   * Adds a reference, and keeps all records unchanged until {@link #unpin}, so that another thread
+   * can finish a {@link Lookup}.
+   */
+  public void pin() {
+    Invariants.check(tryRetain(), "a memtable is pinned by one of its holders");
+    pinCount.incrementAndGet();
+  }
+
+  /** Thread-safe. */
+  public void unpin() {
+    pinCount.decrementAndGet();
+    release();
+  }
+
   public int getKeyCount() {
     return table.getKeyCount();
   }
@@ -105,6 +123,13 @@ public final class Memtable {
 
   public void put(Key key, ByteSlice value) {
     overwrite(key, VALUE, value);
+  }
+
+  /** Like {@link #put}, but takes the value's block from {@code source} instead of copying it. */
+  void putBlock(Key key, RecordArena source, int sourceAddress) {
+    int address = source.moveBlock(sourceAddress, arena);
+    arena.setTag(address, VALUE);
+    indexRecord(table.findSlot(key), key, address);
   }
 
   public void delete(Key key) {
@@ -179,23 +204,35 @@ public final class Memtable {
   private void readChain(int newestAddress, Lookup lookup) {
     for (int address = newestAddress; address != NONE; address = arena.getLink(address)) {
       switch (arena.getTag(address)) {
-        case VALUE -> lookup.complete(arena.getValue(address));
+        case VALUE -> readValue(address, lookup);
         case TOMBSTONE -> lookup.complete(null);
-        default -> lookup.addEarlierSuffix(arena.getValue(address));
+        default -> arena.addAsSuffix(address, lookup);
       }
+    }
+  }
+
+  private void readValue(int address, Lookup lookup) {
+    if (arena.isBlock(address)) {
+      arena.addAsSuffix(address, lookup);
+      lookup.complete(NO_BYTES);
+    } else {
+      lookup.complete(arena.getValue(address));
     }
   }
 
   private void overwrite(Key key, int tag, ByteSlice value) {
     int slot = table.findSlot(key);
     int address = getVisibleAddress(slot);
-    if (address == NONE || !arena.tryOverwrite(address, tag, value, NONE)) {
+    if (address == NONE || pinCount.get() > 0 || !arena.tryOverwrite(address, tag, value, NONE)) {
       addRecord(slot, key, tag, value, NONE);
     }
   }
 
   private void addRecord(int slot, Key key, int tag, ByteSlice value, int link) {
-    int address = arena.allocate(key, tag, value, link);
+    indexRecord(slot, key, arena.allocate(key, tag, value, link));
+  }
+
+  private void indexRecord(int slot, Key key, int address) {
     if (table.getAddress(slot) == NONE) {
       getOrderedIndex(key.getKeyspace()).add(address);
     }

@@ -201,9 +201,7 @@ final class RecordArena {
     int capacity = NativeMemory.getInt(record);
     usedBytes -= capacity;
     if (capacity > MAX_SHARED_CAPACITY) {
-      int index = address >>> OFFSET_BITS;
-      blockIndexes.clear(index);
-      removeSlab(index, capacity);
+      removeBlock(address, capacity);
       pool.releaseBlock(record);
     } else {
       NativeMemory.setInt(record + TAG, FREED_TAG);
@@ -213,6 +211,21 @@ final class RecordArena {
         freeLists[sizeClass] = address;
       }
     }
+  }
+
+  /** Returns whether a record is too large to share a slab. */
+  boolean isBlock(int address) {
+    return NativeMemory.getInt(locate(address)) > MAX_SHARED_CAPACITY;
+  }
+
+  /** Gives a block to {@code target}, which has the same pool, and returns its new address. */
+  int moveBlock(int address, RecordArena target) {
+    long record = locate(address);
+    int capacity = NativeMemory.getInt(record);
+    removeBlock(address, capacity);
+    usedBytes -= capacity;
+    target.usedBytes += capacity;
+    return target.addBlock(record, capacity);
   }
 
   /** Returns all memory to the pool. Any later access to a record throws. */
@@ -345,6 +358,12 @@ final class RecordArena {
     return value;
   }
 
+  void addAsSuffix(int address, Lookup lookup) {
+    long record = locate(address);
+    lookup.addEarlierSuffix(
+        record + HEADER_BYTES + readKeyLength(record), NativeMemory.getInt(record + VALUE_LENGTH));
+  }
+
   void copyValue(int address, byte[] target, int offset) {
     long record = locate(address);
     int length = NativeMemory.getInt(record + VALUE_LENGTH);
@@ -353,9 +372,7 @@ final class RecordArena {
 
   private int reserve(int capacity) {
     if (capacity > MAX_SHARED_CAPACITY) {
-      int index = addSlab(pool.acquireBlock(capacity), capacity);
-      blockIndexes.set(index);
-      return index << OFFSET_BITS;
+      return addBlock(pool.acquireBlock(capacity), capacity);
     }
     int sizeClass = getSizeClass(capacity);
     int address = freeLists[sizeClass];
@@ -371,6 +388,17 @@ final class RecordArena {
     address = openSlabIndex << OFFSET_BITS | openSlabOffset >>> ALIGNMENT_BITS;
     openSlabOffset += capacity;
     return address;
+  }
+
+  private int addBlock(long block, int capacity) {
+    int index = addSlab(block, capacity);
+    blockIndexes.set(index);
+    return index << OFFSET_BITS;
+  }
+
+  private void removeBlock(int address, int capacity) {
+    blockIndexes.clear(address >>> OFFSET_BITS);
+    removeSlab(address >>> OFFSET_BITS, capacity);
   }
 
   private int addSlab(long slab, int byteCount) {

@@ -89,8 +89,16 @@ public final class TransientTable {
   public void spillTo(Memtable memtable) {
     RecordArena arena = table.getArena();
     for (int address : table.getAddresses()) {
-      if (arena.getTag(address) != SPILLED) {
-        memtable.put(Key.of(arena.getKey(address)), ByteSlice.of(arena.getValue(address)));
+      if (arena.getTag(address) == SPILLED) {
+        continue;
+      }
+      Key key = Key.of(arena.getKey(address));
+      if (arena.isBlock(address)) {
+        int slot = table.findSlot(key);
+        memtable.putBlock(key, arena, address);
+        table.setAddress(slot, key, arena.allocate(key, SPILLED, RecordArena.NO_VALUE, NONE));
+      } else {
+        memtable.put(key, ByteSlice.of(arena.getValue(address)));
         arena.setTag(address, SPILLED);
       }
     }

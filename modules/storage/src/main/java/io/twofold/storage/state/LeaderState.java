@@ -145,6 +145,20 @@ public final class LeaderState {
     pendingReadCount++;
   }
 
+  /** Reads the current value or null, which a worker copies. Bypasses the cache. */
+  public void getLarge(byte[] keyBytes, Consumer<byte @Nullable []> callback) {
+    Lookup lookup = new Lookup(Key.of(keyBytes));
+    unappliedWrites.lookUp(lookup);
+    store.readLarge(
+        lookup,
+        keyBytes,
+        value -> {
+          if (!closed) {
+            callback.accept(value);
+          }
+        });
+  }
+
   /** Returns the number of reads that wait for the disk. */
   public int getPendingReadCount() {
     return pendingReadCount;

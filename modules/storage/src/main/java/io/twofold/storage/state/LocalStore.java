@@ -18,6 +18,7 @@ import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -180,6 +181,28 @@ public final class LocalStore {
     Checkpoint data = checkpoint.getData();
     diskReadCounter.increment(keys.size());
     diskTasks.read(checkpoint, () -> data.getAll(keys), withLaterWrites(callback));
+  }
+
+  /** Completes {@code lookup} with the state that is applied now, and joins it on a worker. */
+  void readLarge(Lookup lookup, byte[] key, Consumer<byte @Nullable []> callback) {
+    if (!lookup.isComplete()) {
+      lookUpInMemory(lookup);
+    }
+    List<Memtable> pinned = memtables.listMemtables();
+    pinned.forEach(Memtable::pin);
+    Checkpoint data = checkpoint.getData();
+    DiskTasks.Task<Optional<byte[]>> task =
+        () -> {
+          try {
+            if (!lookup.isComplete()) {
+              lookup.complete(data.getAll(List.of(key)).getFirst());
+            }
+            return Optional.ofNullable(lookup.getValue());
+          } finally {
+            pinned.forEach(Memtable::unpin);
+          }
+        };
+    diskTasks.scan(checkpoint, task, value -> callback.accept(value.orElse(null)));
   }
 
   /** Takes note of a leader's disk read that found nothing. */

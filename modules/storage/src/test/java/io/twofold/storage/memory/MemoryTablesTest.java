@@ -1,6 +1,4 @@
 package io.twofold.storage.memory;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +19,8 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MemoryTablesTest {
   private static final ByteSlice VALUE = ByteSlice.of(new byte[25]);
@@ -54,6 +54,50 @@ class MemoryTablesTest {
     transients.spillTo(memtable);
 
     assertThat(memtable.getKeyCount()).isEqualTo(3);
+  }
+
+  @Test
+  void spillMovesALargeRecordWithoutCopyingIt() {
+    Memtable memtable = new Memtable(pool, 0);
+    TransientTable transients = new TransientTable(pool, 0);
+    byte[] value = new byte[1 << 20];
+    random.nextBytes(value);
+    transients.put(createKey(1), ByteSlice.of(value));
+
+    transients.spillTo(memtable);
+    Lookup spilled = new Lookup(createKey(1));
+    memtable.lookUp(spilled);
+
+    assertThat(spilled.getValue()).isEqualTo(value);
+    assertThat(pool.getUsedBytes()).isLessThan(2L * value.length);
+
+    transients.delete(createKey(1), memtable);
+    Lookup deleted = new Lookup(createKey(1));
+    memtable.lookUp(deleted);
+    assertThat(deleted.isComplete()).isTrue();
+    assertThat(deleted.getValue()).isNull();
+
+    memtable.release();
+    transients.release();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
+  void lookupOfAPinnedMemtableOutlastsAnOverwriteAndTheRelease() {
+    Memtable memtable = new Memtable(pool, 0);
+    byte[] value = new byte[100_000];
+    random.nextBytes(value);
+    memtable.put(createKey(1), ByteSlice.of(value));
+    Lookup lookup = new Lookup(createKey(1));
+    memtable.lookUp(lookup);
+
+    memtable.pin();
+    memtable.put(createKey(1), VALUE);
+    memtable.release();
+
+    assertThat(lookup.getValue()).isEqualTo(value);
+    memtable.unpin();
+    assertThat(pool.getUsedBytes()).isZero();
   }
 
   @Test

@@ -146,6 +146,13 @@ public final class SimulatedStore implements ReplicatedStore {
     }
   }
 
+  @Override
+  public void getLarge(byte[] key, Consumer<byte @Nullable []> callback) {
+    readCountsByKeyspace[Byte.toUnsignedInt(key[0])]++;
+    byte[] value = visible.get(new ByteKey(key));
+    loop.schedule(loop.random().nextInt(3), () -> callback.accept(value));
+  }
+
   /** Misses as often as {@link #get} is asynchronous. */
   @Override
   public ReadResult readFromMemory(ByteSlice key, ByteWriter output) {

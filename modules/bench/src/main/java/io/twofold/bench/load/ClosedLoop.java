@@ -33,6 +33,7 @@ public final class ClosedLoop {
             .sender()
             .send(measurement.createArrival(nowNanos), random);
       }
+      measurement.flush();
       LockSupport.parkNanos(TICK_NANOS);
     }
   }

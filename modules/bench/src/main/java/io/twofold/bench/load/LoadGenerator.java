@@ -24,6 +24,7 @@ public final class LoadGenerator {
   /** Later arrivals count as failed. Otherwise a slow generator would send only expired ones. */
   private static final long MAX_LAG_NANOS = 2_000_000_000;
 
+  private static final int FLUSHES_PER_SECOND = 20;
   private static final int MAX_ARRIVALS_PER_TICK = 256;
   private static final long DRAIN_TIMEOUT_NANOS = 120_000_000_000L;
 
@@ -64,7 +65,11 @@ public final class LoadGenerator {
     for (int second = -phase.warmUpSeconds();
         second <= phase.measuredSeconds() && !isCancelled.getAsBoolean();
         second++) {
-      sleepUntil(windowStartNanos + TimeUnit.SECONDS.toNanos(second));
+      long secondNanos = windowStartNanos + TimeUnit.SECONDS.toNanos(second);
+      for (int remaining = FLUSHES_PER_SECOND - 1; remaining >= 0; remaining--) {
+        measurement.flush();
+        sleepUntil(secondNanos - remaining * (1_000_000_000L / FLUSHES_PER_SECOND));
+      }
       if (second > -phase.warmUpSeconds()) {
         printProgress(second, measurement);
       }

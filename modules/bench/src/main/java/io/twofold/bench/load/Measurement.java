@@ -67,17 +67,16 @@ public final class Measurement {
   }
 
   /** Brings the statistics up to date with every reply so far. */
-  void flush() {
-    buffers.forEach(SampleBuffer::flush);
+  synchronized void flush() {
+    buffers.forEach(buffer -> buffer.drainTo(this::recordSample));
   }
 
   private SampleBuffer createBuffer() {
-    SampleBuffer buffer = new SampleBuffer(this, this::recordSample);
+    SampleBuffer buffer = new SampleBuffer();
     buffers.add(buffer);
     return buffer;
   }
 
-  /** Runs under the lock of {@code this}, which a buffer takes once for all its samples. */
   private void recordSample(int depot, long scheduledNanos, long latencyNanos, Outcome outcome) {
     progress.recordWithoutLock(outcome, latencyNanos);
     if (outcome == Outcome.COMMITTED && isInWindow(scheduledNanos + latencyNanos)) {
@@ -134,13 +133,11 @@ public final class Measurement {
   }
 
   /** Returns the check-ins that completed since the previous call. */
-  LatencyStatistics takeProgress() {
+  synchronized LatencyStatistics takeProgress() {
     flush();
-    synchronized (this) {
-      LatencyStatistics previous = progress;
-      progress = new LatencyStatistics();
-      return previous;
-    }
+    LatencyStatistics previous = progress;
+    progress = new LatencyStatistics();
+    return previous;
   }
 
   long getInFlightCount() {

@@ -21,7 +21,7 @@ import java.util.Arrays;
  * </pre>
  */
 final class CanonicalWriter {
-  private final IntComparator nameOrder = this::compareNames;
+  private final IntComparator nameOrder = this::compareDistinctNames;
   private ByteWriter output = new ByteWriter(0);
 
   /** The offsets of the members of all open objects. */
@@ -52,8 +52,8 @@ final class CanonicalWriter {
     }
   }
 
-  /** Writes a number, given its valid mantissa from {@code start} to {@code end}. */
-  void writeNumber(byte[] text, int start, int end, long exponent) {
+  /** Writes a number, given its valid mantissa, whose integer part ends at {@code point}. */
+  void writeNumber(byte[] text, int start, int point, int end, long exponent) {
     // The sign and the decimal point are below '1' too.
     int first = start;
     while (first < end && text[first] < '1') {
@@ -67,20 +67,12 @@ final class CanonicalWriter {
     while (text[last] < '1') {
       last--;
     }
-    int point = start;
-    while (point < end && text[point] != '.') {
-      point++;
+    output.writeByte(text[start] == '-' ? '-' : '+');
+    if (first < point && point < last) {
+      output.writeRaw(text, first, point - first);
+      first = point + 1;
     }
-    int digitCount = last - first + (first < point && point < last ? 0 : 1);
-    int offset = output.extend(digitCount + 2);
-    byte[] form = output.array();
-    form[offset++] = (byte) (text[start] == '-' ? '-' : '+');
-    for (int position = first; position <= last; position++) {
-      if (position != point) {
-        form[offset++] = text[position];
-      }
-    }
-    form[offset] = 'e';
+    output.writeRaw(text, first, last + 1 - first).writeByte('e');
     output.writeSignedVarint(exponent + point - last - (last < point ? 1 : 0));
   }
 
@@ -110,18 +102,13 @@ final class CanonicalWriter {
 
   private void sortMembers(int firstMember) {
     int count = memberCount - firstMember;
-    order = IntArrays.grow(order, count);
+    if (order.length < count) {
+      order = new int[count];
+    }
     for (int index = 0; index < count; index++) {
       order[index] = firstMember + index;
     }
     IntArrays.mergeSort(order, 0, count, nameOrder);
-    for (int index = 1; index < count; index++) {
-      if (compareNames(order[index - 1], order[index]) == 0) {
-        throw TwofoldException.invalid(
-            ErrorCode.MALFORMED,
-            "value has the duplicate key '%.100s'".formatted(readName(order[index])));
-      }
-    }
     int start = memberStarts[firstMember];
     memberStarts[memberCount] = output.size();
     unsorted.truncate(0);
@@ -131,6 +118,17 @@ final class CanonicalWriter {
       int offset = memberStarts[order[index]];
       output.writeRaw(unsorted.array(), offset - start, memberStarts[order[index] + 1] - offset);
     }
+  }
+
+  /** A sort must compare each pair that ends up adjacent, and so meets any duplicate. */
+  private int compareDistinctNames(int leftMember, int rightMember) {
+    int comparison = compareNames(leftMember, rightMember);
+    if (comparison == 0) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "value has the duplicate key '%.100s'".formatted(readName(leftMember)));
+    }
+    return comparison;
   }
 
   /** Compares in place for as long as every varint is one byte. */

@@ -165,12 +165,13 @@ public final class JsonValidator {
     if (!skipByte('0')) {
       skipDigits(isNegative ? "a digit" : "a JSON value");
     }
+    int point = position;
     if (skipByte('.')) {
       skipDigits("a digit");
     }
     int mantissaEnd = position;
     canonical.writeNumber(
-        text, start, mantissaEnd, skipByte('e') || skipByte('E') ? readExponent() : 0);
+        text, start, point, mantissaEnd, skipByte('e') || skipByte('E') ? readExponent() : 0);
   }
 
   private long readExponent() {

@@ -49,12 +49,13 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       new TransactionError(ErrorCode.OVERLOADED, "the timeout passed in the client's queue");
 
   /** Numbers the nodes that lead shards. A shard without a known leader counts to the first. */
-  record Leaders(int nodeCount, int[] nodeIndexesByShard) {
+  record Leaders(int nodeCount, long ledShardCount, int[] nodeIndexesByShard) {
     static Leaders of(@Nullable NodeStream[] leadersByShard) {
       List<NodeStream> nodes =
           Arrays.stream(leadersByShard).filter(Objects::nonNull).distinct().toList();
       return new Leaders(
           Math.max(1, nodes.size()),
+          Arrays.stream(leadersByShard).filter(Objects::nonNull).count(),
           Arrays.stream(leadersByShard)
               .mapToInt(leader -> leader == null ? 0 : nodes.indexOf(leader))
               .toArray());
@@ -73,7 +74,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   private final AtomicLong retriedRequests = new AtomicLong();
   private final AtomicLong resends = new AtomicLong();
   private volatile List<String> addresses = List.of();
-  private volatile Leaders leaders = new Leaders(1, new int[0]);
+  private volatile Leaders leaders = new Leaders(1, 0, new int[0]);
   private volatile int evictablePermitCount;
   private volatile boolean isClosed;
 

@@ -14,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits calls within {@code maxInFlight} and divides them among the dispatchers. Thread-safe.
@@ -31,6 +33,7 @@ final class DispatcherPool {
   private final InFlightLimit inFlight;
   private final RetryBudget retryBudget = new RetryBudget();
   private volatile ShardCounts shardCounts;
+  private volatile Dispatcher.@Nullable Leaders refreshedLeaders;
 
   DispatcherPool(EventLoopGroup ioThreads, ClientOptions options, ClusterStatus status) {
     this.options = options;
@@ -48,6 +51,18 @@ final class DispatcherPool {
     shardCounts = status.shardCounts();
     List<String> addresses = Channels.listCoordinatorAddresses(status);
     dispatchers.forEach(dispatcher -> dispatcher.setAddresses(addresses));
+  }
+
+  /**
+   * Fetches the status unless every shard has a leader and no stream has changed since the last
+   * fetch. A unary call among a stream's messages deoptimizes gRPC's code on both sides.
+   */
+  @SuppressWarnings("ReferenceEquality") // Each routing change makes a new instance.
+  void refreshMembership(Supplier<CompletableFuture<Void>> statusFetcher) {
+    Dispatcher.Leaders leaders = dispatchers.get(0).getLeaders();
+    if (leaders != refreshedLeaders || leaders.ledShardCount() < shardCounts.coordinator()) {
+      statusFetcher.get().thenRun(() -> refreshedLeaders = leaders);
+    }
   }
 
   /** Sends a request. Completing the future from outside ends its resends. */

@@ -94,7 +94,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     dispatchers = new DispatcherPool(ioThreads, options, status);
     updateMembership(status);
     ioThreads.scheduleWithFixedDelay(
-        () -> getStatus().thenAccept(this::updateMembership),
+        () -> dispatchers.refreshMembership(() -> getStatus().thenAccept(this::updateMembership)),
         MEMBERSHIP_REFRESH_SECONDS,
         MEMBERSHIP_REFRESH_SECONDS,
         TimeUnit.SECONDS);

@@ -32,6 +32,12 @@ public interface Database extends AutoCloseable {
    */
   CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException;
 
+  /**
+   * Hints whether the current state serves reads, which need more frequent compactions. A database
+   * that is opened or replaced serves none.
+   */
+  default void setServesReads(boolean servesReads) throws IOException {}
+
   /** Returns whether updates should wait, because each would make reads slower still. */
   boolean isCompactionBehind() throws IOException;
 

@@ -164,6 +164,11 @@ final class RocksDatabase implements Database {
   }
 
   @Override
+  public void setServesReads(boolean servesReads) throws IOException {
+    getCurrent().setServesReads(servesReads);
+  }
+
+  @Override
   public boolean isCompactionBehind() throws IOException {
     return getCurrent().countLevel0Files() > RocksOptions.LEVEL0_MAX_FILE_COUNT;
   }

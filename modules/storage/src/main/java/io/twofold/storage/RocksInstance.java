@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import org.rocksdb.MutableColumnFamilyOptions;
 
 import io.twofold.runtime.Invariants;
 import java.io.IOException;
@@ -59,7 +60,7 @@ final class RocksInstance {
   private RocksInstance(Path directory, RocksOptions options) throws IOException {
     this.directory = directory;
     this.options = options;
-    try (Options instanceOptions = options.createInstanceOptions(directory)) {
+    try (Options instanceOptions = options.createInstanceOptions()) {
       this.rocksDb = RocksDB.open(instanceOptions, directory.toString());
       skipSequenceZero();
       measureSize();
@@ -171,6 +172,18 @@ final class RocksInstance {
             rocksDb.ingestExternalFile(files, ingestOptions.setMoveFiles(true));
           }
           measureSize();
+          return true;
+        });
+  }
+
+  void setServesReads(boolean servesReads) throws IOException {
+    MutableColumnFamilyOptions changes =
+        MutableColumnFamilyOptions.builder()
+            .setLevel0FileNumCompactionTrigger(RocksOptions.drawCompactionTrigger(servesReads))
+            .build();
+    callNative(
+        () -> {
+          rocksDb.setOptions(changes);
           return true;
         });
   }

@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import java.util.concurrent.ThreadLocalRandom;
 import io.twofold.storage.sst.SstBuilder;
 
 import io.twofold.runtime.Settings;
@@ -31,8 +32,11 @@ import org.rocksdb.StringAppendOperator;
 final class RocksOptions implements AutoCloseable {
   static final long TARGET_FILE_BYTES = 64L << 20;
 
-  /** The number of sorted runs that starts a compaction. A read may consult each of them. */
-  private static final int LEVEL0_COMPACTION_FILE_COUNT = 10;
+  /** The mean number of sorted runs that starts a compaction. A read may consult each of them. */
+  private static final int READ_RUN_COUNT = 10;
+
+  /** The same while nothing reads. It rewrites a record half as often (journal/flat-storage.md). */
+  private static final int UNREAD_RUN_COUNT = 24;
 
   /** Merging fewer runs at a time would rewrite each record more often. */
   private static final int MIN_MERGED_RUN_COUNT = 5;
@@ -136,11 +140,15 @@ final class RocksOptions implements AutoCloseable {
         .setPinTopLevelIndexAndFilter(true);
   }
 
-  /** Varies the compaction trigger, or replicas under equal load would all compact at once. */
-  Options createInstanceOptions(Path directory) {
-    int offset = Math.floorMod(directory.hashCode(), 5) - 2;
+  /** Returns a random trigger, or replicas under equal load would all compact at once. */
+  static int drawCompactionTrigger(boolean servesReads) {
+    int runCount = servesReads ? READ_RUN_COUNT : UNREAD_RUN_COUNT;
+    return runCount + ThreadLocalRandom.current().nextInt(-runCount / 4, runCount / 4 + 1);
+  }
+
+  Options createInstanceOptions() {
     return new Options(databaseOptions)
-        .setLevel0FileNumCompactionTrigger(LEVEL0_COMPACTION_FILE_COUNT + offset);
+        .setLevel0FileNumCompactionTrigger(drawCompactionTrigger(false));
   }
 
   Options getDatabaseOptions() {

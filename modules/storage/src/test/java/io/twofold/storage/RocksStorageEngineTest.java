@@ -1,4 +1,6 @@
 package io.twofold.storage;
+import java.time.Duration;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.CheckpointWriter.RecordType;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -88,6 +90,20 @@ class RocksStorageEngineTest {
       assertThat(Arrays.asList(readValue(first), readValue()))
           .containsExactly("a", expected.toString());
     }
+  }
+
+  @Test
+  void databaseCompactsFewerRunsOnceItServesReads() throws IOException {
+    for (int i = 0; i < 16; i++) {
+      appendAndCommit(database.beginUpdate(List.of(), false), "a");
+    }
+    assertThat(findFiles(".sst")).hasSize(16);
+    Path firstFile = findFiles(".sst").getFirst();
+
+    database.setServesReads(true);
+
+    assertThat(Waiting.waitUntil(Duration.ofMinutes(1), () -> !Files.exists(firstFile))).isTrue();
+    assertThat(readValue()).isEqualTo("a".repeat(16));
   }
 
   @Test

@@ -58,6 +58,7 @@ public final class CheckpointBenchmark {
     this.database = database;
     this.records = new CheckinRecords(workload, vehicleCount, 20, random);
     this.checkpoint = database.openCheckpoint();
+    database.setServesReads(true);
   }
 
   public static void main(String[] arguments) throws Exception {

@@ -122,6 +122,7 @@ public final class LocalStore {
   /** Returns the state of a new leader, which is valid until {@link #endLeadership}. */
   public LeaderState beginLeadership() {
     filters.enable();
+    diskTasks.setServesReads(database, true);
     ReadCache cache = resources.acquireCache(filters, loop.random().nextLong());
     leaderState = new LeaderState(this, loop, cache, resources);
     return leaderState;
@@ -130,6 +131,7 @@ public final class LocalStore {
   public void endLeadership() {
     if (leaderState != null) {
       filters.disable();
+      diskTasks.setServesReads(database, false);
       resources.releaseCache(leaderState.close());
       leaderState = null;
     }

@@ -1,4 +1,5 @@
 package io.twofold.storage.state;
+import io.twofold.storage.memory.Lookup;
 
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.TransientTable;
@@ -12,8 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The tables that take a store's committed batches, and the batches that they do not hold yet.
  *
- * <p>Batches are pending until a reader needs them. If they fill a chunk first, as on a follower or
- * on a leader whose cache answers every read, a worker applies them. So the loop may use the tables
+ * <p>Batches are pending until a reader needs them. If they fill a chunk first, as most do, a worker applies them. So apart from {@link #lookUp}, the loop may use the tables
  * only between {@link #flush} and the next {@link #add}.
  */
 final class ActiveTables {
@@ -29,6 +29,8 @@ final class ActiveTables {
   private List<byte[]> batches = new ArrayList<>();
   private int batchBytes;
   private boolean isWorkerInvolved;
+  private int addedCount;
+  private volatile int appliedCount;
   private volatile long memtableBytes;
   private volatile int deletedRangeCount;
 
@@ -43,6 +45,7 @@ final class ActiveTables {
   /** Takes a log entry, and passes the pending ones to the worker at {@code chunkBytes}. */
   void add(byte[] batch, int byteCount, int chunkBytes) {
     batches.add(batch);
+    addedCount++;
     batchBytes += byteCount;
     if (batchBytes >= chunkBytes) {
       if (chunks.size() >= MAX_QUEUED_CHUNK_COUNT) {
@@ -68,6 +71,16 @@ final class ActiveTables {
       batches.clear();
       batchBytes = 0;
     }
+  }
+
+  /** Returns at least the number of batches that the tables lack. */
+  int getPendingCount() {
+    return addedCount - appliedCount;
+  }
+
+  /** Looks up a key that no pending batch writes. It may wait for the worker to finish one chunk. */
+  synchronized void lookUp(MemtableChain memtables, Lookup lookup) {
+    memtables.lookUp(lookup);
   }
 
   TransientTable getTransients() {
@@ -116,6 +129,7 @@ final class ActiveTables {
 
   private void applyBatches(List<byte[]> committed) {
     MutationApplier.getInstance().applyBatches(committed, memtable, transients);
+    appliedCount += committed.size();
     publishSizes();
   }
 

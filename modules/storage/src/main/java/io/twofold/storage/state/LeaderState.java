@@ -177,6 +177,11 @@ public final class LeaderState {
     cache.put(key, ByteSlice.of(value));
   }
 
+  /** Returns false if no batch since the last {@code committedCount} committed ones writes a key. */
+  boolean mayHaveWritten(Key writtenKey, int committedCount) {
+    return unappliedWrites.mayContain(writtenKey, committedCount);
+  }
+
   /** Drops all pending reads, and returns the cache, which nothing uses from now on. */
   ReadCache close() {
     closed = true;

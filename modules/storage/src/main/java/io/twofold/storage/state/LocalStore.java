@@ -1,6 +1,8 @@
 package io.twofold.storage.state;
 
 import io.micrometer.core.instrument.Counter;
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
@@ -173,8 +175,10 @@ public final class LocalStore {
   }
 
   void lookUpInMemtables(MemtableChain chain, Lookup lookup) {
-    tables.flush();
-    chain.lookUp(lookup);
+    if (requireNonNull(leaderState).mayHaveWritten(lookup.getKey(), tables.getPendingCount())) {
+      tables.flush();
+    }
+    tables.lookUp(chain, lookup);
   }
 
   /** Reads {@code keys} from the checkpoint, and passes their values on with all later writes. */

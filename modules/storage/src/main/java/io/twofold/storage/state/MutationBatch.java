@@ -1,4 +1,5 @@
 package io.twofold.storage.state;
+import org.jspecify.annotations.Nullable;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
@@ -14,6 +15,16 @@ public final class MutationBatch {
   private static final int MAX_KEY_BYTES = 1 << 20;
 
   private final ByteWriter writer = new ByteWriter(1 << 10);
+  private final @Nullable RecentKeys recentKeys;
+
+  public MutationBatch() {
+    this(null);
+  }
+
+  /** Creates a batch that adds the keys of its writes to {@code recentKeys}, unless transient. */
+  MutationBatch(@Nullable RecentKeys recentKeys) {
+    this.recentKeys = recentKeys;
+  }
 
   public int getByteCount() {
     return writer.size();
@@ -64,6 +75,13 @@ public final class MutationBatch {
             && key.length() <= MAX_KEY_BYTES
             && key.array()[key.offset()] != (byte) KeyRange.RESERVED_KEYSPACE,
         "a key has 1 byte to 1 MiB and is outside the reserved keyspace");
+    if (recentKeys != null) {
+      switch (type) {
+        case PUT, DELETE, APPEND -> recentKeys.addKey(key);
+        case DELETE_RANGE -> recentKeys.addRange();
+        case PUT_TRANSIENT, DELETE_TRANSIENT -> {}
+      }
+    }
     return writer.writeEnum(type).writeBytes(key);
   }
 }

@@ -10,8 +10,8 @@ import io.twofold.storage.memory.Lookup;
 import java.util.ArrayDeque;
 
 /**
- * The leader's batches that are not yet committed, and an index of their writes. A lookup first
- * extends the index, so a leader whose cache answers every read builds none.
+ * The leader's batches that are not yet committed, and an index of their writes. Only a lookup that
+ * may find one of them extends the index, so most leaders build none.
  *
  * <p>Indexed writes have ascending positions in a ring, and each links to the previous one of its
  * hash bucket. A link below {@link #firstPosition} ends a chain, so removing a batch touches no
@@ -29,6 +29,7 @@ final class UnappliedWrites {
   /** The newest one is open. */
   private final SequenceRing<Batch> batches = new SequenceRing<>(0);
 
+  private final RecentKeys recentKeys = new RecentKeys();
   private final ArrayDeque<Batch> freeBatches = new ArrayDeque<>();
   private final ArrayDeque<DeletedRange> deletedRanges = new ArrayDeque<>();
   private final ByteReader reader = new ByteReader(new byte[0]);
@@ -42,8 +43,8 @@ final class UnappliedWrites {
   private long unindexedBatchNumber;
   private int unindexedOffset;
 
-  private static final class Batch {
-    final MutationBatch writes = new MutationBatch();
+  private final class Batch {
+    final MutationBatch writes = new MutationBatch(recentKeys);
     int indexedCount;
   }
 
@@ -96,6 +97,7 @@ final class UnappliedWrites {
   byte[] closeBatch() {
     byte[] entry = openBatch.encode();
     openBatch = openNextBatch();
+    recentKeys.openNextBatch();
     return entry;
   }
 
@@ -125,10 +127,19 @@ final class UnappliedWrites {
     }
   }
 
+  /** Returns false if neither these batches nor the {@code earlierCount} before them write a key. */
+  boolean mayContain(Key key, int earlierCount) {
+    int batchCount = (int) (batches.getNextNumber() - batches.getFirstNumber());
+    return recentKeys.mayContain(key, batchCount + earlierCount);
+  }
+
   /** Contributes this layer to a lookup. */
   void lookUp(Lookup lookup) {
-    extendIndex();
     Key key = lookup.getKey();
+    if (!mayContain(key, 0)) {
+      return;
+    }
+    extendIndex();
     long deletionPosition = deletedRanges.isEmpty() ? 0 : findNewestRangeDeletion(key);
     long oldestPosition = Math.max(firstPosition, deletionPosition);
     long position = ring.newestPositions[ring.getIndex(key.getHash())];

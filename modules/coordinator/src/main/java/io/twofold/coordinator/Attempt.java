@@ -169,21 +169,16 @@ final class Attempt implements AttemptRef {
     stageStartMs = coordinator.loop.nowMs();
   }
 
-  /** Frees the participants' array, unless {@link #onCommitted} has locks to release. */
-  void forgetVoters() {
-    if (participants.getVoteCount() == participants.count()) {
-      participants.releaseArray(coordinator.enlistmentPool);
-    }
-  }
-
   /** Releases the locks of the participants that the durable commit record does not list. */
   void onCommitted() {
     if (isPreparing) {
       recordStage(StageTimers.Stage.DECISION);
     }
-    for (int index = 0; index < participants.count(); index++) {
-      if (!participants.hasVoted(index)) {
-        send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
+    if (participants.getVoteCount() < participants.count()) {
+      for (int index = 0; index < participants.count(); index++) {
+        if (!participants.hasVoted(index)) {
+          send(index, new ParticipantRequest.Release(attempt(), participants.getLockToken(index)));
+        }
       }
     }
     close();
@@ -238,7 +233,6 @@ final class Attempt implements AttemptRef {
 
   private void close() {
     coordinator.table.removeAttempt(this);
-    participants.releaseArray(coordinator.enlistmentPool);
     releaseResults();
     if (isPreparing) {
       isPreparing = false;
@@ -248,7 +242,8 @@ final class Attempt implements AttemptRef {
 
   private void executeIfLeadersAreKnown() {
     boolean areAllAvailable = true;
-    for (PartCursor part = new PartCursor(work); part.advance(); ) {
+    int partCount = 0;
+    for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
       Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
         if (availability == Availability.UNAVAILABLE || coordinator.loop.nowMs() >= deadlineMs) {
@@ -259,14 +254,14 @@ final class Attempt implements AttemptRef {
       }
     }
     if (areAllAvailable) {
-      enlistParticipants();
+      enlistParticipants(partCount);
       isStepConfirmed = false;
       startRound(Phase.EXECUTING);
     }
   }
 
-  private void enlistParticipants() {
-    participants.enlistParts(work, coordinator.enlistmentPool);
+  private void enlistParticipants(int partCount) {
+    participants.enlistParts(work, partCount);
     if (isLastStep && participants.hasFlagOnAny(WRITTEN)) {
       isPreparing = true;
       coordinator.preparedGauge.add(1);

@@ -1,20 +1,20 @@
 package io.twofold.coordinator;
 
-import io.twofold.coordinator.CommitStream.Delivery;
+import io.twofold.coordinator.CommitBatch.PendingCommit;
 import io.twofold.model.Inspection;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
-import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
-import io.twofold.transaction.AttemptRef;
+import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
 import io.twofold.transaction.inspection.InspectionOrder;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,53 +24,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * Phase two: resends each durable commit until all of its participants acknowledge it (R4).
  *
- * <p>A commit's messages are encoded at its decision, while the votes are in the processor's cache,
- * and are sent once it is durable. The streams of different participants are independent, so one
- * that is unreachable delays no other.
+ * <p>The commits of a Raft entry are encoded when it is proposed, while their votes are in the
+ * processor's cache, and are sent once it is durable. Their records are removed together. Resends
+ * to different participants are independent, so one that is unreachable delays no other.
  */
 final class CommitDelivery {
-  /** The commits of one Raft entry. Their records are removed once all are acknowledged. */
-  final class Batch {
-    private final LongArrayList recordHandles = new LongArrayList(lastBatchSize * 3 / 2);
-    private final ArrayList<Delivery> unsentDeliveries = new ArrayList<>(lastBatchSize);
-    private int pendingDeliveryCount;
-    long sentAtMs;
-
-    void addDelivery(Delivery delivery) {
-      unsentDeliveries.add(delivery);
-      pendingDeliveryCount++;
-    }
-
-    void onDeliveryAcknowledged() {
-      if (--pendingDeliveryCount == 0) {
-        preparedGauge.add(-recordHandles.size());
-        recordHandles.forEach(decisionLog::forgetCommit);
-      }
-    }
-
-    private void close() {
-      unsentDeliveries.forEach(Delivery::close);
-      lastBatchSize = recordHandles.size();
-      openBatch = null;
-    }
-
-    private void send() {
-      sentAtMs = links.nowMs();
-      preparedGauge.add(recordHandles.size());
-      unsentDeliveries.forEach(Delivery::send);
-      unsentDeliveries.clear();
-    }
-  }
-
   private final ReplicatedStore store;
   private final DecisionLog decisionLog;
   private final ParticipantLinks links;
   private final PreparedAttemptGauge preparedGauge;
+  private final CommitBatch.Encoder encoder;
   private final List<CommitStream> streams = new ArrayList<>();
   private final @Nullable CommitStream[] streamsByShardCode;
-  private final ByteSlice voteToken = new ByteSlice();
-  private @Nullable Batch openBatch;
-  private int lastBatchSize;
+  private final List<CommitRecord> unencodedCommits = new ArrayList<>();
+  private final ArrayDeque<CommitBatch> unsentBatches = new ArrayDeque<>();
+
+  /** Oldest first. */
+  private final ArrayDeque<CommitBatch> sentBatches = new ArrayDeque<>();
 
   CommitDelivery(
       ReplicatedStore store,
@@ -82,28 +52,32 @@ final class CommitDelivery {
     this.links = links;
     this.preparedGauge = preparedGauge;
     this.streamsByShardCode = new CommitStream[links.getShardCodeCount()];
+    this.encoder =
+        new CommitBatch.Encoder(
+            this::getStream,
+            links.getShardCodeCount(),
+            store.loop().getLimit(CommitBatch.MAX_MESSAGE_BYTES));
   }
 
-  /** Logs the votes of a commit in the same loop callback as its outcome, and later sends them. */
-  void logAndDeliver(Attempt attempt, long stamp) {
-    boolean isFirst = openBatch == null;
-    Batch batch = add(attempt, attempt.participants, stamp, decisionLog.logVotes(attempt, stamp));
-    if (isFirst) {
-      store.writeAtBatchEnd(batch::close);
-      store.whenDurable(batch::send);
+  /** Adds a commit whose record the caller has just logged. */
+  void addCommit(CommitRecord commit) {
+    unencodedCommits.add(commit);
+    if (unencodedCommits.size() == 1) {
+      store.writeAtBatchEnd(this::encodeBatch);
+      store.whenDurable(this::sendBatch);
     }
   }
 
-  /** Takes over an earlier leader's commit, which {@link #sendInheritedCommits} sends. */
-  void addInheritedCommit(CommitRecord commit, long recordHandle) {
-    add(commit.getAttempt(), commit.voters, commit.stamp, recordHandle);
-  }
-
-  void sendInheritedCommits() {
-    Batch batch = openBatch;
-    if (batch != null) {
-      batch.close();
-      batch.send();
+  /** Sends the commits of earlier leaders. */
+  void resumeCommits(List<CommitRecord> commits) {
+    for (int index = 0; index < commits.size(); index++) {
+      unencodedCommits.add(commits.get(index));
+      if (index == commits.size() - 1
+          || commits.get(index + 1).attempt.term() != commits.get(index).attempt.term()
+          || unencodedCommits.size() == Commit.MAX_COUNT) {
+        encodeBatch();
+        sendBatch();
+      }
     }
   }
 
@@ -114,13 +88,47 @@ final class CommitDelivery {
 
   /** Returns the durable commit that a participant has not acknowledged, or null. */
   @Nullable Message findCommit(AttemptId attempt, ShardId participant) {
-    return getStream(participant.code()).findCommit(attempt);
+    CommitStream stream = getStream(participant.code());
+    return sentBatches.stream()
+        .filter(batch -> batch.mayContain(attempt.sequence()))
+        .flatMap(batch -> batch.listPendingCommits(stream))
+        .map(PendingCommit::message)
+        .filter(attempt::isSameAttempt)
+        .findFirst()
+        .orElse(null);
   }
 
   void onTick() {
+    long nowMs = links.nowMs();
+    Map<CommitStream, List<CommitBatch>> overdueBatches = new HashMap<>();
+    for (int rest = sentBatches.size(); rest > 0; rest--) {
+      CommitBatch batch = sentBatches.remove();
+      if (batch.isAcknowledged()) {
+        preparedGauge.add(-batch.recordHandles.length);
+        decisionLog.forgetCommits(batch.recordHandles);
+        continue;
+      }
+      sentBatches.add(batch);
+      if (nowMs - batch.getSentAtMs() >= ResendTimer.MIN_AGE_MS) {
+        batch
+            .listAwaitedStreams()
+            .distinct()
+            .forEach(
+                stream ->
+                    overdueBatches.computeIfAbsent(stream, _ -> new ArrayList<>()).add(batch));
+      }
+    }
     // In rotation, so that an unreachable participant cannot take the whole resend budget.
     Collections.rotate(streams, 1);
-    streams.forEach(CommitStream::onTick);
+    for (CommitStream stream : streams) {
+      List<CommitBatch> batches = overdueBatches.get(stream);
+      if (batches != null) {
+        stream.resendIfDue(
+            batches.stream().flatMap(batch -> batch.listPendingCommits(stream)),
+            batches.getFirst().getSentAtMs(),
+            links);
+      }
+    }
   }
 
   /** Describes the oldest deliveries, oldest first. */
@@ -129,8 +137,8 @@ final class CommitDelivery {
     Map<SentCommit, List<String>> awaitedShards = new LinkedHashMap<>();
     for (CommitStream stream : streams) {
       String shardName = ShardId.fromCode(stream.shardCode).toString();
-      stream
-          .listPendingCommits()
+      sentBatches.stream()
+          .flatMap(batch -> batch.listPendingCommits(stream))
           .limit(InspectionOrder.MAX_ENTRIES + 1)
           .map(commit -> new SentCommit(commit.message().attempt(), commit.sentAtMs()))
           .forEach(
@@ -149,31 +157,22 @@ final class CommitDelivery {
                     entry.getValue()));
   }
 
-  private Batch add(AttemptRef attempt, Enlistments participants, long stamp, long recordHandle) {
-    if (openBatch == null) {
-      openBatch = new Batch();
-    }
-    Batch batch = openBatch;
-    batch.recordHandles.add(recordHandle);
-    for (int index = 0; index < participants.count(); index++) {
-      if (participants.hasVoted(index)) {
-        getStream(participants.getShardCode(index))
-            .add(
-                batch,
-                attempt,
-                participants.getLockToken(index),
-                participants.wrapVoteToken(index, voteToken),
-                stamp);
-      }
-    }
-    return batch;
+  private void encodeBatch() {
+    unsentBatches.add(encoder.encode(unencodedCommits));
+    unencodedCommits.clear();
+  }
+
+  private void sendBatch() {
+    CommitBatch batch = unsentBatches.remove();
+    preparedGauge.add(batch.recordHandles.length);
+    sentBatches.add(batch);
+    batch.send(links);
   }
 
   private CommitStream getStream(int shardCode) {
     CommitStream stream = streamsByShardCode[shardCode];
     if (stream == null) {
-      int maxMessageBytes = store.loop().getLimit(CommitStream.MAX_MESSAGE_BYTES);
-      stream = new CommitStream(shardCode, store.term(), links, maxMessageBytes);
+      stream = new CommitStream(shardCode, store.term());
       streamsByShardCode[shardCode] = stream;
       streams.add(stream);
     }

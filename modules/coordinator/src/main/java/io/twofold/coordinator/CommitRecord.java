@@ -7,6 +7,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptRef;
 import java.util.function.BiConsumer;
 
 /**
@@ -14,14 +15,25 @@ import java.util.function.BiConsumer;
  * a participant's shard code and the token of its prepare.
  */
 public final class CommitRecord {
-  private final AttemptId attempt;
-  final Enlistments voters = new Enlistments();
+  final AttemptRef attempt;
+  final Enlistments voters;
 
   /** The position in the change feed, or 0, which is not stored. */
   final long stamp;
 
-  private CommitRecord(AttemptId attempt, ByteReader reader) {
+  /** The record's handle in the {@link DecisionLog}. */
+  long handle;
+
+  CommitRecord(AttemptRef attempt, Enlistments voters, long stamp) {
     this.attempt = attempt;
+    this.voters = voters;
+    this.stamp = stamp;
+  }
+
+  /** Decodes a record of the {@link TransientLog} in {@link CoordinatorKeys#COMMIT_RECORD}. */
+  public static CommitRecord decode(ReplicatedStore.Entry entry) {
+    ByteReader reader = new ByteReader(entry.value());
+    Enlistments voters = new Enlistments();
     ByteSlice[] tokens = new ByteSlice[reader.readVarintAsInt()];
     for (int index = 0; index < tokens.length; index++) {
       voters.add(reader.readVarintAsInt());
@@ -30,25 +42,20 @@ public final class CommitRecord {
     for (int index = 0; index < tokens.length; index++) {
       voters.addVote(index, tokens[index]);
     }
-    stamp = reader.hasRemaining() ? reader.readLong() : 0;
-  }
-
-  /** Decodes a record of the {@link TransientLog} in {@link CoordinatorKeys#COMMIT_RECORD}. */
-  public static CommitRecord decode(ReplicatedStore.Entry entry) {
     return new CommitRecord(
         AttemptId.decode(new ByteReader(entry.key(), 1, entry.key().length - 1)),
-        new ByteReader(entry.value()));
+        voters,
+        reader.hasRemaining() ? reader.readLong() : 0);
   }
 
-  /** Writes the value of the record that has the votes of {@code participants}. */
-  static void encode(Enlistments participants, long stamp, ByteWriter writer) {
+  void encodeValue(ByteWriter writer) {
     ByteSlice token = new ByteSlice();
-    writer.writeVarint(participants.getVoteCount());
-    for (int index = 0; index < participants.count(); index++) {
-      if (participants.hasVoted(index)) {
+    writer.writeVarint(voters.getVoteCount());
+    for (int index = 0; index < voters.count(); index++) {
+      if (voters.hasVoted(index)) {
         writer
-            .writeVarint(participants.getShardCode(index))
-            .writeBytes(participants.wrapVoteToken(index, token));
+            .writeVarint(voters.getShardCode(index))
+            .writeBytes(voters.wrapVoteToken(index, token));
       }
     }
     if (stamp != 0) {
@@ -57,7 +64,7 @@ public final class CommitRecord {
   }
 
   public AttemptId getAttempt() {
-    return attempt;
+    return attempt.attempt();
   }
 
   /** Visits each participant with its vote token. */

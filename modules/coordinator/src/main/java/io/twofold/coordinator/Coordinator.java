@@ -53,7 +53,6 @@ public final class Coordinator {
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
-  final Enlistments.Pool enlistmentPool = new Enlistments.Pool();
   final Admission admission;
   final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
@@ -133,8 +132,9 @@ public final class Coordinator {
     Runnable recover =
         () ->
             coordinator.decisionLog.recover(
-                coordinator::resumeCommit,
-                () -> {
+                commits -> {
+                  coordinator.inheritedCommitCounter.increment(commits.size());
+                  coordinator.commitDelivery.resumeCommits(commits);
                   coordinator.serve();
                   onReady.accept(coordinator);
                 });
@@ -205,8 +205,9 @@ public final class Coordinator {
     byte[] key = call.key;
     if (key == null) {
       handleUndecided(call, null);
-    } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)) {
-      handleWithOutcome(call, key, null);
+    } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)
+        && !decisionLog.isExpired(key)) {
+      handleUndecided(call, null);
     } else {
       admission.onLookupStarted();
       decisionLog.findOutcome(
@@ -237,13 +238,7 @@ public final class Coordinator {
             responder.accept(CoordinatorReply.ofError(Status.EXPIRED, ErrorCode.EXPIRED, message)));
   }
 
-  private void resumeCommit(CommitRecord commit, long recordHandle) {
-    inheritedCommitCounter.increment();
-    commitDelivery.addInheritedCommit(commit, recordHandle);
-  }
-
   private void serve() {
-    commitDelivery.sendInheritedCommits();
     loop.register(
         Endpoint.COORDINATOR.getAddress(store.shard()),
         new MessageHandler() {

@@ -6,9 +6,9 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,16 +33,17 @@ final class DecisionLog {
     this.retention = new Retention(store, retentionPolicy);
   }
 
-  /**
-   * Loads the watermark, and visits the commits that earlier leaders did not finish, with their
-   * handles.
-   */
-  void recover(ObjLongConsumer<CommitRecord> visitor, Runnable onRecovered) {
+  /** Loads the watermark, and the commits that earlier leaders did not finish. */
+  void recover(Consumer<List<CommitRecord>> onRecovered) {
+    List<CommitRecord> commits = new ArrayList<>();
     retention.load(
         () ->
             commitRecords.recover(
-                (entry, handle) -> visitor.accept(CommitRecord.decode(entry), handle),
-                onRecovered));
+                (entry, handle) -> {
+                  commits.add(CommitRecord.decode(entry));
+                  commits.getLast().handle = handle;
+                },
+                () -> onRecovered.accept(commits)));
   }
 
   /** Looks up an outcome, which is a fact only after {@link ReplicatedStore#whenDurable}. */
@@ -76,11 +77,11 @@ final class DecisionLog {
     writeOutcome(key);
   }
 
-  /** Logs the votes of a commit in the same loop callback as its outcome, and returns a handle. */
-  long logVotes(Attempt attempt, long stamp) {
-    attempt.encodeAttempt(commitRecords.beginKey());
-    CommitRecord.encode(attempt.participants, stamp, commitRecords.beginValue());
-    return commitRecords.endRecord();
+  /** Logs the votes of a commit, in the same loop callback as its outcome. */
+  void logVotes(CommitRecord commit) {
+    commit.attempt.encodeAttempt(commitRecords.beginKey());
+    commit.encodeValue(commitRecords.beginValue());
+    commit.handle = commitRecords.endRecord();
   }
 
   void logOutcome(byte[] key, Outcome outcome, Runnable onDurable) {
@@ -97,8 +98,10 @@ final class DecisionLog {
     store.put(keyView.wrap(key), valueView.wrap(outcomeBytes));
   }
 
-  /** Deletes a commit record. If a crash loses the deletion, the commit is merely sent again. */
-  void forgetCommit(long recordHandle) {
-    commitRecords.remove(recordHandle);
+  /** Deletes commit records. If a crash loses the deletion, the commits are merely sent again. */
+  void forgetCommits(long[] recordHandles) {
+    for (long handle : recordHandles) {
+      commitRecords.remove(handle);
+    }
   }
 }

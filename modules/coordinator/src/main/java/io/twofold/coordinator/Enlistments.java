@@ -6,7 +6,6 @@ import io.twofold.transaction.LockToken;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
-import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /**
@@ -36,20 +35,17 @@ final class Enlistments {
   private static final int VOTE_OFFSET = 16;
   private static final int VOTE_LENGTH = 20;
   private static final int ENTRY_BYTES = 24;
+
+  /** A new array has room for a row shard's token from each participant, and for one document's. */
+  private static final int SHORT_TOKEN_BYTES = 6;
+
+  private static final int LONG_TOKEN_BYTES = 44;
   private static final int FLAG_BITS = 8;
   private static final int CACHE_LINE_BYTES = 64;
 
   private static final byte[] EMPTY = {};
   private static final VarHandle INT = createView(int[].class);
   private static final VarHandle LONG = createView(long[].class);
-
-  /** Arrays that no attempt uses. The newest is the likeliest to be in the processor's cache. */
-  static final class Pool {
-    private static final int ARRAY_BYTES = 240;
-    private static final int MAX_ARRAY_COUNT = 2_048;
-
-    private final ArrayDeque<byte[]> arrays = new ArrayDeque<>();
-  }
 
   private byte[] bytes = EMPTY;
   private int size;
@@ -60,11 +56,13 @@ final class Enlistments {
     return count;
   }
 
-  /** Gives each participant its part of a step, and adds those that are new. */
-  void enlistParts(Work work, Pool pool) {
+  /**
+   * Gives each of {@code partCount} participants its part of a step, and adds those that are new.
+   */
+  void enlistParts(Work work, int partCount) {
     boolean isFirstStep = count == 0;
-    if (bytes.length == 0) {
-      bytes = pool.arrays.isEmpty() ? new byte[Pool.ARRAY_BYTES] : pool.arrays.removeLast();
+    if (isFirstStep) {
+      bytes = new byte[partCount * (ENTRY_BYTES + SHORT_TOKEN_BYTES) + LONG_TOKEN_BYTES];
     }
     for (int index = 0; index < count; index++) {
       setInt(index, PART_OFFSET, NO_PART);
@@ -79,17 +77,6 @@ final class Enlistments {
         setFlag(index, WRITTEN, true);
       }
     }
-  }
-
-  /** Forgets all participants, so that a late callback cannot reach the array's next user. */
-  void releaseArray(Pool pool) {
-    if (bytes.length == Pool.ARRAY_BYTES && pool.arrays.size() < Pool.MAX_ARRAY_COUNT) {
-      pool.arrays.addLast(bytes);
-    }
-    bytes = EMPTY;
-    size = 0;
-    count = 0;
-    voteCount = 0;
   }
 
   /** Adds a participant and returns its index. */

@@ -37,6 +37,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** For {@link TransactionTable} alone. */
   @Nullable Transaction nextInBucket;
 
+  boolean isIndexed;
+
   Transaction(Coordinator coordinator, Call call, byte[] fingerprint) {
     this.coordinator = coordinator;
     this.id = call.getRequest().id();
@@ -44,12 +46,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     this.keyHash = call.keyHash;
     this.fingerprint = fingerprint;
     long nowMs = coordinator.getWallClockMs();
-    if (id == null) {
-      startTimeMs = nowMs;
-    } else {
-      startTimeMs = coordinator.table.takeStartTime(keyHash, nowMs);
-      coordinator.table.claimId(this);
-    }
+    startTimeMs = key == null ? nowMs : coordinator.table.takeStartTime(keyHash, nowMs);
     attempt = coordinator.table.addAttempt(this);
   }
 
@@ -189,8 +186,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     long commitTimeMs = coordinator.getWallClockMs();
     long stamp = coordinator.feed.isEnabled() ? appendToFeed(commitTimeMs) : 0;
     if (hasVotes) {
-      coordinator.commitDelivery.logAndDeliver(attempt, stamp);
-      attempt.forgetVoters();
+      CommitRecord votes = new CommitRecord(attempt, attempt.participants, stamp);
+      coordinator.decisionLog.logVotes(votes);
+      coordinator.commitDelivery.addCommit(votes);
     }
     logCommit(key, commitTimeMs);
     onCommitLogged(commitTimeMs);
@@ -293,9 +291,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   private void end() {
     Invariants.check(!hasEnded, "a transaction ends once");
     hasEnded = true;
-    if (key != null) {
-      coordinator.table.releaseId(this);
-    }
+    coordinator.table.releaseId(this);
     onEnded();
   }
 }

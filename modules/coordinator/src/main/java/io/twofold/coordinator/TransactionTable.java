@@ -39,8 +39,13 @@ final class TransactionTable {
   /** It has a random seed, so that a client cannot choose ids that collide. */
   private final Hasher64 keyHasher;
 
-  /** The heads of the lists that {@link Transaction#nextInBucket} links. */
+  /**
+   * The heads of the lists that {@link Transaction#nextInBucket} links. A lookup first adds the
+   * transactions that are missing, so a leader that sees only new ids builds no index.
+   */
   private final @Nullable Transaction[] byKeyHash = new Transaction[KEY_BUCKET_COUNT];
+
+  private long firstUnindexedSequence;
 
   /** The attempts, by sequence, that are too young to need ticks. Most end while they are. */
   private final SequenceRing<Attempt> recent = new SequenceRing<>(1);
@@ -84,7 +89,9 @@ final class TransactionTable {
   void sweep() {
     while (recent.getFirstNumber() < sequencesAtTicks[tickIndex]) {
       long sequence = recent.getFirstNumber();
-      lingering.put(sequence, requireNonNull(recent.remove(sequence)));
+      Attempt attempt = requireNonNull(recent.remove(sequence));
+      addToIndex(attempt.transaction);
+      lingering.put(sequence, attempt);
     }
     sequencesAtTicks[tickIndex] = recent.getNextNumber();
     tickIndex = (tickIndex + 1) % sequencesAtTicks.length;
@@ -103,7 +110,20 @@ final class TransactionTable {
     return keyHasher.hashBytesToInt(key) & keyHashMask;
   }
 
+  /** Returns the transaction that has the sole right to decide an id, or null. */
   @Nullable Transaction findByKey(byte[] key, int keyHash) {
+    long sequence = Math.max(firstUnindexedSequence, recent.getFirstNumber());
+    for (; sequence < recent.getNextNumber(); sequence++) {
+      Attempt attempt = recent.find(sequence);
+      if (attempt != null) {
+        addToIndex(attempt.transaction);
+      }
+    }
+    firstUnindexedSequence = sequence;
+    return findIndexed(key, keyHash);
+  }
+
+  private @Nullable Transaction findIndexed(byte[] key, int keyHash) {
     Transaction transaction = byKeyHash[getBucket(keyHash)];
     while (transaction != null
         && !(transaction.keyHash == keyHash && Arrays.equals(transaction.key, key))) {
@@ -112,18 +132,23 @@ final class TransactionTable {
     return transaction;
   }
 
-  /** Gives a transaction the sole right to decide its id. */
-  void claimId(Transaction transaction) {
-    Invariants.check(
-        findByKey(requireNonNull(transaction.key), transaction.keyHash) == null,
-        "an id has one running transaction");
-    int bucket = getBucket(transaction.keyHash);
-    transaction.nextInBucket = byKeyHash[bucket];
-    byKeyHash[bucket] = transaction;
+  private void addToIndex(Transaction transaction) {
+    if (transaction.key != null && !transaction.isIndexed && !transaction.hasEnded()) {
+      Invariants.check(
+          findIndexed(transaction.key, transaction.keyHash) == null,
+          "an id has one running transaction");
+      int bucket = getBucket(transaction.keyHash);
+      transaction.isIndexed = true;
+      transaction.nextInBucket = byKeyHash[bucket];
+      byKeyHash[bucket] = transaction;
+    }
   }
 
   @SuppressWarnings("ReferenceEquality") // A transaction has no other equality.
   void releaseId(Transaction transaction) {
+    if (!transaction.isIndexed) {
+      return;
+    }
     int bucket = getBucket(transaction.keyHash);
     Transaction other = byKeyHash[bucket];
     if (other == transaction) {

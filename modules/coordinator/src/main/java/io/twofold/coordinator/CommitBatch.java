@@ -122,7 +122,7 @@ final class CommitBatch {
   /** The handles of the commits' records in the {@link DecisionLog}. */
   final long[] recordHandles;
 
-  /** The messages that were not fully acknowledged at the last {@link #isAcknowledged}. */
+  /** At least the messages that are not fully acknowledged. */
   private final List<Delivery> deliveries;
 
   private final byte[] bytes;
@@ -161,12 +161,14 @@ final class CommitBatch {
   }
 
   boolean isAcknowledged() {
-    deliveries.removeIf(Delivery::isAcknowledged);
+    while (!deliveries.isEmpty() && deliveries.getLast().isAcknowledged()) {
+      deliveries.removeLast();
+    }
     return deliveries.isEmpty();
   }
 
-  /** Returns the participants that were awaited at the last {@link #isAcknowledged}. */
   Stream<CommitStream> listAwaitedStreams() {
+    deliveries.removeIf(Delivery::isAcknowledged);
     return deliveries.stream().map(Delivery::stream);
   }
 

@@ -84,6 +84,9 @@ final class CommitDelivery {
   void onAcknowledged(ParticipantResponse.Committed acknowledgement) {
     getStream(acknowledgement.participant().code())
         .acknowledge(acknowledgement.deliveryNumber(), acknowledgement.count());
+    while (!sentBatches.isEmpty() && sentBatches.getFirst().isAcknowledged()) {
+      forgetBatch(sentBatches.remove());
+    }
   }
 
   /** Returns the durable commit that a participant has not acknowledged, or null. */
@@ -104,8 +107,7 @@ final class CommitDelivery {
     for (int rest = sentBatches.size(); rest > 0; rest--) {
       CommitBatch batch = sentBatches.remove();
       if (batch.isAcknowledged()) {
-        preparedGauge.add(-batch.recordHandles.length);
-        decisionLog.forgetCommits(batch.recordHandles);
+        forgetBatch(batch);
         continue;
       }
       sentBatches.add(batch);
@@ -167,6 +169,11 @@ final class CommitDelivery {
     preparedGauge.add(batch.recordHandles.length);
     sentBatches.add(batch);
     batch.send(links);
+  }
+
+  private void forgetBatch(CommitBatch batch) {
+    preparedGauge.add(-batch.recordHandles.length);
+    decisionLog.forgetCommits(batch.recordHandles);
   }
 
   private CommitStream getStream(int shardCode) {

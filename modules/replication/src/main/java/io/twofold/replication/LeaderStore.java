@@ -110,6 +110,13 @@ final class LeaderStore implements ReplicatedStore {
   }
 
   @Override
+  public void overwrite(ByteSlice key, ByteSlice value, long cacheHint) {
+    if (openBatch()) {
+      state.overwrite(key, value, cacheHint);
+    }
+  }
+
+  @Override
   public void delete(byte[] key) {
     if (openBatch()) {
       state.delete(ByteSlice.of(key));
@@ -174,6 +181,18 @@ final class LeaderStore implements ReplicatedStore {
     if (!closed) {
       state.announceRead(key);
     }
+  }
+
+  @Override
+  public void announceOverwrite(long cacheHint) {
+    if (!closed) {
+      state.announceOverwrite(cacheHint);
+    }
+  }
+
+  @Override
+  public long getCacheHint() {
+    return state.getCacheHint();
   }
 
   @Override

@@ -43,6 +43,20 @@ public interface ReplicatedStore {
   }
 
   /**
+   * Like {@link #put}, and faster if {@code cacheHint} is from a read of the same key.
+   *
+   * @param cacheHint 0, or any earlier result of {@link #getCacheHint}
+   */
+  default void overwrite(ByteSlice key, ByteSlice value, long cacheHint) {
+    put(key, value);
+  }
+
+  /** Returns where the cache probably has the value that was read last, or 0. */
+  default long getCacheHint() {
+    return 0;
+  }
+
+  /**
    * Writes a record that is deleted soon and is read only by {@link #scan}. It is as durable as any
    * other, but bypasses the read cache. A keyspace holds only such records or none.
    */
@@ -79,6 +93,9 @@ public interface ReplicatedStore {
 
   /** Hints that {@code key} is about to be read. */
   default void announceRead(ByteSlice key) {}
+
+  /** Hints that {@link #overwrite} is about to be called with {@code cacheHint}. */
+  default void announceOverwrite(long cacheHint) {}
 
   /** Loads the announced keys into the CPU cache together, so that their misses overlap. */
   default void preloadAnnounced() {}

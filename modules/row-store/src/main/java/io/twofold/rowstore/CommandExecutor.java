@@ -208,6 +208,7 @@ final class CommandExecutor {
       case ABSENT -> acceptRow(branch, row, null);
       case UNKNOWN -> readRow(branch, row);
     }
+    row.cacheHint = store.getCacheHint();
     return row.isLoaded();
   }
 

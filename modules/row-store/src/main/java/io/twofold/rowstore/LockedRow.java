@@ -1,4 +1,5 @@
 package io.twofold.rowstore;
+import io.twofold.replication.ReplicatedStore;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * EscrowColumn}s are made once a second attempt adds, or an add is rejected.
  */
 final class LockedRow extends Lock {
+  /** See {@link ReplicatedStore#getCacheHint}. */
+  long cacheHint;
+
   private boolean isLoaded;
   private byte @Nullable [] value;
 

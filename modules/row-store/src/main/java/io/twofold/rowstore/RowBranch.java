@@ -59,6 +59,7 @@ final class RowBranch extends Branch implements Runnable {
     RowHold hold = (RowHold) getLastHold();
     if (hold != null) {
       Reservation first = hold.firstReservation;
+      participant.getStore().announceOverwrite(hold.getRow().cacheHint);
       checksum += hold.getRow().preload();
       checksum += first == null ? 0 : first.sum;
     }

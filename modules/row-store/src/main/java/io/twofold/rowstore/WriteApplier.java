@@ -36,7 +36,7 @@ final class WriteApplier {
     LockedRow row = hold.getRow();
     ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor);
     row.commitAdds(hold, newRow);
-    store.put(keyView.wrap(row.getKey()), rowView.wrap(newRow));
+    store.overwrite(keyView.wrap(row.getKey()), rowView.wrap(newRow), row.cacheHint);
   }
 
   private void applyAfterImage(RowHold hold, byte[] afterImage) {
@@ -47,7 +47,7 @@ final class WriteApplier {
       store.delete(row.getKey());
     } else {
       row.replace(afterImage);
-      store.put(row.getKey(), afterImage);
+      store.overwrite(keyView.wrap(row.getKey()), rowView.wrap(afterImage), row.cacheHint);
     }
   }
 }

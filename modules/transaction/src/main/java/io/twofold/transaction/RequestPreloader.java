@@ -45,12 +45,12 @@ final class RequestPreloader<A extends Branch> {
         }
       }
     }
-    participant.preloadAnnounced();
     long sum = 0;
     for (int index = 0; index < commitCount; index++) {
       A branch = branches.findByLockToken(lockTokens[index]);
       sum += branch == null ? 0 : branch.preload();
     }
     checksum = sum;
+    participant.preloadAnnounced();
   }
 }

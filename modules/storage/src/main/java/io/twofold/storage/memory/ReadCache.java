@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An append extends a cached value. Such values can outgrow any cache, so their keyspaces have a
  * table of their own, which gives up all but half of the capacity whenever the others need it.
+ *
+ * <p>A <em>hint</em> is the address of a record that was read, with a layout version. It lets the
+ * key's next write skip the hash index, whose slot has left the CPU cache by then.
  */
 public final class ReadCache {
   private static final int MAX_VALUE_BYTES = 16 << 10;
@@ -46,6 +49,8 @@ public final class ReadCache {
   private final BitSet excludedKeyspaces = new BitSet();
   private final BitSet appendedKeyspaces = new BitSet();
   private final Preloader preloader = new Preloader(PRELOAD_COUNT);
+  private final long[] announcedHints = new long[PRELOAD_COUNT];
+  private int announcedHintCount;
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
@@ -53,6 +58,10 @@ public final class ReadCache {
   private RecordTable plainTable;
   private RecordTable appendedTable;
   private int clockHand;
+  private long lastReadHint;
+
+  /** Exceeds the layout versions of all earlier plain tables. */
+  private int firstLayoutVersion;
 
   /** Creates a cache whose capacity may change over time. */
   public ReadCache(SlabPool pool, long hashSeed, LongSupplier capacityBytes) {
@@ -93,10 +102,24 @@ public final class ReadCache {
     }
   }
 
+  public void announceOverwrite(long hint) {
+    announcedHints[announcedHintCount++] = hint;
+    if (announcedHintCount == PRELOAD_COUNT) {
+      preloadAnnounced();
+    }
+  }
+
   /** Loads the slots and records of the announced keys into the CPU cache. */
   public void preloadAnnounced() {
     preloadChecksum += preloader.preload(plainTable);
     preloader.clear();
+    long checksum = 0;
+    for (int i = 0; i < announcedHintCount; i++) {
+      int address = resolveHint(announcedHints[i]);
+      checksum += address == NONE ? 0 : plainTable.getArena().preload(address);
+    }
+    preloadChecksum += checksum;
+    announcedHintCount = 0;
   }
 
   /** Appends a key's value to {@code output} if it is cached. */
@@ -107,6 +130,9 @@ public final class ReadCache {
     if (address == NONE || !isCurrent(arena, address, key)) {
       return ReadResult.UNKNOWN;
     }
+    if (table.equals(plainTable)) {
+      lastReadHint = (long) getLayoutVersion() << Integer.SIZE | Integer.toUnsignedLong(address);
+    }
     int tag = arena.getTag(address);
     if ((tag & REFERENCED) == 0) {
       arena.setTag(address, tag | REFERENCED);
@@ -114,6 +140,29 @@ public final class ReadCache {
     int offset = output.extend(arena.getValueLength(address));
     arena.copyValue(address, output.array(), offset);
     return (tag & ABSENT) == 0 ? ReadResult.PRESENT : ReadResult.ABSENT;
+  }
+
+  /** Returns the hint of the last record that {@link #read} found, which may have another key. */
+  public long getLastReadHint() {
+    return lastReadHint;
+  }
+
+  /** Replaces a value and returns true, if {@code hint} names the key's record and it has room. */
+  public boolean tryOverwrite(long hint, ByteSlice key, ByteSlice value) {
+    int address = resolveHint(hint);
+    RecordArena arena = plainTable.getArena();
+    return address != NONE
+        && !appendedKeyspaces.get(key.array()[key.offset()] & 0xFF)
+        && arena.hasKey(address, key.array(), key.offset(), key.length())
+        && arena.tryOverwrite(address, REFERENCED, value, removedRanges.size());
+  }
+
+  private int resolveHint(long hint) {
+    return (int) (hint >>> Integer.SIZE) == getLayoutVersion() ? (int) hint : NONE;
+  }
+
+  private int getLayoutVersion() {
+    return firstLayoutVersion + plainTable.getArena().getLayoutVersion();
   }
 
   /** Records a key's current value, or null for its absence. */
@@ -191,6 +240,7 @@ public final class ReadCache {
     removedRanges.add(range);
     if (removedRanges.size() > MAX_REMOVED_RANGE_COUNT) {
       removedRanges.clear();
+      firstLayoutVersion = getLayoutVersion() + 1;
       release();
       plainTable = new RecordTable(pool, hashSeed);
       appendedTable = new RecordTable(pool, hashSeed);

@@ -70,6 +70,9 @@ final class RecordArena {
   /** The offset of the next record to move in the first of those slabs. */
   private int compactionOffset;
 
+  /** Counts the events after which an address may no longer be the start of a record. */
+  private int layoutVersion;
+
   RecordArena(SlabPool pool) {
     this.pool = pool;
   }
@@ -120,6 +123,14 @@ final class RecordArena {
     return !compactedSlabIndexes.isEmpty();
   }
 
+  /**
+   * Returns a number that changes when a record moves or a slab is removed. Until then an address
+   * starts a record, which may have been freed or reused.
+   */
+  int getLayoutVersion() {
+    return layoutVersion;
+  }
+
   /** Stops reusing the existing slabs, which {@link #moveNextRecord} then empties. */
   void startCompaction() {
     closeOpenSlab();
@@ -148,6 +159,7 @@ final class RecordArena {
     if (NativeMemory.getInt(record + TAG) == FREED_TAG) {
       return NONE;
     }
+    layoutVersion++;
     int address = reserve(capacity);
     NativeMemory.copy(record, locate(address), capacity);
     return address;
@@ -245,10 +257,14 @@ final class RecordArena {
   long preload(int[] addresses, int fromIndex, int toIndex) {
     long checksum = 0;
     for (int i = fromIndex; i < toIndex; i++) {
-      long record = locate(addresses[i]);
-      checksum += NativeMemory.getByte(record) + NativeMemory.getByte(record + PRELOADED_BYTES - 1);
+      checksum += preload(addresses[i]);
     }
     return checksum;
+  }
+
+  int preload(int address) {
+    long record = locate(address);
+    return NativeMemory.getByte(record) + NativeMemory.getByte(record + PRELOADED_BYTES - 1);
   }
 
   /**
@@ -294,10 +310,14 @@ final class RecordArena {
   }
 
   boolean hasKey(int address, Key key) {
+    return hasKey(address, key.array(), key.offset(), key.length());
+  }
+
+  /** A freed record has the empty key. */
+  boolean hasKey(int address, byte[] array, int offset, int length) {
     long record = locate(address);
-    return readKeyLength(record) == key.length()
-        && findMismatch(record + HEADER_BYTES, key.array(), key.offset(), key.length())
-            == key.length();
+    return readKeyLength(record) == length
+        && findMismatch(record + HEADER_BYTES, array, offset, length) == length;
   }
 
   /** Compares a record's key with {@code key} in unsigned lexicographic order. */
@@ -421,6 +441,7 @@ final class RecordArena {
   }
 
   private void removeSlab(int index, int byteCount) {
+    layoutVersion++;
     slabs[index] = 0;
     freeSlabIndexes.add(index);
     reservedBytes -= byteCount;

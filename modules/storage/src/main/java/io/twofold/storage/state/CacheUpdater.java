@@ -19,8 +19,8 @@ final class CacheUpdater {
   private final ByteReader reader = new ByteReader(NO_BYTES);
   private final Mutation mutation = new Mutation();
 
-  /** The offset in the open batch of the first write that the cache lacks. */
-  private int pendingOffset;
+  /** The offsets in the open batch of the writes that the cache lacks. */
+  private final int[] pendingOffsets = new int[GROUP_SIZE];
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
@@ -35,13 +35,15 @@ final class CacheUpdater {
     if (cache.isExcluded(key)) {
       return;
     }
-    if (pendingKeys.size() == 0) {
-      pendingOffset = offset;
-    }
+    pendingOffsets[pendingKeys.size()] = offset;
     pendingKeys.add(key);
     if (pendingKeys.size() == GROUP_SIZE) {
       flush();
     }
+  }
+
+  boolean hasPendingWrites() {
+    return pendingKeys.size() > 0;
   }
 
   /** Makes the cache's entry for {@code key} current. */
@@ -52,14 +54,14 @@ final class CacheUpdater {
   }
 
   void flush() {
-    if (pendingKeys.size() == 0) {
+    int pendingCount = pendingKeys.size();
+    if (pendingCount == 0) {
       return;
     }
     preloadChecksum += cache.preload(pendingKeys);
     pendingKeys.clear();
-    writes.getOpenBatch().read(pendingOffset, reader);
-    while (reader.hasRemaining()) {
-      mutation.decode(reader);
+    for (int i = 0; i < pendingCount; i++) {
+      mutation.decode(writes.getOpenBatch().read(pendingOffsets[i], reader));
       switch (mutation.getType()) {
         case PUT -> cache.put(mutation.key, mutation.value);
         case DELETE -> cache.put(mutation.key, null);

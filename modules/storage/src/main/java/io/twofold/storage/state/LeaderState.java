@@ -54,6 +54,18 @@ public final class LeaderState {
     cacheUpdater.addWrite(key.wrap(keyBytes), offset);
   }
 
+  /** Like {@link #put}, and faster if {@code cacheHint} is from a read of the same key. */
+  public void overwrite(ByteSlice keyBytes, ByteSlice value, long cacheHint) {
+    if (cacheUpdater.hasPendingWrites()) {
+      cacheUpdater.flushKey(key.wrap(keyBytes));
+    }
+    if (cache.tryOverwrite(cacheHint, keyBytes, value)) {
+      unappliedWrites.getOpenBatch().put(keyBytes, value);
+    } else {
+      put(keyBytes, value);
+    }
+  }
+
   public void delete(ByteSlice keyBytes) {
     int offset = getOpenBatchBytes();
     unappliedWrites.getOpenBatch().delete(keyBytes);
@@ -101,6 +113,14 @@ public final class LeaderState {
 
   public void announceRead(ByteSlice keyBytes) {
     cache.announceRead(key.wrap(keyBytes));
+  }
+
+  public void announceOverwrite(long cacheHint) {
+    cache.announceOverwrite(cacheHint);
+  }
+
+  public long getCacheHint() {
+    return cache.getLastReadHint();
   }
 
   public void preloadAnnounced() {

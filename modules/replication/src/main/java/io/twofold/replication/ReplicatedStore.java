@@ -45,7 +45,7 @@ public interface ReplicatedStore {
   /**
    * Like {@link #put}, and faster if {@code cacheHint} is from a read of the same key.
    *
-   * @param cacheHint 0, or any earlier result of {@link #getCacheHint}
+   * @param cacheHint 0, or any result of this store's {@link #getCacheHint}
    */
   default void overwrite(ByteSlice key, ByteSlice value, long cacheHint) {
     put(key, value);

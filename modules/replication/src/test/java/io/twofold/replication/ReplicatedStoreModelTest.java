@@ -1,4 +1,5 @@
 package io.twofold.replication;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,6 +39,7 @@ class ReplicatedStoreModelTest {
   private static final byte[] KEY_BYTES = {0, 1, (byte) 0xFF};
 
   private final NavigableMap<byte[], byte[]> model = new TreeMap<>(Arrays::compareUnsigned);
+  private final Map<byte[], Long> cacheHints = new TreeMap<>(Arrays::compareUnsigned);
   private SplittableRandom random;
   private SimulatedWorld world;
   private ScriptedReplica replica;
@@ -60,6 +62,7 @@ class ReplicatedStoreModelTest {
 
   private void runSeed(int seed, StorageEngine engine) {
     model.clear();
+    cacheHints.clear();
     view = null;
     random = new SplittableRandom(seed);
     world = new SimulatedWorld(seed);
@@ -102,9 +105,11 @@ class ReplicatedStoreModelTest {
       pendingGetCount = 0;
       view = null;
       replica.restart();
+      cacheHints.clear();
     } else {
       awaitGets();
       replica.copyFrom(replica);
+      cacheHints.clear();
     }
   }
 
@@ -117,7 +122,11 @@ class ReplicatedStoreModelTest {
     byte[] transientKey = createKey(TRANSIENT_KEYSPACE, 2);
     byte[] value = createValue();
     int choice = random.nextInt(200);
-    if (choice < 60) {
+    if (choice < 30) {
+      long cacheHint = cacheHints.getOrDefault(key, 0L);
+      store.overwrite(ByteSlice.of(key), ByteSlice.of(value), cacheHint);
+      model.put(key, value);
+    } else if (choice < 60) {
       store.put(key, value);
       model.put(key, value);
     } else if (choice < 120) {
@@ -161,6 +170,7 @@ class ReplicatedStoreModelTest {
     ByteWriter output = new ByteWriter().writeByte(7);
     ReadResult readResult =
         replica.getStore().readFromMemory(new ByteSlice().wrap(paddedKey, 1, key.length), output);
+    cacheHints.put(key, replica.getStore().getCacheHint());
     if (readResult != ReadResult.UNKNOWN) {
       assertThat(readResult == ReadResult.PRESENT).isEqualTo(model.containsKey(key));
     }

@@ -260,8 +260,10 @@ final class RowParticipant implements Participant<RowBranch> {
   }
 
   @Override
-  public void announceCommand(ByteSlice command) {
-    store.announceRead(RowCommand.readKey(command, new ByteSlice()));
+  public ByteSlice announceCommand(ByteSlice command) {
+    ByteSlice key = RowCommand.readKey(command, new ByteSlice());
+    store.announceRead(key);
+    return key;
   }
 
   @Override

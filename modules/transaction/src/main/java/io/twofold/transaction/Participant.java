@@ -69,8 +69,11 @@ public interface Participant<A extends Branch> extends LockStore {
     onDurable.run();
   }
 
-  /** Hints that a command is about to run. {@link #preloadAnnounced} follows a group of these. */
-  default void announceCommand(ByteSlice command) {}
+  /**
+   * Hints that a command is about to run, and returns the key that it will lock. {@link
+   * #preloadAnnounced} follows a group of these.
+   */
+  ByteSlice announceCommand(ByteSlice command);
 
   /** Loads into the CPU cache the values that the announced commands will read. */
   default void preloadAnnounced() {}

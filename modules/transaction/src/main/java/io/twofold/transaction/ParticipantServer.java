@@ -81,7 +81,7 @@ public final class ParticipantServer<A extends Branch> {
         Endpoint.INSPECTION.getAddress(shard),
         (_, responder) ->
             responder.accept(InspectionCodec.encode(runner.inspector.inspect(branches.getAll()))));
-    RequestPreloader<A> preloader = new RequestPreloader<>(participant, branches);
+    RequestPreloader<A> preloader = new RequestPreloader<>(participant, branches, lockTable);
     loop.register(
         Endpoint.PARTICIPANT.getAddress(shard),
         new MessageHandler() {

@@ -1,4 +1,5 @@
 package io.twofold.transaction;
+import io.twofold.transaction.lock.LockTable;
 
 import io.twofold.runtime.MessageGroup;
 import io.twofold.transaction.ParticipantRequest.Commit;
@@ -14,15 +15,17 @@ final class RequestPreloader<A extends Branch> {
 
   private final Participant<A> participant;
   private final BranchTable<A> branches;
+  private final LockTable lockTable;
   private final long[] lockTokens = new long[Commit.MAX_COUNT];
 
   /** Keeps the compiler from removing the reads. */
   @SuppressWarnings("UnusedVariable")
   private long checksum;
 
-  RequestPreloader(Participant<A> participant, BranchTable<A> branches) {
+  RequestPreloader(Participant<A> participant, BranchTable<A> branches, LockTable lockTable) {
     this.participant = participant;
     this.branches = branches;
+    this.lockTable = lockTable;
   }
 
   void preload(MessageGroup messages) {
@@ -41,16 +44,19 @@ final class RequestPreloader<A extends Branch> {
       } else if (request instanceof Execute execute) {
         commands.wrap(execute.commands());
         for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
-          participant.announceCommand(commands.bytes());
+          lockTable.announceKey(participant.announceCommand(commands.bytes()));
         }
       }
     }
     long sum = 0;
     for (int index = 0; index < commitCount; index++) {
       A branch = branches.findByLockToken(lockTokens[index]);
-      sum += branch == null ? 0 : branch.preload();
+      if (branch != null) {
+        lockTable.announceRelease(branch);
+        sum += branch.preload();
+      }
     }
-    checksum = sum;
+    checksum = sum + lockTable.preloadAnnounced();
     participant.preloadAnnounced();
   }
 }

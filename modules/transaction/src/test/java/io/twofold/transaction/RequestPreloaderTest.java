@@ -1,4 +1,9 @@
 package io.twofold.transaction;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.twofold.simulation.SimulatedWorld;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.EventLoop;
+import io.twofold.transaction.lock.LockTable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class RequestPreloaderTest {
   private final List<String> calledMethods = new ArrayList<>();
   private final RequestPreloader<?> preloader =
-      new RequestPreloader<>(createRecordingParticipant(), null);
+      new RequestPreloader<>(createRecordingParticipant(), null, createLockTable());
 
   @Test
   void preloaderDoesNotRetainTheInboxBuffer() {
@@ -32,7 +37,15 @@ class RequestPreloaderTest {
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
             new Class<?>[] {Participant.class},
-            (_, method, _) -> calledMethods.add(method.getName()));
+            (_, method, arguments) -> {
+              calledMethods.add(method.getName());
+              return arguments == null ? null : arguments[0];
+            });
+  }
+
+  private static LockTable createLockTable() {
+    EventLoop loop = new SimulatedWorld(1).addNode(1, _ -> {}).loop();
+    return new LockTable(loop, Settings.DEFAULTS, 1, new SimpleMeterRegistry(), _ -> {}, _ -> "");
   }
 
   private WeakReference<byte[]> preloadExecute() {

@@ -162,8 +162,9 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
   }
 
   @Override
-  public void announceCommand(ByteSlice command) {
+  public ByteSlice announceCommand(ByteSlice command) {
     store.announceGet(CommandView.readKey(command, announcedKey));
+    return announcedKey;
   }
 
   @Override

@@ -158,6 +158,38 @@ class MemoryTablesTest {
   }
 
   @Test
+  void hintOverwritesOnlyItsOwnCurrentRecord() {
+    ReadCache cache = new ReadCache(pool, 0, () -> 1 << 20);
+    byte[][] expected = new byte[2_000][];
+    long[] hints = new long[expected.length];
+    int overwriteCount = 0;
+    for (int step = 0; step < 300_000; step++) {
+      int number = random.nextInt(expected.length);
+      Key key = createKey(number);
+      ByteWriter output = new ByteWriter();
+      if (step % 4 == 0 && cache.read(key, output) == ReadResult.PRESENT) {
+        assertThat(Arrays.mismatch(output.toByteArray(), expected[number])).isEqualTo(-1);
+        hints[number] = cache.getLastReadHint();
+      }
+      // Rising sizes leave freed records behind, which starts compactions.
+      expected[number] = new byte[step / 100 + random.nextInt(8)];
+      random.nextBytes(expected[number]);
+      ByteSlice value = ByteSlice.of(expected[number]);
+      long hint = hints[step % 10 == 0 ? random.nextInt(hints.length) : number];
+      if (cache.tryOverwrite(hint, ByteSlice.of(key.toByteArray()), value)) {
+        overwriteCount++;
+      } else {
+        cache.put(key, value);
+      }
+      if (step % 2_000 == 0) {
+        cache.removeRange(new KeyRange(new byte[] {100}, new byte[] {101}));
+      }
+    }
+
+    assertThat(overwriteCount).isGreaterThan(1_000);
+  }
+
+  @Test
   void growingValuesStayCurrentAndDisplaceNoSmallOnes() {
     ReadCache cache = new ReadCache(pool, 0, () -> 1 << 20);
     Map<Integer, ByteWriter> expected = new HashMap<>();

@@ -10,9 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The locks of a table by key. Unlike a library's map, it chains the locks themselves, is probed
  * with a key's bytes wherever they lie, and shrinks after a burst.
- *
- * <p>The buckets have usually left the CPU cache, but their bitmap is 32 times smaller. So a key
- * that is alone in its bucket is added and removed without a read of the buckets.
  */
 final class LockIndex {
   private static final int MIN_BUCKET_COUNT = 1024;
@@ -21,7 +18,6 @@ final class LockIndex {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private @Nullable Lock[] buckets = new Lock[MIN_BUCKET_COUNT];
-  private long[] usedBuckets = new long[MIN_BUCKET_COUNT / Long.SIZE];
   private int size;
 
   static int hashKey(byte[] array, int offset, int length) {
@@ -48,7 +44,7 @@ final class LockIndex {
   }
 
   @Nullable Lock find(int hash, byte[] array, int offset, int length) {
-    Lock lock = findFirst(getIndex(hash));
+    Lock lock = findFirst(hash);
     while (lock != null
         && !(lock.hash == hash
             && Arrays.equals(lock.key, 0, lock.key.length, array, offset, offset + length))) {
@@ -75,12 +71,8 @@ final class LockIndex {
     if (previous != null) {
       previous.nextInBucket = next;
     } else {
-      int index = getIndex(lock.hash);
       Invariants.check(lock.isIndexed, "a lock is removed once");
-      buckets[index] = next;
-      if (next == null) {
-        usedBuckets[index >>> 6] &= ~(1L << index);
-      }
+      buckets[getIndex(lock.hash)] = next;
     }
     if (next != null) {
       next.previousInBucket = previous;
@@ -93,14 +85,14 @@ final class LockIndex {
     }
   }
 
-  private @Nullable Lock findFirst(int index) {
-    return (usedBuckets[index >>> 6] & 1L << index) == 0 ? null : buckets[index];
+  /** Returns the first lock in the bucket of {@code hash}. */
+  @Nullable Lock findFirst(int hash) {
+    return buckets[getIndex(hash)];
   }
 
   private void resize(int bucketCount) {
     @Nullable Lock[] old = buckets;
     buckets = new Lock[bucketCount];
-    usedBuckets = new long[bucketCount / Long.SIZE];
     for (Lock first : old) {
       for (Lock lock = first; lock != null; ) {
         Lock next = lock.nextInBucket;
@@ -112,7 +104,7 @@ final class LockIndex {
 
   private void link(Lock lock) {
     int index = getIndex(lock.hash);
-    Lock next = findFirst(index);
+    Lock next = buckets[index];
     if (next != null) {
       next.previousInBucket = lock;
     }
@@ -120,7 +112,6 @@ final class LockIndex {
     lock.nextInBucket = next;
     lock.isIndexed = true;
     buckets[index] = lock;
-    usedBuckets[index >>> 6] |= 1L << index;
   }
 
   private int getIndex(int hash) {

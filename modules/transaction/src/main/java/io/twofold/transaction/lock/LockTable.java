@@ -22,10 +22,14 @@ import org.jspecify.annotations.Nullable;
  * happen inside the call that made the request.
  */
 public final class LockTable {
+  private static final int MAX_ANNOUNCED_COUNT = 128;
+
   final WaitScheduler waits;
   private final EventLoop loop;
   private final LockStore store;
   private final LockIndex locks = new LockIndex();
+  private final int[] announcedHashes = new int[MAX_ANNOUNCED_COUNT];
+  private int announcedCount;
 
   /**
    * Creates a table.
@@ -122,6 +126,35 @@ public final class LockTable {
     if (owner.isWaiting()) {
       waits.cancelWait(owner);
     }
+  }
+
+  /** Hints that {@code key} is about to be locked. */
+  public void announceKey(ByteSlice key) {
+    announceHash(LockIndex.hashKey(key.array(), key.offset(), key.length()));
+  }
+
+  /** Hints that {@code owner} is about to release its locks, usually only one. */
+  public void announceRelease(LockOwner owner) {
+    Hold hold = owner.getLastHold();
+    if (hold != null) {
+      announceHash(hold.lock.hash);
+    }
+  }
+
+  private void announceHash(int hash) {
+    if (announcedCount < announcedHashes.length) {
+      announcedHashes[announcedCount++] = hash;
+    }
+  }
+
+  /** Loads the announced buckets into the CPU cache, and returns a checksum. */
+  public long preloadAnnounced() {
+    long checksum = 0;
+    for (int index = 0; index < announcedCount; index++) {
+      checksum += locks.findFirst(announcedHashes[index]) == null ? 0 : 1;
+    }
+    announcedCount = 0;
+    return checksum;
   }
 
   /** Returns whether a key has a holder or a waiter. */

@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * connection costs system calls, so the dispatchers divide the nodes before they share one.
  */
 final class DispatcherPool {
-  private static final int PERMITS_PER_DISPATCHER = 3072;
-  private static final int PERMITS_PER_CONNECTION = 6144;
+  /** The calls in flight for each active I/O thread, of the client or of a node. */
+  private static final int PERMITS_PER_THREAD = 3072;
 
   private final ClientOptions options;
   private final List<Dispatcher> dispatchers = new ArrayList<>();
@@ -144,11 +144,10 @@ final class DispatcherPool {
         return dispatchers.get(i);
       }
     }
-    int activeCount = Math.min(1 + permitCount / PERMITS_PER_DISPATCHER, count);
+    int activeCount = Math.min(1 + permitCount / PERMITS_PER_THREAD, count);
     Dispatcher.Leaders leaders = dispatchers.get(0).getLeaders();
     int nodeCount = leaders.nodeCount();
-    int connectionsPerNode =
-        Math.min(1 + permitCount / (PERMITS_PER_CONNECTION * nodeCount), count);
+    int connectionsPerNode = Math.min(1 + permitCount / (PERMITS_PER_THREAD * nodeCount), count);
     int connectionIndex =
         leaders.getNodeIndex(call.shardIndex)
             + nodeCount * ThreadLocalRandom.current().nextInt(connectionsPerNode);

@@ -33,9 +33,9 @@ public final class ClosedLoop {
             .sender()
             .send(measurement.createArrival(nowNanos), random);
       }
-      measurement.flush();
       LockSupport.parkNanos(TICK_NANOS);
     }
+    measurement.flush();
   }
 
   /** Waits for every reply, and returns the results of all transactions so far. */

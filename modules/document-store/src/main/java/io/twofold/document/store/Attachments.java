@@ -1,7 +1,4 @@
 package io.twofold.document.store;
-import java.util.Collection;
-import java.util.TreeMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 import static java.util.Objects.requireNonNull;
 
@@ -12,12 +9,16 @@ import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -199,12 +200,16 @@ final class Attachments {
     if (record.bytes().length > 0) {
       return record;
     }
-    ByteWriter joined = new ByteWriter();
+    List<byte[]> pieces = new ArrayList<>();
+    int length = 0;
     for (byte[] piece;
-        (piece = values.apply(toPieceKey(key, record.version(), joined.size()))) != null; ) {
-      joined.writeRaw(piece);
+        (piece = values.apply(toPieceKey(key, record.version(), length))) != null;
+        length += piece.length) {
+      pieces.add(piece);
     }
-    return new Attachment(record.version(), joined.toByteArray());
+    ByteWriter joined = new ByteWriter(length);
+    pieces.forEach(joined::writeRaw);
+    return new Attachment(record.version(), joined.array());
   }
 
   private static ByteKey toPieceKey(ByteKey key, long version, int offset) {

@@ -23,7 +23,6 @@ final class CallMemory extends ServerStreamTracer {
   private final ClientBuffer replyBuffer;
   private @Nullable SocketAddress client;
   private long uploadedBytes;
-  private int messageBytes;
   private LongConsumer uploadObserver = _ -> {};
 
   CallMemory(
@@ -39,11 +38,6 @@ final class CallMemory extends ServerStreamTracer {
   /** Returns the call's connection, unless another call uses it too. */
   @Nullable Channel findUnsharedConnection() {
     return connections.findUnshared(requireNonNull(client));
-  }
-
-  /** Returns the size of the last complete message. */
-  int getMessageBytes() {
-    return messageBytes;
   }
 
   /** Reports the size of the partly received message as it grows, and 0 at its end. */
@@ -77,7 +71,6 @@ final class CallMemory extends ServerStreamTracer {
   @Override
   public void inboundMessageRead(int sequenceNumber, long wireSize, long uncompressedSize) {
     uploadBuffer.release(uploadedBytes);
-    messageBytes = (int) uploadedBytes;
     uploadedBytes = 0;
     uploadObserver.accept(0);
   }

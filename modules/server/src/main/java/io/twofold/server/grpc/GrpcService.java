@@ -1,6 +1,9 @@
 package io.twofold.server.grpc;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import io.grpc.MethodDescriptor;
+import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.netty.shaded.io.netty.channel.EventLoopGroup;
 import io.grpc.netty.shaded.io.netty.util.concurrent.EventExecutor;
@@ -14,6 +17,7 @@ import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
+import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ChangeToken;
@@ -23,10 +27,12 @@ import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
@@ -41,87 +47,43 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
     this.ioThreads = ioThreads;
   }
 
-  /** Returns the service with {@code Stream} on raw bytes instead of the generated classes. */
+  /**
+   * Returns the service with raw bytes instead of the generated classes for {@code Stream}, and for
+   * each call that is named after a field of {@code Request}.
+   */
   ServerServiceDefinition createDefinition() {
+    Map<String, ServerMethodDefinition<?, ?>> methods = new LinkedHashMap<>();
+    for (ServerMethodDefinition<?, ?> method : bindService().getMethods()) {
+      methods.put(method.getMethodDescriptor().getFullMethodName(), replaceRequestType(method));
+    }
+    methods.put(
+        StreamWire.METHOD.getFullMethodName(),
+        ServerMethodDefinition.create(
+            StreamWire.METHOD, ServerCalls.asyncBidiStreamingCall(this::openStream)));
     ServerServiceDefinition.Builder definition =
-        ServerServiceDefinition.builder(TwofoldGrpc.SERVICE_NAME)
-            .addMethod(StreamWire.METHOD, ServerCalls.asyncBidiStreamingCall(this::openStream));
-    bindService().getMethods().stream()
-        .filter(
-            method ->
-                !method
-                    .getMethodDescriptor()
-                    .getFullMethodName()
-                    .equals(StreamWire.METHOD.getFullMethodName()))
-        .forEach(definition::addMethod);
+        ServerServiceDefinition.builder(TwofoldGrpc.SERVICE_NAME);
+    methods.values().forEach(definition::addMethod);
     return definition.build();
   }
 
-  @Override
-  public void transact(Proto.TransactRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setTransact(request), observer);
-  }
-
-  @Override
-  public void resolve(Proto.OutcomeRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setResolve(request), observer);
-  }
-
-  @Override
-  public void getOutcome(Proto.OutcomeRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setGetOutcome(request), observer);
-  }
-
-  @Override
-  public void begin(Proto.BeginRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setBegin(request), observer);
-  }
-
-  @Override
-  public void execute(Proto.StepRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setExecute(request), observer);
-  }
-
-  @Override
-  public void commit(Proto.StepRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setCommit(request), observer);
-  }
-
-  @Override
-  public void rollback(Proto.RollbackRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setRollback(request), observer);
-  }
-
-  @Override
-  public void abandon(Proto.RollbackRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setAbandon(request), observer);
-  }
-
-  @Override
-  public void openSnapshot(
-      Proto.OpenSnapshotRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setOpenSnapshot(request), observer);
-  }
-
-  @Override
-  public void closeSnapshot(
-      Proto.CloseSnapshotRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setCloseSnapshot(request), observer);
-  }
-
-  @Override
-  public void enableFeed(Proto.ChangeFeedRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setEnableFeed(request), observer);
-  }
-
-  @Override
-  public void disableFeed(Proto.ChangeFeedRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setDisableFeed(request), observer);
-  }
-
-  @Override
-  public void readFeed(Proto.ReadFeedRequest request, StreamObserver<Proto.Reply> observer) {
-    submit(Proto.Request.newBuilder().setReadFeed(request), observer);
+  private ServerMethodDefinition<?, ?> replaceRequestType(ServerMethodDefinition<?, ?> method) {
+    MethodDescriptor<?, ?> descriptor = method.getMethodDescriptor();
+    for (FieldDescriptor field : Proto.Request.getDescriptor().getFields()) {
+      if (field.getJsonName().equalsIgnoreCase(descriptor.getBareMethodName())) {
+        return ServerMethodDefinition.create(
+            descriptor.toBuilder(
+                    new RequestMarshaller(field.getNumber()),
+                    TwofoldGrpc.getTransactMethod().getResponseMarshaller())
+                .build(),
+            ServerCalls.asyncUnaryCall(
+                (request, observer) ->
+                    respond(
+                        observer,
+                        session -> submit(session, () -> request, request.length),
+                        ReplyWire::toProto)));
+      }
+    }
+    return method;
   }
 
   @Override
@@ -135,7 +97,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
                 (batch, transaction) ->
                     submit(
                         batch,
-                        Proto.Request.newBuilder().setTransact(transaction).build(),
+                        Proto.Request.newBuilder().setTransact(transaction).build()::toByteArray,
                         transaction.getSerializedSize())),
         replies ->
             Proto.TransactBatchReply.newBuilder()
@@ -218,23 +180,29 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   private CompletableFuture<Reply> submit(
-      Session session, Proto.Request request, int encodedBytes) {
-    String id = request.getTransact().hasId() ? request.getTransact().getId() : null;
+      Session session, Supplier<byte[]> encoder, int encodedBytes) {
     int byteCount = encodedBytes + RequestStream.REQUEST_OVERHEAD_BYTES;
     if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofRequestSize(byteCount))) {
-      TwofoldException refusal =
-          Session.createOverloadError(!request.hasTransact() && !request.hasBegin());
-      return CompletableFuture.completedFuture(
-          Reply.ofError(id, refusal.getStatus(), refusal.getError()));
+      return CompletableFuture.completedFuture(createOverloadReply(encoder.get()));
     }
-    return LargeRequests.start(byteCount, () -> session.submitEncoded(request.toByteArray()))
+    return LargeRequests.start(byteCount, () -> session.submitEncoded(encoder.get()))
         .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 
-  private void submit(Proto.Request.Builder request, StreamObserver<Proto.Reply> observer) {
-    int encodedBytes = CallMemory.CURRENT.get().getMessageBytes();
-    respond(
-        observer, session -> submit(session, request.build(), encodedBytes), ReplyWire::toProto);
+  private static Reply createOverloadReply(byte[] encodedRequest) {
+    RequestView request;
+    try {
+      request = RequestView.open(encodedRequest);
+    } catch (TwofoldException malformed) {
+      return Reply.ofError(null, malformed.getStatus(), malformed.getError());
+    }
+    boolean isTransact = request.kind() == RequestView.Kind.TRANSACT;
+    TwofoldException refusal =
+        Session.createOverloadError(!isTransact && request.kind() != RequestView.Kind.BEGIN);
+    return Reply.ofError(
+        isTransact ? request.id().toOptionalString() : null,
+        refusal.getStatus(),
+        refusal.getError());
   }
 
   /** Encodes the result on the call's I/O thread, to keep that work off the node's event loops. */

@@ -1,9 +1,7 @@
 package io.twofold.storage;
-import org.rocksdb.MutableColumnFamilyOptions;
 
 import io.twofold.runtime.Invariants;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +17,7 @@ import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -26,7 +25,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -379,8 +377,11 @@ final class RocksInstance {
         Runnable start =
             order == ScanOrder.ASCENDING ? iterator::seekToFirst : iterator::seekToLast;
         Runnable advance = order == ScanOrder.ASCENDING ? iterator::next : iterator::prev;
-        for (start.run(); !page.isFull() && iterator.isValid(); advance.run()) {
+        for (start.run(); !page.isFull() && iterator.isValid(); ) {
           page.add(iterator.key(), iterator.value());
+          if (!page.isFull()) {
+            advance.run();
+          }
         }
         iterator.status();
         return page;

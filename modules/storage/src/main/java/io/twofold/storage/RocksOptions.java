@@ -1,10 +1,9 @@
 package io.twofold.storage;
-import java.util.concurrent.ThreadLocalRandom;
-import io.twofold.storage.sst.SstBuilder;
 
 import io.twofold.runtime.Settings;
-import java.nio.file.Path;
+import io.twofold.storage.sst.SstBuilder;
 import java.util.Properties;
+import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -14,7 +13,6 @@ import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
@@ -132,6 +130,8 @@ final class RocksOptions implements AutoCloseable {
     return new BlockBasedTableConfig()
         .setBlockCache(blockCache)
         .setBlockSize(SstBuilder.DATA_BLOCK_BYTES)
+        // Starts a new block for any record that would overflow this one, such as a large value.
+        .setBlockSizeDeviation(99)
         .setFilterPolicy(filter)
         .setIndexType(IndexType.kTwoLevelIndexSearch)
         .setPartitionFilters(true)

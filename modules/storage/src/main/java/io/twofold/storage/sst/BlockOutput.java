@@ -1,8 +1,8 @@
 package io.twofold.storage.sst;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
-import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 
@@ -11,7 +11,7 @@ import net.jpountz.lz4.LZ4Factory;
  * size of a block's contents, as varints.
  *
  * <pre>
- * contents | compression type (1) | masked CRC32C of both (4)
+ * contents | compression type (1) | checksum of both (4)
  * compressed contents = uncompressed size (varint) | LZ4 block
  * </pre>
  */
@@ -19,12 +19,11 @@ final class BlockOutput {
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final int NO_COMPRESSION = 0;
   private static final int LZ4_COMPRESSION = 4;
-  private static final int CHECKSUM_MASK_DELTA = 0xA282EAD8;
+  private static final int CHECKSUM_TYPE_FACTOR = 0x6B9083D9;
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final SstBuilder.Sink sink;
   private final ByteWriter chunk = new ByteWriter();
-  private final CRC32C checksum = new CRC32C();
   private long chunkOffset;
 
   BlockOutput(SstBuilder.Sink sink) {
@@ -64,11 +63,10 @@ final class BlockOutput {
   private ByteWriter endBlock(int start, int compressionType) throws IOException {
     ByteWriter handle =
         new ByteWriter(32).writeVarint(chunkOffset + start).writeVarint(chunk.size() - start);
-    chunk.writeByte(compressionType);
-    checksum.reset();
-    checksum.update(chunk.array(), start, chunk.size() - start);
-    int masked = Integer.rotateRight((int) checksum.getValue(), 15) + CHECKSUM_MASK_DELTA;
-    chunk.writeInt(Integer.reverseBytes(masked));
+    // RocksJava computes its other checksum, CRC32C, without the processor's instruction.
+    long hash = Hashing.xxh3_64().hashBytesToLong(chunk.array(), start, chunk.size() - start);
+    int checksum = (int) hash ^ (compressionType * CHECKSUM_TYPE_FACTOR);
+    chunk.writeByte(compressionType).writeInt(Integer.reverseBytes(checksum));
     if (chunk.size() >= CHUNK_BYTES) {
       flushChunk();
     }

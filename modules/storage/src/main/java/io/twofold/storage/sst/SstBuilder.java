@@ -19,7 +19,7 @@ import java.util.function.Function;
 
 /**
  * Encodes one SST file. Its keys are <em>internal keys</em>: a record's key, its type (1 byte) and
- * a sequence number of 0 (7 bytes), which ingestion overrides. An index maps the last key of each
+ * a sequence number of 0 (7 bytes), which ingestion overrides. An index maps an upper bound of each
  * block to the block's handle.
  *
  * <pre>
@@ -29,12 +29,16 @@ import java.util.function.Function;
  */
 public final class SstBuilder {
   public static final int DATA_BLOCK_BYTES = 8 << 10;
+
+  /** Such a value has a block to itself, so that no read of a nearby key decompresses it. */
+  private static final int MIN_LARGE_VALUE_BYTES = 64 << 10;
+
   private static final int PARTITION_BYTES = 4 << 10;
   private static final int RESTART_INTERVAL = 16;
   private static final int FORMAT_VERSION = 5;
   private static final int EXTERNAL_FILE_VERSION = 2;
   private static final int TWO_LEVEL_INDEX = 2;
-  private static final int CRC32C_CHECKSUM = 1;
+  private static final int XXH3_CHECKSUM = 4;
   private static final int FOOTER_PREFIX_BYTES = 41;
   private static final long MAGIC_NUMBER = 0x88E241B785F4CFF7L;
 
@@ -67,6 +71,13 @@ public final class SstBuilder {
   }
 
   public void add(RecordType type, ByteSlice key, ByteSlice value) throws IOException {
+    boolean isLarge = value.length() >= MIN_LARGE_VALUE_BYTES;
+    if (dataBlock.getByteCount() >= (isLarge ? 1 : DATA_BLOCK_BYTES)) {
+      if (isLarge) {
+        raiseLastKey(key);
+      }
+      finishDataBlock();
+    }
     int commonLength = measureCommonPrefix(key);
     lastKey.truncate(commonLength);
     lastKey.writeRaw(key.array(), key.offset() + commonLength, key.length() - commonLength);
@@ -76,11 +87,8 @@ public final class SstBuilder {
     recordCounts[type.ordinal()]++;
     keyBytes += lastKey.size();
     valueBytes += value.length();
-    if (dataBlock.getByteCount() >= DATA_BLOCK_BYTES) {
+    if (isLarge) {
       finishDataBlock();
-      if (Math.max(indexBlock.getByteCount(), filter.getByteCount()) >= PARTITION_BYTES) {
-        finishPartition();
-      }
     }
   }
 
@@ -103,10 +111,29 @@ public final class SstBuilder {
                 "partitionedfilter.rocksdb.BuiltinBloomFilter", filterHandle,
                 "rocksdb.properties", propertiesHandle));
     ByteWriter footer =
-        new ByteWriter().writeByte(CRC32C_CHECKSUM).writeRaw(metadataHandle).writeRaw(indexHandle);
+        new ByteWriter().writeByte(XXH3_CHECKSUM).writeRaw(metadataHandle).writeRaw(indexHandle);
     footer.extend(FOOTER_PREFIX_BYTES - footer.size());
     footer.writeRaw(encodeInt(FORMAT_VERSION)).writeLong(Long.reverseBytes(MAGIC_NUMBER));
     output.finish(footer);
+  }
+
+  /**
+   * Moves the open block's index key to just below {@code nextKey}. RocksDB reads the next block
+   * unless a scan's upper bound is at most that key.
+   */
+  private void raiseLastKey(ByteSlice nextKey) {
+    ByteWriter bound =
+        new ByteWriter().writeRaw(nextKey.array(), nextKey.offset(), nextKey.length() - 1);
+    int lastByte = nextKey.array()[nextKey.offset() + bound.size()] & 0xFF;
+    if (lastByte > 0) {
+      bound.writeByte(lastByte - 1).writeByte(0xFF);
+    }
+    int lastLength = lastKey.size() - Long.BYTES;
+    if (Arrays.compareUnsigned(bound.array(), 0, bound.size(), lastKey.array(), 0, lastLength)
+        > 0) {
+      lastKey.truncate(0);
+      lastKey.writeRaw(bound).writeLong(0);
+    }
   }
 
   private int measureCommonPrefix(ByteSlice key) {
@@ -127,6 +154,9 @@ public final class SstBuilder {
     indexBlock.add(lastKey, output.writeCompressed(dataBlock.finish()));
     dataBlock.clear();
     dataBlockCount++;
+    if (Math.max(indexBlock.getByteCount(), filter.getByteCount()) >= PARTITION_BYTES) {
+      finishPartition();
+    }
   }
 
   private void finishPartition() {

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -26,9 +27,11 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
+import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
+import org.rocksdb.Slice;
 import org.rocksdb.Statistics;
 import org.rocksdb.TickerType;
 
@@ -44,7 +47,8 @@ class SstBuilderTest {
       throws IOException, RocksDBException {
     NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
     while (records.size() < count) {
-      records.put(createBytes(1 + random.nextInt(maxKeyBytes)), createBytes(random.nextInt(maxValueBytes)));
+      records.put(
+          createBytes(1 + random.nextInt(maxKeyBytes)), createBytes(random.nextInt(maxValueBytes)));
     }
     RocksStorageEngine.open(directory, Settings.DEFAULTS).close(); // Loads the native library.
 
@@ -73,6 +77,35 @@ class SstBuilderTest {
       }
       assertThat(statistics.getTickerCount(TickerType.BLOOM_FILTER_USEFUL))
           .isGreaterThanOrEqualTo((count - 1) * 95 / 100);
+    }
+  }
+
+  @Test
+  void scanOfASmallRecordReadsNoLargeNeighbor() throws IOException, RocksDBException {
+    NavigableMap<byte[], byte[]> records = new TreeMap<>(Arrays::compareUnsigned);
+    records.put(new byte[] {1}, createBytes(1 << 20));
+    records.put(new byte[] {2}, createBytes(10));
+    records.put(new byte[] {3}, createBytes(1 << 20));
+    RocksStorageEngine.open(directory, Settings.DEFAULTS).close(); // Loads the native library.
+
+    try (Statistics statistics = new Statistics();
+        Options options = new Options().setCreateIfMissing(true).setStatistics(statistics);
+        RocksDB database = RocksDB.open(options, directory.resolve("database").toString());
+        IngestExternalFileOptions ingestOptions = new IngestExternalFileOptions();
+        Slice upperBound = new Slice(new byte[] {2, 0});
+        ReadOptions readOptions = new ReadOptions().setIterateUpperBound(upperBound)) {
+      database.ingestExternalFile(List.of(writeFile(records).toString()), ingestOptions);
+      statistics.reset();
+      try (RocksIterator iterator = database.newIterator(readOptions)) {
+        iterator.seek(new byte[] {2});
+        assertThat(iterator.key()).containsExactly(2);
+        iterator.next();
+        assertThat(iterator.isValid()).isFalse();
+      }
+
+      assertThat(statistics.getTickerCount(TickerType.BLOCK_CACHE_DATA_MISS)).isOne();
+      assertThat(statistics.getTickerCount(TickerType.BLOCK_CACHE_DATA_BYTES_INSERT))
+          .isLessThan(1 << 10);
     }
   }
 

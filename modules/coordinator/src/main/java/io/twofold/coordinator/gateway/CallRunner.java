@@ -64,6 +64,7 @@ final class CallRunner {
   /** {@code request} is the view of the call's request. */
   void start(ClientCall call, RequestView request) {
     call.runner = this;
+    call.bindTimeMs = timerLoop.readClockMs();
     call.catalog = context.catalog().get();
     TransactionError refusal = findRefusal(call, request);
     if (refusal != null) {
@@ -128,6 +129,14 @@ final class CallRunner {
     } else {
       router.deliver(call);
     }
+  }
+
+  /** Binds a call again, with the rest of its timeout. */
+  private void rerun(ClientCall call, int waitedMs) {
+    long nowMs = timerLoop.readClockMs();
+    call.setQueuedMs(call.getQueuedMs() + (int) (nowMs - call.bindTimeMs));
+    call.bindTimeMs = nowMs;
+    run(call, call.openRequest(), waitedMs);
   }
 
   /** Returns whether the request has a write that could precede its schema in the feed. */
@@ -250,7 +259,7 @@ final class CallRunner {
     Catalog local = context.catalog().get();
     if (local.version() > call.catalog.version()) {
       call.catalog = local;
-      run(call, call.openRequest(), waitedMs);
+      rerun(call, waitedMs);
     } else if (waitedMs >= Math.min(call.getRequest().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS)) {
       refuseAsUnavailable(
           call, "a schema change that the request depends on is not in the feed yet");
@@ -261,11 +270,11 @@ final class CallRunner {
     }
   }
 
-  /** Binds again, until the request's timeout has passed since its first stale catalog. */
+  /** Binds again, at least once and then until the request's timeout has passed. */
   private void restartStaleCall(ClientCall call) {
     CoordinatorRequest sent = call.getRequest();
     long nowMs = timerLoop.nowMs();
-    call.rebindDeadlineMs = Math.min(call.rebindDeadlineMs, nowMs + sent.timeoutMs());
+    call.rebindDeadlineMs = Math.min(call.rebindDeadlineMs, Math.max(nowMs + 1, call.bindTimeMs + sent.timeoutMs()));
     if (nowMs < call.rebindDeadlineMs) {
       restartWithNewestCatalog(call);
       return;
@@ -284,7 +293,7 @@ final class CallRunner {
             newest -> {
               call.catalog = newest;
               call.isCatalogFetched = true;
-              run(call, call.openRequest(), 0);
+              rerun(call, 0);
             })
         .exceptionally(
             failure -> {

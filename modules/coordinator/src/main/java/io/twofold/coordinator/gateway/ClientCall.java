@@ -33,6 +33,9 @@ public abstract class ClientCall extends RoutedCall {
   /** Whether an earlier delivery of this call has an outcome, or may still get one. */
   boolean isInDoubt;
 
+  /** When the call was last bound. {@link #getQueuedMs} covers the time before that. */
+  long bindTimeMs;
+
   long rebindDeadlineMs = Long.MAX_VALUE;
   @Nullable String id;
   int operationCount;
@@ -104,7 +107,7 @@ public abstract class ClientCall extends RoutedCall {
     isPreemptible = true;
   }
 
-  /** Sets how much of a new transaction's timeout has passed before the call starts. */
+  /** Sets how much of the request's timeout has passed before the call is bound. */
   public final void setQueuedMs(int durationMs) {
     queuedMs = durationMs;
   }

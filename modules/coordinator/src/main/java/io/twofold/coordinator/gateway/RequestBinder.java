@@ -43,10 +43,10 @@ final class RequestBinder {
     return switch (request.kind()) {
       case TRANSACT -> bindOneShot(request, catalog, call);
       case BEGIN -> bindBegin(request, call.isPreemptible());
-      case EXECUTE -> bindStep(Action.EXECUTE, request, catalog);
-      case COMMIT -> bindStep(Action.COMMIT, request, catalog);
-      case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog);
-      case ABANDON -> bindStep(Action.ABANDON, request, catalog);
+      case EXECUTE -> bindStep(Action.EXECUTE, request, catalog, call);
+      case COMMIT -> bindStep(Action.COMMIT, request, catalog, call);
+      case ROLLBACK -> bindStep(Action.ROLLBACK, request, catalog, call);
+      case ABANDON -> bindStep(Action.ABANDON, request, catalog, call);
       case RESOLVE -> new CoordinatorRequest.Resolve(readId(request));
       case GET_OUTCOME -> new CoordinatorRequest.GetOutcome(readId(request));
       case OPEN_SNAPSHOT, CLOSE_SNAPSHOT, FEED ->
@@ -84,7 +84,7 @@ final class RequestBinder {
     require(request.getOperationCount() > 0, "operations is empty");
     String id = request.id().isPresent() ? readId(request) : null;
     Work work = bindWork(id, request, catalog);
-    int timeoutMs = resolveTimeoutMs(request) - call.getQueuedMs();
+    int timeoutMs = computeRemainingMs(request, call);
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null, timeoutMs, work, call.isBatched());
   }
@@ -101,7 +101,7 @@ final class RequestBinder {
     return new CoordinatorRequest.Begin(id, leaseMs, fingerprint, isPreemptible);
   }
 
-  private CoordinatorRequest bindStep(Action action, RequestView request, Catalog catalog) {
+  private CoordinatorRequest bindStep(Action action, RequestView request, Catalog catalog, ClientCall call) {
     Handle handle = Handle.parse(request.handle());
     String id = handle.id();
     boolean isOfThisCluster =
@@ -117,7 +117,7 @@ final class RequestBinder {
     }
     require(isOfThisCluster, "handle is not one that begin returned");
     require(request.step() >= (action == Action.EXECUTE ? 1 : 0), "step counts from 1");
-    int timeoutMs = resolveTimeoutMs(request);
+    int timeoutMs = computeRemainingMs(request, call);
     if (id != null) {
       validateIdLength(id.getBytes(UTF_8).length);
     }
@@ -131,8 +131,9 @@ final class RequestBinder {
     return work;
   }
 
-  private static int resolveTimeoutMs(RequestView request) {
-    return Limits.resolveDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
+  private static int computeRemainingMs(RequestView request, ClientCall call) {
+    int timeoutMs = Limits.resolveDuration(request.timeoutMs(), DEFAULT_TIMEOUT_MS, "timeout_ms");
+    return Math.max(1, timeoutMs - call.getQueuedMs());
   }
 
   private static String readId(RequestView request) {

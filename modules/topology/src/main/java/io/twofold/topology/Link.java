@@ -12,6 +12,14 @@ final class Link {
   private static final int EXPECTED_ECHO_INTERVALS = 2;
 
   private static final int IMPAIRED_AFTER_INTERVALS = 3;
+
+  /**
+   * A delay within this multiple of an end's round trip to itself is load. It must last much longer
+   * to count, since the backlog of a saturated cluster gathers at one node after another.
+   */
+  private static final int QUEUE_FACTOR = 3;
+
+  private static final int OVERLOADED_AFTER_INTERVALS = 50;
   private static final int REPORT_LIFETIME_INTERVALS = 5;
   private static final int CUT_AFTER_INTERVALS = 15;
   private static final int MAX_PEAK_MS = 500;
@@ -25,6 +33,9 @@ final class Link {
   private long roundTripMs;
   private long peakRoundTripMs;
   private long slowIntervalCount;
+
+  /** The consecutive slow intervals that the queues of neither end explain. */
+  private long faultyIntervalCount;
 
   Link(long nowMs) {
     echoedSendTimeMs = nowMs - 1;
@@ -47,20 +58,31 @@ final class Link {
     }
   }
 
-  void onInterval(long maxRoundTripMs) {
+  /** {@code ownRoundTripMs} is that of the local node to itself. */
+  void onInterval(long maxRoundTripMs, long ownRoundTripMs) {
     intervalsSinceReport++;
     peakRoundTripMs = peakRoundTripMs * PEAK_RETENTION_PERCENT / 100;
-    long overdueMs = (++intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS;
-    slowIntervalCount =
-        Math.max(roundTripMs, overdueMs) > maxRoundTripMs ? slowIntervalCount + 1 : 0;
+    intervalsSinceEcho++;
+    slowIntervalCount = getDelayMs() > maxRoundTripMs ? slowIntervalCount + 1 : 0;
+    LinkReport recent = findReport();
+    long queueMs = Math.max(ownRoundTripMs, recent == null ? 0 : recent.ownRoundTripMs());
+    faultyIntervalCount =
+        slowIntervalCount > 0 && getDelayMs() > QUEUE_FACTOR * queueMs ? faultyIntervalCount + 1 : 0;
   }
 
-  LinkReport createReport(long nowMs, long medianRoundTripMs, List<Integer> impairedPeerIds) {
+  /** Returns the last round trip, or by how much the next is overdue if that is longer. */
+  long getDelayMs() {
+    return Math.max(
+        roundTripMs, (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
+  }
+
+  LinkReport createReport(long nowMs, long medianRoundTripMs, long ownRoundTripMs, List<Integer> impairedPeerIds) {
     return new LinkReport(
         nowMs,
         report == null ? Long.MIN_VALUE : report.sendTimeMs(),
         nowMs - reportArrivalMs,
         medianRoundTripMs,
+        ownRoundTripMs,
         impairedPeerIds);
   }
 
@@ -80,7 +102,7 @@ final class Link {
 
   /** Returns whether the link has been slow or silent for longer than a pause of either end. */
   boolean isImpaired() {
-    return slowIntervalCount >= IMPAIRED_AFTER_INTERVALS;
+    return faultyIntervalCount >= IMPAIRED_AFTER_INTERVALS || slowIntervalCount >= OVERLOADED_AFTER_INTERVALS;
   }
 
   /** Returns whether no round trip has completed for longer than overload explains. */

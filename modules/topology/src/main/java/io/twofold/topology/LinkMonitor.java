@@ -40,6 +40,7 @@ public final class LinkMonitor {
 
   private final EventLoop loop;
   private final int address;
+  private final Link ownLink;
   private final Map<Integer, NodeConfig> nodes = new TreeMap<>();
   private final Map<Integer, Link> links = new TreeMap<>();
 
@@ -56,6 +57,7 @@ public final class LinkMonitor {
   LinkMonitor(EventLoop loop, int address) {
     this.loop = loop;
     this.address = address;
+    ownLink = new Link(loop.nowMs());
     loop.register(
         address, (senderNodeId, reader) -> onReport(senderNodeId, LinkReport.decode(reader)));
   }
@@ -101,7 +103,10 @@ public final class LinkMonitor {
     long medianRoundTripMs =
         computeMedian(links.values().stream().map(Link::getRoundTripMs).toList());
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
-    links.values().forEach(link -> link.onInterval(maxRoundTripMs));
+    ownLink.onInterval(maxRoundTripMs, 0);
+    long ownRoundTripMs = ownLink.getDelayMs();
+    links.values().forEach(link -> link.onInterval(maxRoundTripMs, ownRoundTripMs));
+    loop.send(loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, List.of()));
     links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));
     List<Integer> impairedPeerIds = listImpairedPeers();
     links.forEach(
@@ -109,12 +114,12 @@ public final class LinkMonitor {
             loop.send(
                 nodeId,
                 address,
-                link.createReport(loop.nowMs(), medianRoundTripMs, impairedPeerIds)));
+                link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, impairedPeerIds)));
     publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
   }
 
   private void onReport(int senderNodeId, LinkReport report) {
-    Link link = links.get(senderNodeId);
+    Link link = senderNodeId == loop.nodeId() ? ownLink : links.get(senderNodeId);
     if (link != null) {
       link.onReport(report, loop.nowMs());
     }

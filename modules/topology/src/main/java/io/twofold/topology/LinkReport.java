@@ -12,6 +12,7 @@ import java.util.List;
  * @param echoedSendTimeMs the {@code sendTimeMs} of the receiver's last report
  * @param echoDelayMs how long ago that report arrived
  * @param medianRoundTripMs over the sender's links
+ * @param ownRoundTripMs from the sender to itself, through its queues but not the network
  * @param impairedPeerIds the nodes whose links to the sender carry transactions and are impaired
  */
 record LinkReport(
@@ -19,12 +20,14 @@ record LinkReport(
     long echoedSendTimeMs,
     long echoDelayMs,
     long medianRoundTripMs,
+    long ownRoundTripMs,
     List<Integer> impairedPeerIds)
     implements Message {
   static LinkReport decode(ByteReader reader) {
     return new LinkReport(
         reader.readLong(),
         reader.readLong(),
+        reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
         reader.readList(ByteReader::readVarintAsInt));
@@ -37,6 +40,7 @@ record LinkReport(
         .writeLong(echoedSendTimeMs)
         .writeVarint(echoDelayMs)
         .writeVarint(medianRoundTripMs)
+        .writeVarint(ownRoundTripMs)
         .writeList(impairedPeerIds, (nodeId, output) -> output.writeVarint(nodeId));
   }
 }

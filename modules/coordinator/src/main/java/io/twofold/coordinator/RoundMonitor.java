@@ -57,10 +57,13 @@ final class RoundMonitor {
         areAllElecting &= links.getAvailability(shardCode) == Availability.ELECTING;
       }
     }
+    long sentAtMs = resendTimer.getSentAtMs();
     if (resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
       for (int index = 0; index < participants.count(); index++) {
-        if (participants.hasFlag(index, AWAITED)) {
-          links.resend(participants.getShardCode(index), requests.apply(index));
+        int shardCode = participants.getShardCode(index);
+        if (participants.hasFlag(index, AWAITED)
+            && (!hasNewLeader || links.hasLeaderChangedSince(shardCode, sentAtMs))) {
+          links.resend(shardCode, requests.apply(index));
         }
       }
     }

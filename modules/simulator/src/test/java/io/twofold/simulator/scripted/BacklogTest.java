@@ -124,6 +124,21 @@ class BacklogTest extends ScriptedCluster {
   }
 
   @Test
+  void requestThatIsBoundAgainGetsNoNewTimeout() {
+    startCluster(StoreKind.ROWS);
+    Host leader = getLeader(COORDINATOR);
+    Gateway gateway = (Gateway) leader.node().transactions();
+    waitFor(gateway.requireCatalogVersion(1_000_000));
+    leader.machine().pause();
+    CompletableFuture<Reply> read = gateway.submit(createOneShot(null, 200, first.read()));
+    world.runFor(150);
+    leader.machine().resume();
+    world.runFor(100);
+
+    assertThat(read).isCompletedWithValueMatching(reply -> reply.status() == Status.RETRY);
+  }
+
+  @Test
   void stepGoesAheadOfAWaitingTransaction() {
     startCluster(StoreKind.ROWS);
     String handle = beginWith(ID, second.read());

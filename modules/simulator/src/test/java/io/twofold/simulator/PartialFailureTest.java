@@ -104,6 +104,7 @@ class PartialFailureTest {
   void saturatedLeaderKeepsTheShardsWhoseSnapshotsItSends() {
     world.getNode(8).crash(POWER_LOSS);
     cluster.hosts().get(8).eraseDisk();
+    submitBacklog(300); // With fewer keys, a snapshot can be small enough to pass the filter below.
     for (int i = 0; i < 1_000; i++) {
       assertThat(writeEveryShard().isCommitted()).isTrue();
     }

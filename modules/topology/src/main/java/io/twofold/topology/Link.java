@@ -67,7 +67,9 @@ final class Link {
     LinkReport recent = findReport();
     long queueMs = Math.max(ownRoundTripMs, recent == null ? 0 : recent.ownRoundTripMs());
     faultyIntervalCount =
-        slowIntervalCount > 0 && getDelayMs() > QUEUE_FACTOR * queueMs ? faultyIntervalCount + 1 : 0;
+        slowIntervalCount > 0 && getDelayMs() > QUEUE_FACTOR * queueMs
+            ? faultyIntervalCount + 1
+            : 0;
   }
 
   /** Returns the last round trip, or by how much the next is overdue if that is longer. */
@@ -76,7 +78,8 @@ final class Link {
         roundTripMs, (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
   }
 
-  LinkReport createReport(long nowMs, long medianRoundTripMs, long ownRoundTripMs, List<Integer> impairedPeerIds) {
+  LinkReport createReport(
+      long nowMs, long medianRoundTripMs, long ownRoundTripMs, List<Integer> impairedPeerIds) {
     return new LinkReport(
         nowMs,
         report == null ? Long.MIN_VALUE : report.sendTimeMs(),
@@ -102,7 +105,8 @@ final class Link {
 
   /** Returns whether the link has been slow or silent for longer than a pause of either end. */
   boolean isImpaired() {
-    return faultyIntervalCount >= IMPAIRED_AFTER_INTERVALS || slowIntervalCount >= OVERLOADED_AFTER_INTERVALS;
+    return faultyIntervalCount >= IMPAIRED_AFTER_INTERVALS
+        || slowIntervalCount >= OVERLOADED_AFTER_INTERVALS;
   }
 
   /** Returns whether no round trip has completed for longer than overload explains. */

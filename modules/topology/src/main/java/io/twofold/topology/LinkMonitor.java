@@ -114,7 +114,8 @@ public final class LinkMonitor {
             loop.send(
                 nodeId,
                 address,
-                link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, impairedPeerIds)));
+                link.createReport(
+                    loop.nowMs(), medianRoundTripMs, ownRoundTripMs, impairedPeerIds)));
     publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
   }
 

@@ -274,7 +274,8 @@ final class CallRunner {
   private void restartStaleCall(ClientCall call) {
     CoordinatorRequest sent = call.getRequest();
     long nowMs = timerLoop.nowMs();
-    call.rebindDeadlineMs = Math.min(call.rebindDeadlineMs, Math.max(nowMs + 1, call.bindTimeMs + sent.timeoutMs()));
+    call.rebindDeadlineMs =
+        Math.min(call.rebindDeadlineMs, Math.max(nowMs + 1, call.bindTimeMs + sent.timeoutMs()));
     if (nowMs < call.rebindDeadlineMs) {
       restartWithNewestCatalog(call);
       return;

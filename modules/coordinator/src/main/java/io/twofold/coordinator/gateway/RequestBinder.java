@@ -101,7 +101,8 @@ final class RequestBinder {
     return new CoordinatorRequest.Begin(id, leaseMs, fingerprint, isPreemptible);
   }
 
-  private CoordinatorRequest bindStep(Action action, RequestView request, Catalog catalog, ClientCall call) {
+  private CoordinatorRequest bindStep(
+      Action action, RequestView request, Catalog catalog, ClientCall call) {
     Handle handle = Handle.parse(request.handle());
     String id = handle.id();
     boolean isOfThisCluster =

@@ -107,6 +107,9 @@ final class DocumentScanTest extends ScriptedCluster {
         staleHost.node().transactions().submit(createOneShot(null, LONG_TIMEOUT_MS, scans));
     waitUntilCaptured(confirms);
     network.drop(matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchReceiver(staleHost)));
+    // A node heartbeat names the successor, which would end the attempt before its last check.
+    network.drop(
+        matchReceiver(staleHost).and(message -> message.address() == Endpoint.FIRST_NODE_ADDRESS));
     pauseLeader(COORDINATOR);
     commit(put(key, "1"));
     if (isDeletedAgain) {

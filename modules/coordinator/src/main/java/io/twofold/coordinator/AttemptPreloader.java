@@ -12,6 +12,9 @@ import java.util.List;
  * pass depends on another.
  */
 final class AttemptPreloader {
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PRELOADED_BYTES = 512;
+
   private final TransactionTable table;
   private final long[] sequences = new long[MessageGroup.MAX_SIZE];
   private final Attempt[] attempts = new Attempt[MessageGroup.MAX_SIZE];
@@ -34,10 +37,19 @@ final class AttemptPreloader {
       sum += call.getRequest().timeoutMs() + (call.key == null ? 0 : call.key[0]);
     }
     for (Call call : calls) {
-      byte[] parts = call.getRequest().work().parts();
-      sum += parts.length == 0 ? 0 : parts[parts.length / 2] + parts[parts.length - 1];
+      sum += preloadBytes(call.getRequest().work().parts());
     }
     checksum = sum;
+  }
+
+  /** Reads each of the first cache lines of an array. */
+  static int preloadBytes(byte[] bytes) {
+    int end = Math.min(bytes.length, MAX_PRELOADED_BYTES);
+    int sum = end == 0 ? 0 : bytes[end - 1];
+    for (int offset = 0; offset < end; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   void preloadResponses(MessageGroup messages) {

@@ -41,7 +41,6 @@ final class Enlistments {
 
   private static final int LONG_TOKEN_BYTES = 44;
   private static final int FLAG_BITS = 8;
-  private static final int CACHE_LINE_BYTES = 64;
 
   private static final byte[] EMPTY = {};
   private static final VarHandle INT = createView(int[].class);
@@ -160,11 +159,7 @@ final class Enlistments {
 
   /** Reads each cache line that is in use, for {@link AttemptPreloader}. */
   int preload() {
-    int checksum = size == 0 ? 0 : bytes[size - 1];
-    for (int offset = 0; offset < size; offset += CACHE_LINE_BYTES) {
-      checksum += bytes[offset];
-    }
-    return checksum;
+    return AttemptPreloader.preloadBytes(bytes);
   }
 
   private int getInt(int index, int field) {

@@ -13,10 +13,9 @@ import java.util.function.ToIntFunction;
  * cache.
  */
 final class SeenIds {
-  private static final int INTERVAL_MS = 64;
-  private static final InternalLimit SET_COUNT = new InternalLimit("seen_id_set_count", 64, 2);
-  private static final InternalLimit MAX_SET_SIZE =
-      new InternalLimit("seen_id_set_size", 20_000, 2);
+  private static final int INTERVAL_MS = 16;
+  private static final InternalLimit SET_COUNT = new InternalLimit("seen_id_set_count", 256, 2);
+  private static final InternalLimit MAX_SET_SIZE = new InternalLimit("seen_id_set_size", 6_000, 2);
 
   /** The scan for earlier leaders' ids sorts a memtable, which must not slow a failover. */
   private static final InternalLimit SCAN_DELAY_MS =

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Acknowledges durable commits to their coordinators (R4). No lock and no client waits for that, so
  * it collects ranges of delivery numbers for a while, and awaits the durability of all at once.
+ * The first commit after an idle period does not wait.
  */
 public final class CommitAcknowledger {
   public static final int DELAY_MS = 20;
@@ -34,6 +35,7 @@ public final class CommitAcknowledger {
   private final Participant<?> participant;
   private final @Nullable Range[] lastRangesByCoordinator;
   private List<Range> ranges = new ArrayList<>();
+  private boolean isBatchScheduled;
 
   CommitAcknowledger(
       EventLoop loop, ShardId shard, int coordinatorShardCount, Participant<?> participant) {
@@ -51,8 +53,9 @@ public final class CommitAcknowledger {
       range.count++;
       return;
     }
-    if (ranges.isEmpty()) {
-      loop.schedule(DELAY_MS, this::closeBatch);
+    if (!isBatchScheduled) {
+      isBatchScheduled = true;
+      loop.execute(this::closeBatch);
     }
     range = new Range(branch);
     ranges.add(range);
@@ -60,6 +63,11 @@ public final class CommitAcknowledger {
   }
 
   private void closeBatch() {
+    if (ranges.isEmpty()) {
+      isBatchScheduled = false;
+      return;
+    }
+    loop.schedule(DELAY_MS, this::closeBatch);
     List<Range> batch = ranges;
     ranges = new ArrayList<>();
     Arrays.fill(lastRangesByCoordinator, null);

@@ -1,4 +1,5 @@
 package io.twofold.storage;
+import java.io.Closeable;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.storage.sst.SstBuilder;
@@ -31,15 +32,22 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   /** The size of the files, less that of the data that they replace. */
   private long growthBytes;
 
-  private final class OpenFile {
-    final SstBuilder builder = new SstBuilder(this::writeChunk);
+  private final class OpenFile implements Closeable {
     final FileChannel channel;
+    final SstBuilder builder;
     int unsyncedBytes;
 
     OpenFile() throws IOException {
       Path path = instance.getDirectory().resolve(UUID.randomUUID() + STAGED_SUFFIX);
       files.add(path.toString());
       channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+      builder = new SstBuilder(this::writeChunk);
+    }
+
+    @Override
+    public void close() throws IOException {
+      builder.close();
+      channel.close();
     }
 
     void writeChunk(byte[] bytes, int length) throws IOException {
@@ -101,9 +109,9 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     OpenFile file = openFile;
     if (file != null) {
       openFile = null;
-      try (FileChannel channel = file.channel) {
+      try (file) {
         file.builder.finish();
-        channel.force(false);
+        file.channel.force(false);
       } catch (IOException e) {
         throw RocksInstance.translateFileException(e);
       }
@@ -120,7 +128,8 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   public void close() {
     try {
       if (openFile != null) {
-        openFile.channel.close();
+        openFile.close();
+        openFile = null;
       }
       for (String file : files) {
         Files.deleteIfExists(Path.of(file));

@@ -68,6 +68,27 @@ final class HashIndex {
     }
   }
 
+  /**
+   * Grows one segment, and returns false instead if each is as large as in an index of {@code
+   * slotCount} slots.
+   */
+  boolean growTowards(long slotCount) {
+    int shallowest = 0;
+    for (int index = 1; index < depths.length; index++) {
+      shallowest = depths[index] < depths[shallowest] ? index : shallowest;
+    }
+    boolean isTooSmall = (segmentMask + 1L) << depths[shallowest] < slotCount;
+    if (isTooSmall) {
+      growSegment(shallowest);
+    }
+    return isTooSmall;
+  }
+
+  /** Returns an upper bound of the size of the slots. */
+  long getByteCount() {
+    return (slotMask + 1L) * Long.BYTES;
+  }
+
   /** Empties a slot, and moves the later ones of its probe sequence back. */
   void remove(int slot) {
     occupiedCounts[getSegment(slot)]--;

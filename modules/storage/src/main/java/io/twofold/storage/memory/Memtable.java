@@ -109,7 +109,12 @@ public final class Memtable {
   }
 
   public long getUsedBytes() {
-    return table.getUsedBytes();
+    return table.getUsedBytes() + table.getSpareSlotBytes();
+  }
+
+  /** See {@link RecordTable#reserveKeys}. */
+  public void reserveKeys(int keyCount) {
+    table.reserveKeys(keyCount);
   }
 
   /** Returns the ranges that hide older data. Every visible record here is newer than they are. */

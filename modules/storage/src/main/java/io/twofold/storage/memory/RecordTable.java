@@ -13,6 +13,7 @@ final class RecordTable {
   private static final int SLOT_BYTES_PER_KEY = 16;
 
   private static final int COMPACTION_STEP_RECORDS = 8;
+  private static final int MAX_GROWTH_STEP_COUNT = 6;
 
   private final RecordArena arena;
   private final HashIndex slots;
@@ -44,6 +45,23 @@ final class RecordTable {
 
   long getUsedBytes() {
     return arena.getUsedBytes() + (long) keyCount * SLOT_BYTES_PER_KEY;
+  }
+
+  /** Returns the size of the slots beyond one slab that {@link #getUsedBytes} does not count. */
+  long getSpareSlotBytes() {
+    long spareBytes = slots.getByteCount() - (long) keyCount * SLOT_BYTES_PER_KEY;
+    return Math.max(0, spareBytes - SlabPool.SLAB_BYTES);
+  }
+
+  /**
+   * Takes a bounded step towards an index for {@code expectedCount} keys. One that grows only when
+   * it is full has longer probe sequences, and moves each key about twice.
+   */
+  void reserveKeys(int expectedCount) {
+    int stepCount = 0;
+    while (stepCount < MAX_GROWTH_STEP_COUNT && slots.growTowards(expectedCount * 3L / 2)) {
+      stepCount++;
+    }
   }
 
   /** Returns the key's slot, or the empty one where it belongs. Valid until the next change. */

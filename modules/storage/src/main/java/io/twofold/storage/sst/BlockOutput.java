@@ -3,7 +3,7 @@ package io.twofold.storage.sst;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
-import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 import net.jpountz.lz4.LZ4Factory;
 
 /**
@@ -16,7 +16,9 @@ import net.jpountz.lz4.LZ4Factory;
  * </pre>
  */
 final class BlockOutput {
-  private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
+  /** Skips incompressible bytes faster than the default of 1, for a few percent more output. */
+  private static final int ACCELERATION = 3;
+
   private static final int NO_COMPRESSION = 0;
   private static final int LZ4_COMPRESSION = 4;
   private static final int CHECKSUM_TYPE_FACTOR = 0x6B9083D9;
@@ -24,6 +26,8 @@ final class BlockOutput {
 
   private final SstBuilder.Sink sink;
   private final ByteWriter chunk = new ByteWriter();
+  private final LZ4JNIFastResetCompressor compressor =
+      LZ4Factory.nativeInstance().fastResetCompressor(ACCELERATION);
   private long chunkOffset;
 
   BlockOutput(SstBuilder.Sink sink) {
@@ -45,8 +49,8 @@ final class BlockOutput {
   ByteWriter writeCompressed(ByteWriter contents) throws IOException {
     int start = chunk.size();
     int size = contents.size();
-    int offset = chunk.writeVarint(size).extend(COMPRESSOR.maxCompressedLength(size));
-    int compressedSize = COMPRESSOR.compress(contents.array(), 0, size, chunk.array(), offset);
+    int offset = chunk.writeVarint(size).extend(compressor.maxCompressedLength(size));
+    int compressedSize = compressor.compress(contents.array(), 0, size, chunk.array(), offset);
     if (compressedSize > size - size / 8) {
       chunk.truncate(start);
       return write(contents);
@@ -58,6 +62,10 @@ final class BlockOutput {
   void finish(ByteWriter footer) throws IOException {
     chunk.writeRaw(footer);
     flushChunk();
+  }
+
+  void close() {
+    compressor.close();
   }
 
   private ByteWriter endBlock(int start, int compressionType) throws IOException {

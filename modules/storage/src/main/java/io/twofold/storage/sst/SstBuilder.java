@@ -27,7 +27,7 @@ import java.util.function.Function;
  *   | index of metadata | footer
  * </pre>
  */
-public final class SstBuilder {
+public final class SstBuilder implements AutoCloseable {
   public static final int DATA_BLOCK_BYTES = 8 << 10;
 
   /** Such a value has a block to itself, so that no read of a nearby key decompresses it. */
@@ -115,6 +115,11 @@ public final class SstBuilder {
     footer.extend(FOOTER_PREFIX_BYTES - footer.size());
     footer.writeRaw(encodeInt(FORMAT_VERSION)).writeLong(Long.reverseBytes(MAGIC_NUMBER));
     output.finish(footer);
+  }
+
+  @Override
+  public void close() {
+    output.close();
   }
 
   /**

@@ -26,6 +26,7 @@ final class ActiveTables {
   private final AtomicInteger queuedBytes = new AtomicInteger();
   private final TransientTable transients;
   private Memtable memtable;
+  private int previousKeyCount;
   private List<byte[]> batches = new ArrayList<>();
   private int batchBytes;
   private boolean isWorkerInvolved;
@@ -91,6 +92,7 @@ final class ActiveTables {
   /** Directs all later batches to {@code successor}, which is empty. */
   void replaceMemtable(Memtable successor) {
     flush();
+    previousKeyCount = memtable.getKeyCount();
     memtable = successor;
     publishSizes();
   }
@@ -121,6 +123,7 @@ final class ActiveTables {
   private synchronized void applyOldestChunk() {
     Chunk chunk = chunks.peek();
     if (chunk != null) {
+      memtable.reserveKeys(previousKeyCount);
       applyBatches(chunk.batches());
       queuedBytes.addAndGet(-chunk.byteCount());
       chunks.remove();

@@ -141,6 +141,27 @@ class MemoryTablesTest {
   }
 
   @Test
+  void memtableKeepsItsKeysAndCountsItsSlotsWhileItReservesMore() {
+    Memtable memtable = new Memtable(pool, random.nextLong());
+    for (int i = 0; i < 20_000; i++) {
+      memtable.put(createKey(i), VALUE);
+      if (i % 1000 == 0) {
+        memtable.reserveKeys(200_000);
+      }
+    }
+
+    for (int i = 0; i <= 20_000; i++) {
+      Lookup lookup = new Lookup(createKey(i));
+      memtable.lookUp(lookup);
+      assertThat(lookup.isComplete()).isEqualTo(i < 20_000);
+    }
+    assertThat(memtable.getUsedBytes()).isGreaterThan(200_000L * 12);
+    assertThat(memtable.getUsedBytes()).isBetween(pool.getUsedBytes() * 9 / 10, pool.getUsedBytes());
+    memtable.release();
+    assertThat(pool.getUsedBytes()).isZero();
+  }
+
+  @Test
   void cacheStaysWithinAShrinkingCapacityAndKeepsItsHotKey() {
     AtomicLong capacity = new AtomicLong(4 << 20);
     ReadCache cache = new ReadCache(pool, 0, capacity::get);

@@ -112,18 +112,19 @@ class SstBuilderTest {
   @ParameterizedTest
   @ValueSource(strings = {"a", "b", "bb", "ba"})
   void keyThatDoesNotAscendIsRefused(String key) throws IOException {
-    SstBuilder builder = new SstBuilder((_, _) -> {});
-    builder.add(RecordType.PUT, ByteSlice.of(new byte[] {'b', 'b'}), new ByteSlice());
+    try (SstBuilder builder = new SstBuilder((_, _) -> {})) {
+      builder.add(RecordType.PUT, ByteSlice.of("bb".getBytes(UTF_8)), new ByteSlice());
 
-    ByteSlice keyBytes = ByteSlice.of(key.getBytes(UTF_8));
-    assertThatThrownBy(() -> builder.add(RecordType.PUT, keyBytes, new ByteSlice()))
-        .hasMessageContaining("ascend");
+      ByteSlice keyBytes = ByteSlice.of(key.getBytes(UTF_8));
+      assertThatThrownBy(() -> builder.add(RecordType.PUT, keyBytes, new ByteSlice()))
+          .hasMessageContaining("ascend");
+    }
   }
 
   private Path writeFile(NavigableMap<byte[], byte[]> records) throws IOException {
     Path file = directory.resolve("records.sst");
-    try (OutputStream output = Files.newOutputStream(file)) {
-      SstBuilder builder = new SstBuilder((bytes, length) -> output.write(bytes, 0, length));
+    try (OutputStream output = Files.newOutputStream(file);
+      SstBuilder builder = new SstBuilder((bytes, length) -> output.write(bytes, 0, length))) {
       for (Map.Entry<byte[], byte[]> record : records.entrySet()) {
         builder.add(RecordType.PUT, ByteSlice.of(record.getKey()), ByteSlice.of(record.getValue()));
       }

@@ -58,18 +58,15 @@ final class LocalReplicas implements Topology.Listener {
 
   @Override
   public void onMetadata(ClusterMetadata metadata, boolean current) {
-    // Leaders cost more than followers, so they are dealt to the loops first.
+    // The metadata shard has little work, so it is dealt to the loops last.
     List<ShardId> shards = new ArrayList<>(metadata.placement().keySet());
-    shards.sort(
-        Comparator.comparing((ShardId shard) -> shard.role() == Role.METADATA)
-            .thenComparingInt(
-                shard -> metadata.getPlacement(shard).desired().indexOf(runtime.nodeId())));
+    shards.sort(Comparator.comparing(shard -> shard.role() == Role.METADATA));
     for (ShardId shard : shards) {
       boolean placed = metadata.getPlacement(shard).getHolders().contains(runtime.nodeId());
       if (current && !placed && mayDelete(shard)) {
-        deleteReplica(shard);
+        deleteReplica(shard, metadata);
       } else if (shardsOnDisk.contains(shard) || (placed && mayCreate(shard, current))) {
-        startReplica(shard);
+        startReplica(shard, metadata);
       }
     }
   }
@@ -103,9 +100,9 @@ final class LocalReplicas implements Topology.Listener {
     return shard.role() != Role.METADATA || topology.isMetadataStored();
   }
 
-  private void startReplica(ShardId shard) {
+  private void startReplica(ShardId shard, ClusterMetadata metadata) {
     if (!agents.containsKey(shard)) {
-      EventLoop loop = getLoop(shard);
+      EventLoop loop = getLoop(shard, metadata);
       shardsOnDisk.add(shard);
       ReplicaAgent agent = new ReplicaAgent(shard, loop, topology, nextSheddingMs);
       agents.put(shard, agent);
@@ -121,12 +118,12 @@ final class LocalReplicas implements Topology.Listener {
     }
   }
 
-  private void deleteReplica(ShardId shard) {
+  private void deleteReplica(ShardId shard, ClusterMetadata metadata) {
     if (shardsOnDisk.remove(shard)) {
       logger.info("deleting the replica of {}, which has moved to other nodes", shard);
       runtime.meters().counter("twofold.replicas.deleted").increment();
       ReplicaAgent agent = agents.remove(shard);
-      EventLoop loop = getLoop(shard);
+      EventLoop loop = getLoop(shard, metadata);
       loop.execute(() -> host.removeReplica(shard, loop));
       if (agent != null) {
         agent.stop();
@@ -134,9 +131,15 @@ final class LocalReplicas implements Topology.Listener {
     }
   }
 
-  private EventLoop getLoop(ShardId shard) {
-    List<EventLoop> loops = runtime.loops();
+  private EventLoop getLoop(ShardId shard, ClusterMetadata metadata) {
+    boolean isPreferredLeader =
+        metadata.getPlacement(shard).desired().getFirst() == runtime.nodeId();
+    List<EventLoop> loops = isPreferredLeader ? runtime.loops() : runtime.followerLoops();
     return loopsByShard.computeIfAbsent(
-        shard, _ -> loops.get((loopsByShard.size() + 1) % loops.size()));
+        shard,
+        _ -> {
+          long shardCount = loopsByShard.values().stream().filter(loops::contains).count();
+          return loops.get((int) (shardCount + 1) % loops.size());
+        });
   }
 }

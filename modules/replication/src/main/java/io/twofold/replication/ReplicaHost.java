@@ -19,6 +19,7 @@ import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -27,7 +28,8 @@ import java.util.function.Supplier;
 /** The shard replicas of one node, with the log, workers and memory that they share. */
 public final class ReplicaHost implements AutoCloseable {
   private final NodeRuntime runtime;
-  private final List<DatabaseWorker> workers;
+  private final Map<EventLoop, DatabaseWorker> workers = new ConcurrentHashMap<>();
+  private final StorageEngine engine;
   private final Settings settings;
   private final SharedLog log;
   private final StorageResources resources;
@@ -38,8 +40,7 @@ public final class ReplicaHost implements AutoCloseable {
       NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
       throws IOException {
     this.runtime = runtime;
-    this.workers =
-        runtime.loops().stream().map(loop -> new DatabaseWorker(runtime, engine, loop)).toList();
+    this.engine = engine;
     this.settings = settings;
     StorageResources storage = new StorageResources(runtime, settings);
     this.resources = storage;
@@ -144,6 +145,6 @@ public final class ReplicaHost implements AutoCloseable {
   }
 
   private DatabaseWorker getWorker(EventLoop loop) {
-    return workers.get(runtime.loops().indexOf(loop));
+    return workers.computeIfAbsent(loop, _ -> new DatabaseWorker(runtime, engine, loop));
   }
 }

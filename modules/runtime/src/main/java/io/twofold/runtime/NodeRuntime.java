@@ -13,6 +13,14 @@ public interface NodeRuntime {
   /** Returns the node's event loops. The list never changes. */
   List<EventLoop> loops();
 
+  /**
+   * Returns the loops for replicas that usually follow. They have little work, and each commit
+   * waits for it, so a runtime may keep them apart from {@link #loops}. The list never changes.
+   */
+  default List<EventLoop> followerLoops() {
+    return loops();
+  }
+
   /** Returns the node's data directory. */
   Disk disk();
 

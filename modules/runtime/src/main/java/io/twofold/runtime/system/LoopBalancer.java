@@ -7,12 +7,12 @@ import java.util.stream.IntStream;
 /**
  * Assigns event loops to as few threads as their load allows. A load is a share of one core.
  *
- * <p>Thread 0 owns the sockets. It runs either all loops or none, so that the messages of a busy
- * node do not wait for one loop's work.
+ * <p>Thread 0 owns the sockets. It runs all loops, or only the follower loops, or none. So on a
+ * busy node neither a message nor a follower's acknowledgement waits for a leader's work.
  */
 final class LoopBalancer {
   /** The load up to which a new assignment fills a thread. */
-  private static final double TARGET_LOAD = 0.65;
+  private static final double TARGET_LOAD = 0.6;
 
   /** The load above which a thread gives loops away. */
   private static final double MAX_LOAD = TARGET_LOAD + 0.2;
@@ -23,12 +23,14 @@ final class LoopBalancer {
   /** The consecutive measurements for which fewer threads must suffice before they are used. */
   private static final int SHRINK_DELAY = 10;
 
+  private final int firstFollowerIndex;
   private int[] threadIndexes;
   private int threadCount;
   private int underloadCount;
 
   /** Starts with a thread for each loop, because a starting node replays its log. */
-  LoopBalancer(int loopCount) {
+  LoopBalancer(int firstFollowerIndex, int loopCount) {
+    this.firstFollowerIndex = firstFollowerIndex;
     threadIndexes = IntStream.rangeClosed(1, loopCount).toArray();
     threadCount = loopCount + 1;
   }
@@ -42,35 +44,48 @@ final class LoopBalancer {
     return threadCount;
   }
 
-  /** Returns the load of each thread under the present assignment. */
-  double[] sumByThread(double socketLoad, double[] loopLoads) {
-    return sumByThread(threadIndexes, socketLoad, loopLoads);
-  }
-
   /** Updates the assignment with one measurement. */
   void rebalance(double socketLoad, double[] loopLoads) {
-    int[] planned = new int[loopLoads.length];
-    int plannedCount = 1;
     double peakLoad = computePeakLoad(threadIndexes, socketLoad, loopLoads);
     boolean isOverloaded = peakLoad > MAX_LOAD;
-    if (computePeakLoad(planned, socketLoad, loopLoads) > TARGET_LOAD) {
-      // Loops that wait for a saturated one look less busy than they are, so keep their threads.
-      plannedCount = isOverloaded ? Math.max(1, threadCount - 1) : 1;
-      double limit = Math.max(TARGET_LOAD, Arrays.stream(loopLoads).max().orElseThrow());
-      do {
-        planned = distributeLoops(loopLoads, ++plannedCount);
-      } while (computePeakLoad(planned, 0, loopLoads) > limit);
-    }
+    int[] planned = planAssignment(socketLoad, loopLoads, isOverloaded);
+    int plannedCount = Arrays.stream(planned).max().orElseThrow() + 1;
     boolean relievesOverload =
         isOverloaded
             && (plannedCount > threadCount
                 || computePeakLoad(planned, socketLoad, loopLoads) < peakLoad - MIN_GAIN);
-    underloadCount = plannedCount < threadCount && !isOverloaded ? underloadCount + 1 : 0;
+    boolean isCompact =
+        plannedCount < threadCount
+            || (plannedCount == threadCount
+                && hasFollowersOnThreadZero(planned)
+                && !hasFollowersOnThreadZero(threadIndexes));
+    underloadCount = isCompact && !isOverloaded ? underloadCount + 1 : 0;
     if (relievesOverload || underloadCount >= SHRINK_DELAY) {
       threadIndexes = planned;
       threadCount = plannedCount;
       underloadCount = 0;
     }
+  }
+
+  private int[] planAssignment(double socketLoad, double[] loopLoads, boolean isOverloaded) {
+    int[] planned = new int[loopLoads.length];
+    if (computePeakLoad(planned, socketLoad, loopLoads) <= TARGET_LOAD) {
+      return planned;
+    }
+    double followerLoad = Arrays.stream(loopLoads, firstFollowerIndex, loopLoads.length).sum();
+    boolean keepsFollowers = socketLoad + followerLoad <= TARGET_LOAD;
+    double[] movedLoads = keepsFollowers ? Arrays.copyOf(loopLoads, firstFollowerIndex) : loopLoads;
+    double limit = Math.max(TARGET_LOAD, Arrays.stream(movedLoads).max().orElseThrow());
+    // Loops that wait for a saturated one look less busy than they are, so keep their threads.
+    int plannedCount = isOverloaded ? Math.max(1, threadCount - 1) : 1;
+    do {
+      planned = distributeLoops(movedLoads, ++plannedCount);
+    } while (computePeakLoad(planned, 0, movedLoads) > limit);
+    return Arrays.copyOf(planned, loopLoads.length);
+  }
+
+  private static boolean hasFollowersOnThreadZero(int[] assignment) {
+    return assignment[assignment.length - 1] == 0;
   }
 
   /** Gives each loop, the busiest first, to the least loaded thread other than thread 0. */
@@ -92,15 +107,11 @@ final class LoopBalancer {
   }
 
   private static double computePeakLoad(int[] assignment, double socketLoad, double[] loopLoads) {
-    return Arrays.stream(sumByThread(assignment, socketLoad, loopLoads)).max().orElseThrow();
-  }
-
-  private static double[] sumByThread(int[] assignment, double socketLoad, double[] loopLoads) {
     double[] threadLoads = new double[loopLoads.length + 1];
     threadLoads[0] = socketLoad;
     for (int loopIndex = 0; loopIndex < loopLoads.length; loopIndex++) {
       threadLoads[assignment[loopIndex]] += loopLoads[loopIndex];
     }
-    return threadLoads;
+    return Arrays.stream(threadLoads).max().orElseThrow();
   }
 }

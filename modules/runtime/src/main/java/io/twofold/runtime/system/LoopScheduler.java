@@ -1,10 +1,7 @@
 package io.twofold.runtime.system;
 
 import io.micrometer.core.instrument.Gauge;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 
@@ -14,13 +11,11 @@ import java.util.concurrent.ThreadFactory;
  */
 final class LoopScheduler {
   private static final long WINDOW_NS = 100_000_000;
-  private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
 
   private final List<SystemEventLoop> loops;
   private final List<LoopThread> threads = new ArrayList<>();
   private final LoopBalancer balancer;
   private final long[] loopBusyNsAtWindowStart;
-  private final long[] threadCpuNsAtWindowStart;
   private long socketBusyNsAtWindowStart;
   private long windowStartNs = LoopThread.readClockNs();
   private volatile int threadCount;
@@ -31,9 +26,8 @@ final class LoopScheduler {
       SystemRuntime.Options options,
       ThreadFactory threadFactory) {
     this.loops = loops;
-    this.balancer = new LoopBalancer(loops.size());
+    this.balancer = new LoopBalancer(options.loopCount(), loops.size());
     this.loopBusyNsAtWindowStart = new long[loops.size()];
-    this.threadCpuNsAtWindowStart = new long[loops.size() + 1];
     this.threadCount = balancer.getThreadCount();
     threads.add(new NetworkThread(loops, this, transport, options, threadFactory));
     for (int index = 0; index < loops.size(); index++) {
@@ -53,7 +47,7 @@ final class LoopScheduler {
     return threads;
   }
 
-  /** Returns whether the loops run on other threads than the network thread. */
+  /** Returns whether any loop runs on another thread than the network thread. Thread-safe. */
   boolean hasLoopThreads() {
     return threadCount > 1;
   }
@@ -90,29 +84,11 @@ final class LoopScheduler {
       loopBusyNsAtWindowStart[index] = busyNs;
     }
     double socketLoad = (socketBusyNs - socketBusyNsAtWindowStart) / elapsedNs;
-    double[] cpuShares = measureCpuShares(socketLoad, loopLoads, elapsedNs);
-    Arrays.setAll(loopLoads, index -> loopLoads[index] * cpuShares[balancer.getThreadIndex(index)]);
-    balancer.rebalance(socketLoad * cpuShares[0], loopLoads);
+    balancer.rebalance(socketLoad, loopLoads);
     socketBusyNsAtWindowStart = socketBusyNs;
     windowStartNs = nowNs;
     threadCount = balancer.getThreadCount();
     assignLoops();
-  }
-
-  /**
-   * Returns the share of each thread's busy time in which it had a core. More threads would not
-   * shorten a collector pause, and would lengthen the wait for a core (journal/threads.md).
-   */
-  private double[] measureCpuShares(double socketLoad, double[] loopLoads, double elapsedNs) {
-    double[] shares = new double[threads.size()];
-    double[] threadLoads = balancer.sumByThread(socketLoad, loopLoads);
-    for (int index = 0; index < threadCount; index++) {
-      long cpuNs = THREAD_CLOCKS.getThreadCpuTime(threads.get(index).thread.threadId());
-      double cpuLoad = (cpuNs - threadCpuNsAtWindowStart[index]) / elapsedNs;
-      shares[index] = cpuLoad < threadLoads[index] ? cpuLoad / threadLoads[index] : 1;
-      threadCpuNsAtWindowStart[index] = cpuNs;
-    }
-    return shares;
   }
 
   private void assignLoops() {

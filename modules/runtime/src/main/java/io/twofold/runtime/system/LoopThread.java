@@ -16,6 +16,7 @@ sealed class LoopThread permits NetworkThread {
   /** The kernel's timer slack. A shorter pause would take as long. */
   private static final long MIN_PAUSE_NS = 50_000;
 
+  private static final long LONG_ITERATION_NS = 1_000_000;
   private static final long MAX_IDLE_NS = TimeUnit.MINUTES.toNanos(1);
 
   final Thread thread;
@@ -59,6 +60,9 @@ sealed class LoopThread permits NetworkThread {
       long pauseNs = computeNextStartNs(startNs) - endNs;
       if (pauseNs > MIN_PAUSE_NS) {
         LockSupport.parkNanos(pauseNs);
+      } else if (endNs - startNs > LONG_ITERATION_NS) {
+        // The kernel moves a thread off a shared core only when it wakes (journal/threads.md).
+        LockSupport.parkNanos(1);
       } else {
         awaitWork();
       }

@@ -32,7 +32,7 @@ final class SystemEventLoop implements EventLoop {
   private static final long NS_PER_MS = 1_000_000;
 
   /** A backlog is handled in slices, so that heartbeats and the first replies leave meanwhile. */
-  private static final long MIN_SLICE_NS = 25 * NS_PER_MS;
+  private static final long MIN_SLICE_NS = 3 * NS_PER_MS;
 
   private static final long MAX_SLICE_NS = 200 * NS_PER_MS;
   private static final int SLICE_TO_GAP_RATIO = 4;
@@ -224,6 +224,8 @@ final class SystemEventLoop implements EventLoop {
   /** The slice grows with the time between slices, or new work and timers would starve replies. */
   private void drainInbox() {
     if (!inbox.isEmpty()) {
+      // Votes and commits that have just become durable need not wait for the new requests.
+      outbox.flush();
       long startNs = LoopThread.readClockNs();
       long gapNs = backlogSinceNs == 0 ? 0 : startNs - backlogSinceNs;
       long deadlineNs =

@@ -18,7 +18,6 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -101,7 +100,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   private final PeerTransport transport;
   private final LoopScheduler scheduler;
   private final List<SystemEventLoop> systemLoops = new ArrayList<>();
-  private final List<EventLoop> loops = Collections.unmodifiableList(systemLoops);
+  private final List<EventLoop> loops;
+  private final List<EventLoop> followerLoops;
   private final List<ExecutorService> workers = new CopyOnWriteArrayList<>();
   private int peerPort;
   private volatile boolean closed;
@@ -116,7 +116,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     AddressTable addresses = new AddressTable(dropCounter);
     this.transport = new PeerTransport(options, addresses, createWorker("resolver", 2));
     Timer longIterationTimer = options.meters.timer("twofold.loop.long.iterations");
-    for (int i = 0; i < options.loopCount; i++) {
+    // When one of three replicas fails, the follower loops take over half of its leaderships.
+    int followerLoopCount = Math.ceilDiv(options.loopCount, 2);
+    for (int i = 0; i < options.loopCount + followerLoopCount; i++) {
       Outbox outbox = new Outbox(options.nodeId, addresses, transport, dropCounter);
       SystemEventLoop loop =
           new SystemEventLoop(options.nodeId, addresses, outbox, longIterationTimer);
@@ -126,6 +128,8 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
           .register(options.meters);
       systemLoops.add(loop);
     }
+    this.loops = List.copyOf(systemLoops.subList(0, options.loopCount));
+    this.followerLoops = List.copyOf(systemLoops.subList(options.loopCount, systemLoops.size()));
     FunctionCounter.builder(
             "twofold.network.received.messages",
             systemLoops,
@@ -185,6 +189,11 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   }
 
   @Override
+  public List<EventLoop> followerLoops() {
+    return followerLoops;
+  }
+
+  @Override
   public Disk disk() {
     return disk;
   }
@@ -217,10 +226,16 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
   @Override
   public Executor createBatchWorker(String name) {
     // Less than a loop's interval, so that a worker that one thread feeds is ready for each batch.
-    long maxIntervalNs = options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US) * 2 / 3;
+    long intervalNs = options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US) * 2 / 3;
+    // The syncs of busy nodes that share a disk wait for each other, so fewer are as fast.
+    long busyIntervalNs = options.isLoopback() ? 2 * intervalNs : intervalNs;
     ExecutorService worker =
         new PacedWorker(
-            createThreadFactory(name), () -> (long) (scheduler.getPace() * maxIntervalNs));
+            createThreadFactory(name),
+            () ->
+                (long)
+                    (scheduler.getPace()
+                        * (scheduler.hasLoopThreads() ? busyIntervalNs : intervalNs)));
     workers.add(worker);
     return worker;
   }

@@ -2,15 +2,16 @@ package io.twofold.runtime.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoopBalancerTest {
-  private final LoopBalancer balancer = new LoopBalancer(4);
+  private final LoopBalancer balancer = new LoopBalancer(4, 5);
 
   @Test
   void runsLightlyLoadedLoopsOnTheNetworkThread() {
-    measureRepeatedly(0.2, 0.1, 0.1, 0.1, 0.1);
+    measureRepeatedly(0.15, 0.1, 0.1, 0.1, 0.1);
 
     assertThat(listThreadIndexes()).containsExactly(0, 0, 0, 0);
   }
@@ -19,9 +20,9 @@ class LoopBalancerTest {
   void leavesTheNetworkThreadAtTheFirstOverloadAndReturnsOnlyLater() {
     measureRepeatedly(0, 0, 0, 0, 0);
 
-    balancer.rebalance(0.2, new double[] {0.2, 0.2, 0.2, 0.2});
+    balancer.rebalance(0.2, new double[] {0.2, 0.2, 0.2, 0.2, 0});
     assertThat(listThreadIndexes()).containsExactly(1, 2, 1, 2);
-    balancer.rebalance(0, new double[4]);
+    balancer.rebalance(0, new double[5]);
     assertThat(listThreadIndexes()).containsExactly(1, 2, 1, 2);
   }
 
@@ -49,9 +50,21 @@ class LoopBalancerTest {
     assertThat(listThreadIndexes()).containsExactly(1, 2, 1, 2);
   }
 
+  @Test
+  void runsTheFollowerLoopOnTheNetworkThreadUntilItLeads() {
+    measureRepeatedly(0.2, 0.5, 0.5, 0.5, 0.5, 0.2);
+    assertThat(balancer.getThreadIndex(4)).isZero();
+
+    balancer.rebalance(0.3, new double[] {0.5, 0.5, 0.5, 0.5, 0.6});
+    assertThat(balancer.getThreadIndex(4)).isNotZero().isNotEqualTo(balancer.getThreadIndex(0));
+
+    measureRepeatedly(0.2, 0.5, 0.5, 0.5, 0.5, 0.2);
+    assertThat(balancer.getThreadIndex(4)).isZero();
+  }
+
   private void measureRepeatedly(double socketLoad, double... loopLoads) {
     for (int i = 0; i < 20; i++) {
-      balancer.rebalance(socketLoad, loopLoads);
+      balancer.rebalance(socketLoad, Arrays.copyOf(loopLoads, 5));
     }
   }
 

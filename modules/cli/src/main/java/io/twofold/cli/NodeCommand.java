@@ -3,6 +3,7 @@ package io.twofold.cli;
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.NodeOptions;
 import io.twofold.cli.local.BlockedPeersFile;
+import io.twofold.cli.local.InterruptCore;
 import io.twofold.cli.local.MachineSize;
 import io.twofold.cli.security.NodeSecurity;
 import io.twofold.topology.ClusterConfig;
@@ -47,6 +48,7 @@ final class NodeCommand implements Callable<Integer> {
           .orElseThrow(() -> new CommandException("process " + ownerPid + " has exited"))
           .thenRun(() -> Runtime.getRuntime().halt(1));
     }
+    InterruptCore.excludeFromAffinity();
     ClusterConfig config = node.readConfig();
     NodeConfig self = ConfigFile.getNode(config, node.getName());
     String host = bindHost != null ? bindHost : self.host();

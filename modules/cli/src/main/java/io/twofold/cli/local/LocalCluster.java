@@ -250,6 +250,7 @@ public final class LocalCluster implements NodeProcesses {
     if (findProcess(nodeName).isPresent()) {
       return;
     }
+    InterruptCore.excludeFromAffinity(); // The node inherits that.
     MachineSize machine = MachineSize.detect();
     int nodeCount = config.nodes().size();
     List<String> nodeOptions = new ArrayList<>();

@@ -16,7 +16,7 @@ final class RequestPreloader<A extends Branch> {
   private final Participant<A> participant;
   private final BranchTable<A> branches;
   private final LockTable lockTable;
-  private final long[] lockTokens = new long[Commit.MAX_COUNT];
+  private final long[] lockTokens = new long[2 * Commit.MAX_COUNT];
 
   /** Keeps the compiler from removing the reads. */
   @SuppressWarnings("UnusedVariable")

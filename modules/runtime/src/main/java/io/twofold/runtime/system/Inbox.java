@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
-  private static final int MIN_PRELOADED_COUNT = 4;
   private static final int MESSAGES_PER_CLOCK_READ = 64;
 
   /** Receives the messages of a drain. */
@@ -114,14 +113,11 @@ final class Inbox {
 
   private void preloadGroup(Receiver receiver) {
     group.wrap(batch.array(), groupEnd, runEnd - groupEnd);
-    int count = 0;
-    for (; group.hasNext() && count < MessageGroup.MAX_SIZE; count++) {
+    for (int count = 0; group.hasNext() && count < MessageGroup.MAX_SIZE; count++) {
       groupEnd += Integer.BYTES + group.readNext().remaining();
     }
-    if (count >= MIN_PRELOADED_COUNT) {
-      int start = batch.position();
-      receiver.preload(runAddress, group.wrap(batch.array(), start, groupEnd - start));
-    }
+    int start = batch.position();
+    receiver.preload(runAddress, group.wrap(batch.array(), start, groupEnd - start));
   }
 
   private synchronized void swapBuffers() {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * happen inside the call that made the request.
  */
 public final class LockTable {
-  private static final int MAX_ANNOUNCED_COUNT = 128;
+  private static final int MAX_ANNOUNCED_COUNT = 192;
 
   final WaitScheduler waits;
   private final EventLoop loop;

@@ -1,8 +1,7 @@
 package io.twofold.rowstore;
 
 import io.twofold.replication.ValueCodec;
-import io.twofold.rowstore.format.EncodedValues;
-import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.RowCodec;
 import io.twofold.runtime.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +44,21 @@ final class Reservation {
     return first;
   }
 
-  /** Returns {@code row} after the adds of the list that starts here. */
-  ByteWriter applyAll(byte[] row, RowEditor editor) {
-    EncodedValues columns = editor.open(row);
-    for (Reservation own = this; own != null; own = own.next) {
-      long value = columns.getInteger(own.columnIndex);
-      ValueCodec.encodeInt64(value + own.sum, editor.replaceColumn(own.columnIndex));
+  /** Writes {@code row} after the adds of the list that starts here, and returns {@code output}. */
+  ByteWriter applyAll(byte[] row, ByteWriter output) {
+    int offset = RowCodec.findFirstColumn(row);
+    RowCodec.encodeHeader(output);
+    Reservation own = this;
+    for (int index = 0; own != null; index++) {
+      int end = ValueCodec.findEnd(row, offset);
+      if (index == own.columnIndex) {
+        ValueCodec.encodeInt64(ValueCodec.decodeInt64(row, offset) + own.sum, output);
+        own = own.next;
+      } else {
+        output.writeRaw(row, offset, end - offset);
+      }
+      offset = end;
     }
-    return editor.finish();
+    return offset == row.length ? output : output.writeRaw(row, offset, row.length - offset);
   }
 }

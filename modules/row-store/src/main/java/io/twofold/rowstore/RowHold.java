@@ -55,7 +55,7 @@ final class RowHold extends Hold {
     byte[] row = getRow().getValue();
     return firstReservation == null
         ? row
-        : firstReservation.applyAll(requireNonNull(row), editor).toByteArray();
+        : firstReservation.applyAll(requireNonNull(row), editor.clearOutput()).toByteArray();
   }
 
   /** Returns about the length of {@link #readOwnRow} without building it, or 0 if unloaded. */

@@ -34,7 +34,7 @@ final class WriteApplier {
   private void applyAdds(RowHold hold, Reservation first) {
     Invariants.check(hold.getMode().covers(LockMode.ESCROW), "an add is applied under its lock");
     LockedRow row = hold.getRow();
-    ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor);
+    ByteWriter newRow = first.applyAll(requireNonNull(row.getValue()), editor.clearOutput());
     row.commitAdds(hold, newRow);
     store.overwrite(keyView.wrap(row.getKey()), rowView.wrap(newRow), row.cacheHint);
   }

@@ -105,25 +105,35 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
+      writer.writeByte(TYPE).writeShared(commands.array(), commands.offset(), commands.length());
+      LockToken.encode(lockToken, encodeAttempt(writer).writeVarint(requestNumber))
           .writeEnum(mode)
-          .writeVarint(startTimeMs)
+          .writeLong(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
-          .writeBoolean(isPreemptible)
-          .writeShared(commands.array(), commands.offset(), commands.length());
+          .writeBoolean(isPreemptible);
+    }
+
+    /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
+    static boolean readCommands(ByteReader reader, ByteSlice view) {
+      if (reader.array()[reader.position()] != TYPE) {
+        return false;
+      }
+      reader.skip(1);
+      reader.readBytes(view);
+      return true;
     }
 
     private Execute decode(ByteReader reader) {
+      reader.readBytes(commands);
       decodeAttempt(reader);
       requestNumber = reader.readVarintAsInt();
       lockToken = LockToken.decode(reader);
       mode = reader.readEnum(Mode.VALUES);
-      startTimeMs = reader.readVarint();
+      startTimeMs = reader.readLong();
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();
-      reader.readBytes(commands);
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

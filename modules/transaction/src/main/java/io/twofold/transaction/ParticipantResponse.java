@@ -22,6 +22,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
   /** All commands ran, or one was rejected. */
   final class Executed extends Flyweight implements ParticipantResponse {
     private static final int TYPE = 0;
+    private static final int NEEDS_CONFIRMATION = 1;
+    private static final int HAS_CONTENT = 2;
 
     final ByteSlice voteToken = new ByteSlice();
     int participantCode;
@@ -97,26 +99,40 @@ public sealed interface ParticipantResponse extends AttemptMessage {
 
     @Override
     public void encode(ByteWriter writer) {
-      LockToken.encode(lockToken, encodeHeader(TYPE, writer).writeVarint(requestNumber))
+      boolean hasContent =
+          rejection != null || withheldBytes > 0 || CommandResults.countBytes(results) > 0;
+      encodeAttempt(writer.writeByte(TYPE))
+          .writeVarint(participantCode)
+          .writeVarint(requestNumber)
+          .writeLong(lockToken)
           .writeBytes(voteToken)
-          .writeBoolean(needsConfirmation);
-      CommandResults.encode(results, writer)
-          .writeOptional(rejection, ErrorCodec::encode)
-          .writeVarint(withheldBytes)
-          .writeVarint(stamp);
+          .writeVarint(stamp)
+          .writeByte((needsConfirmation ? NEEDS_CONFIRMATION : 0) | (hasContent ? HAS_CONTENT : 0));
+      if (hasContent) {
+        CommandResults.encode(results, writer)
+            .writeOptional(rejection, ErrorCodec::encode)
+            .writeVarint(withheldBytes);
+      } else {
+        writer.writeVarint(results.size());
+      }
     }
 
     private Executed decode(ByteReader reader) {
       decodeAttempt(reader);
       participantCode = reader.readVarintAsInt();
       requestNumber = reader.readVarintAsInt();
-      lockToken = LockToken.decode(reader);
+      lockToken = reader.readLong();
       reader.readBytes(voteToken);
-      needsConfirmation = reader.readBoolean();
-      results = CommandResults.decode(reader);
-      rejection = reader.readOptional(ErrorCodec::decode);
-      withheldBytes = reader.readVarint();
       stamp = reader.readVarint();
+      int flags = reader.readByte();
+      needsConfirmation = (flags & NEEDS_CONFIRMATION) != 0;
+      boolean hasContent = (flags & HAS_CONTENT) != 0;
+      results =
+          hasContent
+              ? CommandResults.decode(reader)
+              : CommandResults.listEmpty(reader.readVarintAsInt());
+      rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
+      withheldBytes = hasContent ? reader.readVarint() : 0;
       return this;
     }
   }

@@ -1,4 +1,6 @@
 package io.twofold.transaction;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.transaction.lock.LockTable;
 
 import io.twofold.runtime.MessageGroup;
@@ -32,19 +34,20 @@ final class RequestPreloader<A extends Branch> {
     // As fields, these views would retain an inbox buffer until the next group arrives.
     ParticipantRequest.Decoder decoder = new ParticipantRequest.Decoder();
     CommandCursor commands = new CommandCursor();
+    ByteSlice commandList = new ByteSlice();
     int commitCount = 0;
     while (messages.hasNext()) {
-      ParticipantRequest request = decoder.decode(messages.readNext());
-      if (request instanceof Commit commit) {
+      ByteReader message = messages.readNext();
+      if (Execute.readCommands(message, commandList)) {
+        commands.wrap(commandList);
+        for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
+          lockTable.announceKey(participant.announceCommand(commands.bytes()));
+        }
+      } else if (decoder.decode(message) instanceof Commit commit) {
         for (boolean hasCommit = true;
             hasCommit && commitCount < lockTokens.length;
             hasCommit = commit.advance()) {
           lockTokens[commitCount++] = commit.lockToken();
-        }
-      } else if (request instanceof Execute execute) {
-        commands.wrap(execute.commands());
-        for (; commands.hasCommand() && commands.index() < MAX_COMMAND_COUNT; commands.advance()) {
-          lockTable.announceKey(participant.announceCommand(commands.bytes()));
         }
       }
     }

@@ -17,7 +17,7 @@ public final class RowCodec {
   private RowCodec() {}
 
   public static byte[] encode(Value[] values) {
-    ByteWriter writer = new ByteWriter(16 + 8 * values.length).writeByte(FORMAT_VERSION);
+    ByteWriter writer = encodeHeader(new ByteWriter(16 + 8 * values.length));
     for (Value value : values) {
       ValueCodec.encode(value, writer);
     }
@@ -38,7 +38,12 @@ public final class RowCodec {
     return values;
   }
 
-  static int findFirstColumn(byte[] row) {
+  /** Writes what precedes the columns. */
+  public static ByteWriter encodeHeader(ByteWriter writer) {
+    return writer.writeByte(FORMAT_VERSION);
+  }
+
+  public static int findFirstColumn(byte[] row) {
     if (row[0] != FORMAT_VERSION) {
       throw new DecodingException("unknown row format version " + row[0]);
     }

@@ -45,7 +45,7 @@ branch from `Execute` to `Commit` in three alternating runs:
 | taken from a stack of free ones | 428, 457, 393 |
 
 There is no difference above the noise. With reused slots every late callback would need a
-generation. Fresh slots stay, at about 1,200 B for each check-in with the stores' fields. Primitive arrays were not tried.
+generation. Fresh slots stay, at about 1,200 B for each check-in with the stores' fields. Primitive arrays were tried later ([flat-row.md](flat-row.md)), where the map by id and the bucket bitmap were also replaced.
 
 **Avoiding the collector's write barrier** by cloning arrays so that they stay young, storing enums as ordinals, and skipping stores of an unchanged array. The cloning was
 measured only together with the bitmap, the skipping gained nothing ([flat-row.md](flat-row.md)), and the figure that suggested all three came from page faults

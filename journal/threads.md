@@ -37,7 +37,7 @@ Grouping a loop's messages by address removed a lock and a reader for each messa
 
 The guess was that allocation evicts the cache, so that a third of the objects would mean half of the time. Allocation did fall from 24 to 8.4 KiB, and collections became
 three times rarer, but CPU time at 200,000/s fell by only 11 to 14%. The profile is still led by first touches of a transaction's state after each hop. Each `flat-*.md` has its part's figures.
-Reused records were no faster than fresh ones wherever they were tried. Parallel primitive arrays were not tried for branches and locks.
+Reused records were no faster than fresh ones wherever they were tried. Primitive arrays for branches and locks gained 4% in a model ([flat-row.md](flat-row.md)).
 
 ## Open
 

@@ -130,7 +130,7 @@ public final class ReadCache {
     if (address == NONE || !isCurrent(arena, address, key)) {
       return ReadResult.UNKNOWN;
     }
-    if (table.equals(plainTable)) {
+    if (table.equals(plainTable) && !arena.isCompacting()) {
       lastReadHint = (long) getLayoutVersion() << Integer.SIZE | Integer.toUnsignedLong(address);
     }
     int tag = arena.getTag(address);

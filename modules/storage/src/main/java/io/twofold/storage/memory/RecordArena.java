@@ -124,8 +124,8 @@ final class RecordArena {
   }
 
   /**
-   * Returns a number that changes when a record moves or a slab is removed. Until then an address
-   * starts a record, which may have been freed or reused.
+   * Returns a number that changes when a compaction starts or a slab is removed. Until then an
+   * address that was found outside a compaction starts a record, which may be freed or reused.
    */
   int getLayoutVersion() {
     return layoutVersion;
@@ -133,6 +133,7 @@ final class RecordArena {
 
   /** Stops reusing the existing slabs, which {@link #moveNextRecord} then empties. */
   void startCompaction() {
+    layoutVersion++;
     closeOpenSlab();
     Arrays.fill(freeLists, NONE);
     for (int index = 0; index < slabCount; index++) {
@@ -159,7 +160,6 @@ final class RecordArena {
     if (NativeMemory.getInt(record + TAG) == FREED_TAG) {
       return NONE;
     }
-    layoutVersion++;
     int address = reserve(capacity);
     NativeMemory.copy(record, locate(address), capacity);
     return address;

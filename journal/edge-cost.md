@@ -40,3 +40,35 @@ calls and wake-ups, and the name cache and the reused encoding buffer account fo
 
 What remains at 400,000/s is flat: about 3 µs of system calls and HTTP/2 framing, 3 µs to build and encode the request, 1 µs to decode it, and the
 rest mostly cache misses on objects that cross threads.
+
+## Second pass: connections by node
+
+Calls went to a random I/O thread, so with three nodes 9 to 12 connections were active, each with a gRPC thread of its own. Now the threads divide the nodes.
+
+One process ran the generator, the client and three real gRPC servers, which bind each check-in and answer after 35 ms. It had 4 cores of a busy machine, at 200,000/s without reads.
+The runs alternated, and "after" includes everything below and the memoized names of `flat-gateway.md`.
+
+| µs for each check-in | Generator | Client's threads and statistics | gRPC threads | p50, ms |
+|---|---|---|---|---|
+| Before | 2.15, 2.12, 1.97 | 2.58, 2.48, 2.27 | 5.84, 5.54, 5.31 | 40.2 |
+| After | 1.91, 1.83, 1.87 | 2.11, 2.00, 2.01 | 3.68, 3.54, 3.59 | 40.4 |
+
+That is a quarter less, where the aim was a half. The p99 was 43 to 44 ms in all six runs.
+
+- **A second connection to each node** costs up to 0.45 µs (two pairs of runs). It starts at 3,072 calls for each node and not at 6,144, since one gRPC thread would be about two thirds
+  busy at 400,000/s, and slow to work off a pause.
+- **Netty's leak detector** took a stack trace for one buffer in 128, in gRPC and between peers: 0.16, 0.07 and 0.08 µs in the profiles of coordinators, row nodes and the generator. It is off in nodes and in `bench`.
+- **The membership poll** was a unary call every 10 s among a stream's messages. Its first run under load deoptimized about 40 methods of gRPC and Netty, and later ones still several.
+  The client now polls only after a routing change, or while a shard has no known leader. Its effect on the tail was not isolated.
+- **The generator's histograms** were updated by the client's threads, 4,096 samples at a time under one lock, which took 0.5 to 1 ms. The phase's own thread now does that.
+- **Reads.** The generator parses a stored reading in 136 ns instead of Jackson's 420, alternating in one JVM, and accepts only its own form. A node measured each result
+  twice, character by character, which was 0.28 µs of a check-in. It now does so once, with the JDK's encoder.
+- **The ids of replies** are preloaded: 0.2 µs in place of 0.33, also from different profiles.
+
+| Not kept | Result |
+|---|---|
+| Strings through `getBytes`; the same with a cache of encoded names | Encoding took 1.09 and 0.84 µs against 0.88, alternating within one run |
+| An int64 column encoded in one method | 10% of the encoding in a hot loop |
+| Preloading requests before they are copied into the batch | The 0.25 µs moved to the preloading loop |
+| Generator ticks of 0.2, 0.4 and 0.8 ms, within one run | 1.66, 1.68 and 1.62 µs without the wake-ups, so a cold start after sleeping is not the cost |
+| Longer allocation prefetching | Within the noise |

@@ -47,7 +47,7 @@ Decoding and binding alone, in a hot loop; the lowest and highest of five runs' 
 
 Short-lived objects cost little, so the work is the instructions for 349 bytes: about 70 varints, 12 names, a JSON object to sort, and five hashes. Its profile is flat.
 In the instrument binding takes about 4 µs, system calls, gRPC and Netty take 4 at about eight requests for each batch, and results and replies the rest.
-A shorter wire format, with numbers for tables and columns, is the next large step.
+A shorter wire format looked like the next large step; see the last section.
 
 Large requests, before and after, with a quarter to a half less allocation. 1,000 rows of 30 columns took 5.5 to 8.3 and 4.1 to 6.2 ms in three runs, and a 10 MB string
 16.5 and 14.4 ms in one. 8 MB of small objects were slower at first (42 to 46 against 49 to 58 ms). With numbers written straight into the canonical form,
@@ -62,3 +62,32 @@ five simultaneous runs gave 45 to 68 and 38 to 58 ms. A 10 MB string inside an u
 - **An index of names by their bytes** was not built. Names are a quarter of the hot loop, but only 4 to 10% of the thread in the instrument.
 
 The scrape of `/metrics` at start-up loads that code before the node is compiled. Its effect under load was not measured.
+
+## Second pass: memoized names
+
+In real processes at 340,000/s the gRPC threads took 7.8 µs: binding 3.3, gRPC and system calls 2.5, results 0.8, the ids of replies 0.3. `edge-cost.md` has all but the binding.
+
+Reading and resolving names was only about a fifth of the binding. So the wire format stays, and views keep their names instead: one view for each kind of operation and table,
+in which each name remembers its bytes and its meaning in one catalog. There is still one parser and one binder, for every client. The views also store numbers
+in place of references, which G1's barrier makes costly in old objects; the loop is still about 10% faster under the serial collector. The two changes were not timed apart.
+
+Both versions ran in one JVM, in alternate batches of 64 requests with the cache overwritten between them. The figures are medians of one run each, and two copies of one version differ by up to 9%.
+
+| Request | Before, µs | After, µs |
+|---|--:|--:|
+| Check-ins, with 5% reads | 2.51 | 1.95 |
+| Four updates of 30 columns | 20.4 | 10.4 |
+| Four updates of 3 columns, in 100 random tables | 1.90 | 1.69 |
+| Four updates of 3 random columns of one table, so that no name repeats | 2.77 | 2.98 |
+
+| Not kept | Binding time |
+|---|--:|
+| Not parsing row operations at all, as the bound for any template of their bytes or a numbered shape | -18% |
+| Not validating the JSON at all, likewise a bound | -35% |
+| Numbers of up to 8 characters converted in one word | -3 to -7% |
+| Word comparisons for names and UTF-8, and a sort of shards without branches | -5% |
+| Strings scanned a word at a time | within the noise |
+| Copies of up to 16 bytes as two words | 0 |
+| `UseAVX=2`, no inlined array copies, larger inlining limits | within the noise |
+
+Each 5% is about 0.1 µs of a check-in, for 20 lines or more. **The binding was not halved.**

@@ -42,6 +42,10 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   final AtomicInteger pingCount = new AtomicInteger();
   volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
   volatile int shardCount = 4;
+
+  /** The shards that each new stream does not claim. */
+  volatile int leaderlessShardCount;
+
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
   private final Queue<Stream> streams = new ConcurrentLinkedQueue<>();
@@ -142,7 +146,8 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     streams.add(stream);
     Proto.ReplyBatch.Builder greeting =
         Proto.ReplyBatch.newBuilder().setRequestLimit(initialRequestLimit);
-    IntStream.range(0, shardCount).forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
+    IntStream.range(leaderlessShardCount, shardCount)
+        .forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
     stream.send(greeting);
     return stream;
   }

@@ -26,7 +26,7 @@ final class StageTimers {
     DECISION
   }
 
-  private static final int SAMPLE_INTERVAL = 64;
+  private static final int SAMPLE_INTERVAL = 256;
 
   private final Map<Stage, Timer> timers = new EnumMap<>(Stage.class);
 

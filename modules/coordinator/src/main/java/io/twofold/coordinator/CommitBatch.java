@@ -126,19 +126,22 @@ final class CommitBatch {
   private final List<Delivery> deliveries;
 
   private final byte[] bytes;
+  private final long[] sequences;
   private long minSequence = Long.MAX_VALUE;
   private long maxSequence;
   private long sentAtMs;
 
   private CommitBatch(List<CommitRecord> commits, List<Delivery> deliveries, byte[] bytes) {
     this.recordHandles = new long[commits.size()];
+    this.sequences = new long[commits.size()];
     this.deliveries = deliveries;
     this.bytes = bytes;
     for (int index = 0; index < recordHandles.length; index++) {
       CommitRecord commit = commits.get(index);
       recordHandles[index] = commit.handle;
-      minSequence = Math.min(minSequence, commit.attempt.sequence());
-      maxSequence = Math.max(maxSequence, commit.attempt.sequence());
+      sequences[index] = commit.attempt.sequence();
+      minSequence = Math.min(minSequence, sequences[index]);
+      maxSequence = Math.max(maxSequence, sequences[index]);
     }
   }
 
@@ -156,8 +159,15 @@ final class CommitBatch {
     return sentAtMs;
   }
 
-  boolean mayContain(long attemptSequence) {
-    return minSequence <= attemptSequence && attemptSequence <= maxSequence;
+  boolean containsSequence(long sequence) {
+    if (minSequence <= sequence && sequence <= maxSequence) {
+      for (long other : sequences) {
+        if (other == sequence) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   boolean isAcknowledged() {

@@ -93,7 +93,7 @@ final class CommitDelivery {
   @Nullable Message findCommit(AttemptId attempt, ShardId participant) {
     CommitStream stream = getStream(participant.code());
     return sentBatches.stream()
-        .filter(batch -> batch.mayContain(attempt.sequence()))
+        .filter(batch -> batch.containsSequence(attempt.sequence()))
         .flatMap(batch -> batch.listPendingCommits(stream))
         .map(PendingCommit::message)
         .filter(attempt::isSameAttempt)

@@ -51,9 +51,13 @@ real nodes, and with 24 MB it gave 4.9. So the real loops miss the last-level ca
 | The same with 40 check-ins an iteration | 3.96 | 3.65 |
 | Preloading all of a call's commands, and id sets for 16 ms instead of 64 | 3.42 | 3.23 |
 | Preloading the id set and the write groups' table (not kept) | 3.23 | 3.27 |
+| New views in place of long-lived ones, against the fence in G1's write barrier (kept, since it is shorter) | 2.75 | 2.74 |
+| On top of that, skipping the store when a view keeps its array (not kept) | 2.74 | 2.67 |
+| All that was kept | 4.57 | 2.91 |
 
 - **The outcome lookup** took 0.83 µs in the real profile, which includes applying the leader's batches on its loop. `SeenIds` takes 0.11. I rejected a Bloom filter without measuring it, because each false positive
   makes the store index and apply all that is pending. One set for all ids would let a client with a fast clock defeat it for the others. An outcome far in the future still does, from the next leader on.
+- **An inquiry first decoded every batch** whose range of sequences held its attempt, which was the top item on an overloaded coordinator. It now scans a batch's sequences first.
 - **Preloading requests and new arrays both win now.** The first harness made requests on the loop's own thread, and kept the pool in the cache.
 - **Commit records are removed for a whole entry.** An unreachable participant so keeps the records of its entries' other commits. It delays no message.
 

@@ -305,7 +305,7 @@ final class Attempt implements AttemptRef {
       return new ParticipantRequest.Confirm(attempt(), requestNumber, lockToken, fetchesResults);
     }
     int partOffset = participants.getPartOffset(index);
-    ByteSlice view = coordinator.links.commandsView;
+    ByteSlice view = new ByteSlice();
     return coordinator.links.execute.set(
         this,
         requestNumber,

@@ -3,7 +3,6 @@ package io.twofold.coordinator;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.transaction.AttemptId;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,7 +16,6 @@ final class AttemptPreloader {
 
   private final TransactionTable table;
   private final long[] sequences = new long[MessageGroup.MAX_SIZE];
-  private final Attempt[] attempts = new Attempt[MessageGroup.MAX_SIZE];
 
   /** It keeps the compiler from removing the reads. */
   @SuppressWarnings("UnusedVariable")
@@ -59,6 +57,7 @@ final class AttemptPreloader {
       response.readByte();
       sequences[messageCount++] = AttemptId.decode(response).sequence();
     }
+    Attempt[] attempts = new Attempt[messageCount];
     int count = 0;
     for (int index = 0; index < messageCount; index++) {
       Attempt attempt = table.findBySequence(sequences[index]);
@@ -77,7 +76,6 @@ final class AttemptPreloader {
       sum += attempts[index].preloadDecision();
     }
     checksum = sum;
-    Arrays.fill(attempts, 0, count, null);
   }
 
   /** Calls {@link Transaction#onCommitted} for each, a group at a time. */

@@ -1,7 +1,6 @@
 package io.twofold.coordinator;
 
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -42,7 +41,6 @@ final class CommitBatch {
     private final IntFunction<CommitStream> streams;
     private final int maxMessageBytes;
     private final ByteWriter writer = new ByteWriter();
-    private final ByteSlice voteToken = new ByteSlice();
     private final IntArrayList shardCodes = new IntArrayList();
 
     /** The fields of each vote. Those of one participant form a list. */
@@ -105,7 +103,7 @@ final class CommitBatch {
         Commit.encodeEntry(
             commit.attempt.sequence(),
             commit.voters.getLockToken(index),
-            commit.voters.wrapVoteToken(index, voteToken),
+            commit.voters.getVoteToken(index),
             commit.stamp,
             writer);
         vote = votes.getInt(vote + NEXT_VOTE);

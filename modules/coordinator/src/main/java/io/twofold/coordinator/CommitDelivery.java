@@ -36,11 +36,12 @@ final class CommitDelivery {
   private final CommitBatch.Encoder encoder;
   private final List<CommitStream> streams = new ArrayList<>();
   private final @Nullable CommitStream[] streamsByShardCode;
-  private final List<CommitRecord> unencodedCommits = new ArrayList<>();
   private final ArrayDeque<CommitBatch> unsentBatches = new ArrayDeque<>();
 
   /** Oldest first. */
   private final ArrayDeque<CommitBatch> sentBatches = new ArrayDeque<>();
+
+  private List<CommitRecord> unencodedCommits = new ArrayList<>();
 
   CommitDelivery(
       ReplicatedStore store,
@@ -161,7 +162,7 @@ final class CommitDelivery {
 
   private void encodeBatch() {
     unsentBatches.add(encoder.encode(unencodedCommits));
-    unencodedCommits.clear();
+    unencodedCommits = new ArrayList<>(unencodedCommits.size() * 3 / 2);
   }
 
   private void sendBatch() {

@@ -49,13 +49,10 @@ public final class CommitRecord {
   }
 
   void encodeValue(ByteWriter writer) {
-    ByteSlice token = new ByteSlice();
     writer.writeVarint(voters.getVoteCount());
     for (int index = 0; index < voters.count(); index++) {
       if (voters.hasVoted(index)) {
-        writer
-            .writeVarint(voters.getShardCode(index))
-            .writeBytes(voters.wrapVoteToken(index, token));
+        writer.writeVarint(voters.getShardCode(index)).writeBytes(voters.getVoteToken(index));
       }
     }
     if (stamp != 0) {
@@ -71,8 +68,7 @@ public final class CommitRecord {
   public void forEachVote(BiConsumer<ShardId, byte[]> visitor) {
     for (int index = 0; index < voters.count(); index++) {
       visitor.accept(
-          ShardId.fromCode(voters.getShardCode(index)),
-          voters.wrapVoteToken(index, new ByteSlice()).toByteArray());
+          ShardId.fromCode(voters.getShardCode(index)), voters.getVoteToken(index).toByteArray());
     }
   }
 }

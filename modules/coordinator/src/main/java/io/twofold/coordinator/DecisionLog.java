@@ -22,7 +22,6 @@ final class DecisionLog {
   private final Retention retention;
   private final TransientLog commitRecords;
   private final ByteWriter outcomeBytes = new ByteWriter();
-  private final ByteSlice keyView = new ByteSlice();
   private final ByteSlice valueView = new ByteSlice();
 
   DecisionLog(ReplicatedStore store, Retention.Policy retentionPolicy) {
@@ -95,7 +94,7 @@ final class DecisionLog {
     long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
     Invariants.check(!retention.isExpired(idTimeMs), "an expired id gets no outcome");
     retention.onOutcomeLogged(idTimeMs);
-    store.put(keyView.wrap(key), valueView.wrap(outcomeBytes));
+    store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
   }
 
   /** Deletes commit records. If a crash loses the deletion, the commits are merely sent again. */

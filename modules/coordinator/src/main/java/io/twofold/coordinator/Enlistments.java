@@ -152,9 +152,9 @@ final class Enlistments {
     voteCount++;
   }
 
-  /** Moves {@code view} to the token of a participant that has voted. */
-  ByteSlice wrapVoteToken(int index, ByteSlice view) {
-    return view.wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
+  /** Returns a view of the token of a participant that has voted. */
+  ByteSlice getVoteToken(int index) {
+    return new ByteSlice().wrap(bytes, getInt(index, VOTE_OFFSET), getInt(index, VOTE_LENGTH));
   }
 
   /** Reads each cache line that is in use, for {@link AttemptPreloader}. */

@@ -6,7 +6,6 @@ import io.twofold.model.ShardId;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
-import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -23,10 +22,8 @@ final class ParticipantLinks {
   private static final InternalLimit TIMEOUT_RESENDS_PER_TICK =
       new InternalLimit("resends_per_tick", 24, 2);
 
-  /** The message that carries every step, and the view of its commands. */
+  /** The message that carries every step. */
   final ParticipantRequest.Execute execute = new ParticipantRequest.Execute();
-
-  final ByteSlice commandsView = new ByteSlice();
 
   private final EventLoop loop;
   private final ShardRouter router;

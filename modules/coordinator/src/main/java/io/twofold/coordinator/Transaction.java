@@ -215,7 +215,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   }
 
   final int preloadCommitted() {
-    return activeCall == null ? 0 : activeCall.keyHash;
+    return activeCall == null ? 0 : activeCall.getRequest().timeoutMs();
   }
 
   private void logCommit(byte[] outcomeKey, long commitTimeMs) {

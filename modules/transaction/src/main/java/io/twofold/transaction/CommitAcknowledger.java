@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Acknowledges durable commits to their coordinators (R4). No lock and no client waits for that, so
- * it collects ranges of delivery numbers for a while, and awaits the durability of all at once.
- * The first commit after an idle period does not wait.
+ * it collects ranges of delivery numbers for a while, and awaits the durability of all at once. The
+ * first commit after an idle period does not wait.
  */
 public final class CommitAcknowledger {
   public static final int DELAY_MS = 20;

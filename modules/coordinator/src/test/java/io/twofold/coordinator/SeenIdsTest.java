@@ -33,7 +33,7 @@ class SeenIdsTest {
     Set<List<Long>> added = new HashSet<>();
     int newCount = 0;
     for (int step = 0; step < 50_000; step++) {
-      long timeMs = NOW_MS + (step / 10 + random.nextInt(12)) * 64;
+      long timeMs = NOW_MS + (step / 10 + random.nextInt(12)) * 16L;
       int hash = random.nextInt(12);
       boolean isNew = added.add(List.of(timeMs, (long) hash));
       if (small.add(timeMs, hash)) {

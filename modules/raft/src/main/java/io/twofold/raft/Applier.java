@@ -15,6 +15,10 @@ final class Applier {
       new InternalLimit("apply_read_bytes", 1 << 20, 256);
   private static final InternalLimit MAX_BACKLOG_ENTRIES =
       new InternalLimit("apply_backlog_entry_count", 256, 8);
+
+  /** Clients wait for a new leader's replay, and not for those of the followers on its loop. */
+  private static final int URGENT_SLICE_MULTIPLIER = 6;
+
   private static final long BACKPRESSURE_POLL_MS = 2;
 
   private final ReplicaState state;
@@ -28,6 +32,7 @@ final class Applier {
   private boolean applying;
   private boolean waiting;
   private boolean paused;
+  private boolean isUrgent;
 
   Applier(
       ReplicaState state, StateMachine stateMachine, long checkpointIndex, Runnable onProgress) {
@@ -44,6 +49,10 @@ final class Applier {
   /** Returns whether a backlog of committed entries would delay this replica's service. */
   boolean isBehind() {
     return state.getCommitIndex() - appliedIndex > state.loop.getLimit(MAX_BACKLOG_ENTRIES);
+  }
+
+  void setUrgent(boolean isUrgent) {
+    this.isUrgent = isUrgent;
   }
 
   void pause() {
@@ -69,8 +78,9 @@ final class Applier {
 
   private void applySlice() {
     int byteCount = 0;
+    int sliceBytes = state.loop.getLimit(SLICE_BYTES) * (isUrgent ? URGENT_SLICE_MULTIPLIER : 1);
     while (appliedIndex < state.getCommitIndex() && !state.isClosed()) {
-      if (byteCount >= state.loop.getLimit(SLICE_BYTES)) {
+      if (byteCount >= sliceBytes) {
         waiting = true;
         state.loop.execute(this::resume);
         return;

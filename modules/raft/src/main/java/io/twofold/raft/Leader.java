@@ -57,6 +57,7 @@ final class Leader implements RaftRole {
 
   @Override
   public void start() {
+    applier.setUrgent(true);
     peers.setMembers(membership.getMembers());
     if (state.configurations.getLatestIndex() == 0) {
       append(EntryType.CONFIGURATION, state.getConfiguration().toBytes());
@@ -173,6 +174,7 @@ final class Leader implements RaftRole {
   void onApplied() {
     if (phase == Phase.STARTING && applier.getAppliedIndex() >= firstIndex) {
       phase = Phase.SERVING;
+      applier.setUrgent(false);
       stateMachine.onLeadershipAcquired(state.getTerm());
     }
     completeReads();
@@ -309,6 +311,7 @@ final class Leader implements RaftRole {
   private void endService(Phase next) {
     boolean wasServing = phase == Phase.SERVING;
     phase = next;
+    applier.setUrgent(false);
     reads.clear();
     if (wasServing) {
       stateMachine.onLeadershipLost();

@@ -19,12 +19,10 @@ final class RowScanner {
   static void readPage(
       ReplicatedStore store, RowBranch branch, RowCommand.Scan scan, Consumer<ScanPage> onRead) {
     NavigableMap<byte[], RowHold> ownWrites = new TreeMap<>(Arrays::compareUnsigned);
-    for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
-      byte[] key = hold.getLock().getKey();
-      if (hold.isWriting()
-          && Arrays.compareUnsigned(key, scan.fromKey()) >= 0
-          && Arrays.compareUnsigned(key, scan.toKey()) < 0) {
-        ownWrites.put(key, hold);
+    for (RowHold hold = null;
+        (hold = (RowHold) branch.findNextHoldIn(scan.fromKey(), scan.toKey(), hold)) != null; ) {
+      if (hold.isWriting()) {
+        ownWrites.put(hold.getLock().getKey(), hold);
       }
     }
     // One more row tells whether the page is the last, and each own write may delete a row.

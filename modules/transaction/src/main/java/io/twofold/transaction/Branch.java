@@ -7,7 +7,6 @@ import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -182,11 +181,8 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   /** Returns whether it writes a key from {@code fromKey} up to but excluding {@code toKey}. */
   public final boolean isWritingIn(byte[] fromKey, byte[] toKey) {
-    for (Hold hold = getFirstHold(); hold != null; hold = hold.getNext()) {
-      byte[] key = hold.getLock().getKey();
-      if (isWriting(hold)
-          && Arrays.compareUnsigned(key, fromKey) >= 0
-          && Arrays.compareUnsigned(key, toKey) < 0) {
+    for (Hold hold = null; (hold = findNextHoldIn(fromKey, toKey, hold)) != null; ) {
+      if (isWriting(hold)) {
         return true;
       }
     }

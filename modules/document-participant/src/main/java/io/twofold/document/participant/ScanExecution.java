@@ -10,13 +10,13 @@ import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.ScannedRanges;
+import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Locks and reads one shard's page of a scan: it finds the page's end, locks the range, lists the
@@ -104,9 +104,15 @@ final class ScanExecution {
   }
 
   private void readDocuments(List<ByteKey> storedKeys) {
-    Stream.concat(storedKeys.stream(), branch.listDocuments().stream().map(hold -> hold.key))
+    storedKeys.stream()
         .filter(key -> key.compareTo(scan.key()) >= 0 && key.compareTo(endKey) < 0)
         .forEach(unreadKeys::add);
+    for (Hold hold = null;
+        (hold = branch.findNextHoldIn(scan.key().bytes(), endKey.bytes(), hold)) != null; ) {
+      if (hold instanceof DocumentHold document && document.isOpen()) {
+        unreadKeys.add(document.key);
+      }
+    }
     if (branch.reserveData(
         unreadKeys.stream().mapToLong(key -> key.bytes().length + BYTES_PER_LOCK).sum())) {
       resume();

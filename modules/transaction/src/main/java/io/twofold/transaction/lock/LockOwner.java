@@ -3,14 +3,18 @@ package io.twofold.transaction.lock;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.TransactionError;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt as one {@link LockTable} sees it. It waits for at most one key at a time. */
 @SuppressWarnings("ReferenceEquality") // Locks and holds have identity.
 public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
+  static final int MAX_UNSORTED_HOLDS = 1024;
 
   @Nullable Waiter waiter;
   private @Nullable Hold firstHold;
@@ -19,6 +23,9 @@ public abstract class LockOwner {
 
   /** Made once an owner of many locks looks for itself among several holders. */
   private @Nullable Map<Lock, Hold> holdIndex;
+
+  /** Made for an owner of very many locks, so that a scan visits only those in its range. */
+  private @Nullable NavigableMap<byte[], Hold> holdsByKey;
 
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
   public abstract Contender getContender();
@@ -48,6 +55,32 @@ public abstract class LockOwner {
 
   public final int getHoldCount() {
     return holdCount;
+  }
+
+  /**
+   * Iterates, in no fixed order, over the holds from {@code fromKey} up to but excluding {@code
+   * toKey}.
+   *
+   * @param previous the last result, or null for the first call
+   */
+  public final @Nullable Hold findNextHoldIn(
+      byte[] fromKey, byte[] toKey, @Nullable Hold previous) {
+    if (holdsByKey != null) {
+      Map.Entry<byte[], Hold> next =
+          previous == null
+              ? holdsByKey.ceilingEntry(fromKey)
+              : holdsByKey.higherEntry(previous.lock.getKey());
+      return next != null && Arrays.compareUnsigned(next.getKey(), toKey) < 0
+          ? next.getValue()
+          : null;
+    }
+    Hold hold = previous == null ? firstHold : previous.next;
+    while (hold != null
+        && (Arrays.compareUnsigned(hold.lock.getKey(), fromKey) < 0
+            || Arrays.compareUnsigned(hold.lock.getKey(), toKey) >= 0)) {
+      hold = hold.next;
+    }
+    return hold;
   }
 
   /** Returns whether the owner has a request in a queue. */
@@ -80,6 +113,14 @@ public abstract class LockOwner {
     }
     lastHold = hold;
     holdCount++;
+    if (holdsByKey != null) {
+      holdsByKey.put(hold.lock.getKey(), hold);
+    } else if (holdCount > MAX_UNSORTED_HOLDS) {
+      holdsByKey = new TreeMap<>(Arrays::compareUnsigned);
+      for (Hold each = firstHold; each != null; each = each.next) {
+        holdsByKey.put(each.lock.getKey(), each);
+      }
+    }
     if (holdIndex != null) {
       holdIndex.put(hold.lock, hold);
     }
@@ -100,6 +141,9 @@ public abstract class LockOwner {
       lastHold = previous;
     }
     holdCount--;
+    if (holdsByKey != null) {
+      holdsByKey.remove(hold.lock.getKey());
+    }
     if (holdIndex != null) {
       holdIndex.remove(hold.lock);
     }
@@ -110,5 +154,6 @@ public abstract class LockOwner {
     lastHold = null;
     holdCount = 0;
     holdIndex = null;
+    holdsByKey = null;
   }
 }

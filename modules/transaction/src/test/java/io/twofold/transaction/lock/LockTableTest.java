@@ -3,6 +3,7 @@ package io.twofold.transaction.lock;
 import static io.twofold.transaction.lock.LockMode.ESCROW;
 import static io.twofold.transaction.lock.LockMode.EXCLUSIVE;
 import static io.twofold.transaction.lock.LockMode.SHARED;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ErrorCode;
@@ -10,6 +11,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.lock.LockTableFixture.Owner;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
@@ -38,6 +40,27 @@ class LockTableTest {
     assertThat(owner.getHoldCount()).isEqualTo(1);
     assertThat(owner.getFirstHold().getMode()).isEqualTo(EXCLUSIVE);
     assertThat(locks.request("depot", ESCROW).isGranted).isFalse();
+  }
+
+  @Test
+  void findsTheHoldsOfARangeAmongFewAndAmongMany() {
+    for (int holdCount : new int[] {30, 2 * LockOwner.MAX_UNSORTED_HOLDS}) {
+      Owner owner = locks.request("k0000", SHARED);
+      for (int index = holdCount - 1; index > 0; index--) {
+        owner.request("k%04d".formatted(index), SHARED);
+      }
+      byte[] fromKey = "k0010".getBytes(UTF_8);
+      byte[] toKey = "k0013".getBytes(UTF_8);
+
+      List<String> keys = new ArrayList<>();
+      for (Hold hold = null; (hold = owner.findNextHoldIn(fromKey, toKey, hold)) != null; ) {
+        keys.add(new String(hold.getLock().getKey(), UTF_8));
+      }
+
+      assertThat(keys).containsExactlyInAnyOrder("k0010", "k0011", "k0012");
+      owner.release();
+      assertThat(owner.findNextHoldIn(fromKey, toKey, null)).isNull();
+    }
   }
 
   @Test

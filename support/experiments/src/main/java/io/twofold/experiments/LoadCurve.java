@@ -1,4 +1,5 @@
 package io.twofold.experiments;
+import java.util.Arrays;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
@@ -19,7 +20,7 @@ import java.util.Optional;
  * Runs a workload of the benchmark at one rate after another, to show what goodput and the cost of
  * a commit do beyond saturation.
  *
- * <p>Usage: {@code taskset -c 0-3 bin/experiment LoadCurve WORKLOAD VEHICLES SECONDS RATE...}. The
+ * <p>Usage: {@code taskset -c 0-3 bin/experiment LoadCurve WORKLOAD VEHICLES SECONDS RATE... [SETTING=VALUE...]}. The
  * first rate warms the code up. The stacks of each rate stay in {@code .build/load-curve}.
  */
 public final class LoadCurve {
@@ -36,7 +37,9 @@ public final class LoadCurve {
     int vehicleCount = Integer.parseInt(arguments[1]);
     int seconds = Integer.parseInt(arguments[2]);
     Files.createDirectories(OUTPUT_DIRECTORY);
-    try (NineNodes nodes = new NineNodes()) {
+    String[] settings =
+        Arrays.stream(arguments).filter(argument -> argument.contains("=")).toArray(String[]::new);
+    try (NineNodes nodes = new NineNodes(settings)) {
       TwofoldClient client = nodes.client;
       BenchmarkRun run =
           new BenchmarkRun(
@@ -49,7 +52,7 @@ public final class LoadCurve {
               workload.getDepotLayout(),
               System.out);
       workload.load(run, run.loadFleet());
-      for (int index = FIRST_RATE_INDEX; index < arguments.length; index++) {
+      for (int index = FIRST_RATE_INDEX; index < arguments.length - settings.length; index++) {
         measureRate(
             run,
             workload,

@@ -62,3 +62,62 @@ Windows of one variant differ by 1 us and more, and checkpoints are not separate
 
 One CAS that resolves an intent and writes the next was considered again, and not built. The lock is released when the commit is visible, so the next intent is already in the same
 Raft entry as that commit; see [documents](documents.md#one-cas-that-resolves-an-intent-and-writes-the-next). The two rounds that remain are the prepare and the decision.
+
+## Reading a trip
+
+A profile of real processes at 340,000/s gave the document nodes 11.9 us on their loops and 3.2 us on their readers for each check-in. The 5% of transactions that read a trip took about 5.5 us of that,
+or 110 us each: 65 in RocksDB, and the rest in wake-ups, in applying and indexing the leader's batches for the lookup, and in walking the memtable's chain twice. Folding the edits into JSON took only 4 us, and the
+confirmation 2. Nearly every read missed the cache, because an append dropped the cached body.
+
+**An append now extends the cached body.** [An estimate](flat-storage.md#not-built) had promised 30% fewer reads. It assumed that a trip enters the cache when it is read, but it enters when it is created.
+`ApplyBenchmark DOCUMENTS 400000 75`, one run of each side by side, in nanoseconds of one node for each check-in:
+
+| Seconds | Disk reads a second | Readers | Loop |
+|---|--:|--:|--:|
+| 15 to 30 | 5,445 : 2,808 | 725 : 431 | 1,148 : 1,248 |
+| 30 to 45 | 5,532 : 3,338 | 811 : 592 | 1,072 : 1,160 |
+| 45 to 60 | 6,365 : 3,037 | 1,125 : 730 | 1,074 : 1,073 |
+| 60 to 75 | 5,617 : 3,157 | 1,019 : 781 | 939 : 998 |
+
+So reads halve, the readers gain 23 to 41%, and the loop pays up to 100 ns. The reads that remain are of idle vehicles, whose trips outgrow any cache, and each costs 60 to 130 us.
+
+Bodies have a table of their own. In one table an idle vehicle's head is used no more often than its body, so the clock would evict both alike, and a missing head costs every append a disk read.
+An append, unlike a removal, must not apply twice. The first version did that when a disk read completed while an append to its key was pending, which `ReplicatedStoreModelTest` found.
+
+The remaining reads did not get cheaper. Single runs side by side, in nanoseconds of the readers:
+
+| Variant | Against the default, in two periods |
+|---|---|
+| One reader thread and the clock cache | 358 : 359, and 562 : 562 |
+| One level with pinned filters and indexes, and no cached data blocks | 440 : 359, and 542 : 562 |
+| Blocks of 4 KiB | 567 : 578, and 713 : 711 |
+| Blocks of 2 KiB | 547 : 578, and 681 : 711, with 60 to 75% more compaction |
+
+A get probes each run's filter, and for each fragment an index and a block. No one of these steps is above a sixth of it.
+
+## The append's cache misses
+
+The largest frame on the loops was the `HashMap` of attachments, 0.7 us. Its table never shrank after a backlog, and its `equals` and collision branches kept the preloading loop from overlapping anything.
+It is now an open-addressed table by hash. The callbacks of durable writes are preloaded too. `CheckinCost`, one run of each, scaled so that the row loops take 12 us:
+
+| Frames | Before, us | After |
+|---|--:|--:|
+| Attachments | 0.84 | 0.50 |
+| Callbacks of durable writes | 0.80 | 0.38 |
+| Document loops in all | 14.6 | 12.8 |
+
+HINT
+
+**Writing the head only with every 16th append** was bounded again, now with the workers of all replicas. In `ApplyBenchmark` a node's appliers fell from 350 to 255 ns, and its checkpoints by 20 to 260 ns. That is about
+0.7 us for each check-in on three replicas, and some compaction. The stored head would give only bounds on the size and the version. An eviction would then change a version under a reader, and the size limit would need the body. Not built.
+
+## The `coordinator` placement
+
+`CheckinCost 3000 500000 1000000 document_participant_placement=coordinator` committed 62,000/s where the default committed 57,000, in single runs. The total CPU time is about the same, and about 4 us move to the coordinators' loops.
+With `LoadCurve` on four cores it sustained 35,000/s and not 45,000, which the default did. Beyond saturation it kept 27,000 to 34,000/s, and it recovered at once.
+
+The worst gap was the three remote calls, each with its first touches on both sides. They had their own batches, so the inbox could preload nothing. Each call is now a message, and the pending ones are in a ring.
+Scaled as above, the caller's frames fell from 3.5 to 2.25 us and the server's from 5.4 to 4.5, which includes the attachments' gain.
+
+**Caching each committed version and outline on the participant** removes the next write's get, and R8 allows it. It cost 1.6 us in cache misses. The coordinators' loops rose from 14.4 to 15.2 us and the document loops fell from 11.3 to 10.5,
+at the same rate. That moves work to the busier nodes, so it was not kept. Its effect on latency was not measured.

@@ -1,4 +1,5 @@
 package io.twofold.runtime.system;
+import java.util.Arrays;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -6,11 +7,20 @@ import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The messages that await one loop. Any thread adds to it, and the loop takes them in batches. */
+/**
+ * The messages that await one loop. Any thread adds to it, and the loop takes them in batches.
+ *
+ * <p>A sender has only a few messages for each address. So the loop takes the runs of all senders
+ * in order of address, and a handler preloads and handles them together.
+ */
 final class Inbox {
   private static final int MAX_BYTES = 128 << 20;
   private static final int MAX_IDLE_CAPACITY = 4 << 20;
+  private static final int RUN_HEADER_BYTES = 3 * Integer.BYTES;
   private static final int MESSAGES_PER_CLOCK_READ = 64;
+
+  /** A run is passed only by the runs that are sorted with it. */
+  private static final int MAX_SORTED_RUN_COUNT = 128;
 
   /** Receives the messages of a drain. */
   interface Receiver {
@@ -26,21 +36,23 @@ final class Inbox {
   private ByteWriter draining = new ByteWriter();
   private volatile boolean isEmpty = true;
 
-  /** The part of {@link #draining} that the loop has not handled yet. */
+  /** The runs of {@link #draining} that are not sorted yet. */
   private final ByteReader batch = new ByteReader(new byte[0]);
 
-  private final ByteReader payload = new ByteReader(new byte[0]);
+  /** Each is an address and, in the low half, the offset of a run's header. */
+  private final long[] sortedRuns = new long[MAX_SORTED_RUN_COUNT];
 
-  /** The run that {@link #batch} is in. */
-  private int runSenderNodeId;
+  private int sortedRunCount;
 
-  private int runAddress;
-  private int runEnd;
+  /** The first of {@link #sortedRuns} with a message that is not handled yet. */
+  private int runIndex;
 
-  /** The part of the run that the receiver has preloaded. */
+  /** The offset of that message, or 0 for the run's first. */
+  private int messageOffset;
+
+  private final ByteReader runHeader = new ByteReader(new byte[0]);
   private final MessageGroup group = new MessageGroup();
-
-  private int groupEnd;
+  private final int[] senderNodeIds = new int[MessageGroup.MAX_SIZE];
 
   private @Nullable LargeMessage drainingLarge;
 
@@ -69,7 +81,7 @@ final class Inbox {
 
   /** Called by the loop. */
   boolean isEmpty() {
-    return isEmpty && !batch.hasRemaining();
+    return isEmpty && !hasUnhandledRuns();
   }
 
   /**
@@ -80,30 +92,26 @@ final class Inbox {
     if (isEmpty()) {
       return;
     }
-    if (!batch.hasRemaining()) {
+    if (!hasUnhandledRuns()) {
       swapBuffers();
     }
-    for (int count = 1; batch.hasRemaining(); count++) {
-      if (count % MESSAGES_PER_CLOCK_READ == 0 && LoopThread.readClockNs() >= deadlineNs) {
-        return;
+    for (int count = 0; hasUnhandledRuns(); count += group.size()) {
+      if (count >= MESSAGES_PER_CLOCK_READ) {
+        if (LoopThread.readClockNs() >= deadlineNs) {
+          return;
+        }
+        count = 0;
       }
-      if (batch.position() == runEnd) {
-        runSenderNodeId = batch.readInt();
-        runAddress = batch.readInt();
-        int runLength = batch.readInt();
-        runEnd = batch.position() + runLength;
-        groupEnd = batch.position();
+      int address = fillGroup();
+      receiver.preload(address, group);
+      for (int index = 0; index < group.size(); index++) {
+        receiver.onMessage(senderNodeIds[index], address, group.read(index));
       }
-      if (batch.position() == groupEnd) {
-        preloadGroup(receiver);
-      }
-      int length = batch.readInt();
-      receiver.onMessage(
-          runSenderNodeId, runAddress, payload.wrap(batch.array(), batch.skip(length), length));
     }
     draining.clear(MAX_IDLE_CAPACITY);
     batch.wrap(draining.array(), 0, 0);
-    payload.wrap(draining.array(), 0, 0);
+    runHeader.wrap(draining.array(), 0, 0);
+    group.wrap(draining.array(), 0, 0);
     LargeMessage large = drainingLarge;
     if (large != null) {
       drainingLarge = null;
@@ -111,13 +119,48 @@ final class Inbox {
     }
   }
 
-  private void preloadGroup(Receiver receiver) {
-    group.wrap(batch.array(), groupEnd, runEnd - groupEnd);
-    for (int count = 0; group.hasNext() && count < MessageGroup.MAX_SIZE; count++) {
-      groupEnd += Integer.BYTES + group.readNext().remaining();
+  private boolean hasUnhandledRuns() {
+    return runIndex < sortedRunCount || batch.hasRemaining();
+  }
+
+  /** Moves the next messages of one address to {@link #group}, and returns that address. */
+  private int fillGroup() {
+    if (runIndex == sortedRunCount) {
+      sortNextRuns();
     }
-    int start = batch.position();
-    receiver.preload(runAddress, group.wrap(batch.array(), start, groupEnd - start));
+    group.wrap(batch.array(), 0, 0);
+    int address = getAddress(runIndex);
+    while (runIndex < sortedRunCount
+        && getAddress(runIndex) == address
+        && group.size() < MessageGroup.MAX_SIZE) {
+      runHeader.wrap(batch.array(), (int) sortedRuns[runIndex], RUN_HEADER_BYTES);
+      int senderNodeId = runHeader.readInt();
+      runHeader.skip(Integer.BYTES);
+      int runEnd = runHeader.readInt() + runHeader.position();
+      int offset = Math.max(messageOffset, runHeader.position());
+      while (offset < runEnd && group.size() < MessageGroup.MAX_SIZE) {
+        senderNodeIds[group.size()] = senderNodeId;
+        offset = group.add(offset);
+      }
+      messageOffset = offset < runEnd ? offset : 0;
+      runIndex += offset < runEnd ? 0 : 1;
+    }
+    return address;
+  }
+
+  private int getAddress(int index) {
+    return (int) (sortedRuns[index] >>> Integer.SIZE);
+  }
+
+  private void sortNextRuns() {
+    runIndex = 0;
+    sortedRunCount = 0;
+    while (batch.hasRemaining() && sortedRunCount < MAX_SORTED_RUN_COUNT) {
+      int offset = batch.skip(Integer.BYTES);
+      sortedRuns[sortedRunCount++] = (long) batch.readInt() << Integer.SIZE | offset;
+      batch.skip(batch.readInt());
+    }
+    Arrays.sort(sortedRuns, 0, sortedRunCount);
   }
 
   private synchronized void swapBuffers() {
@@ -125,7 +168,6 @@ final class Inbox {
     filling = draining;
     draining = full;
     batch.wrap(full.array(), 0, full.size());
-    runEnd = 0;
     drainingLarge = largeMessages.poll();
     isEmpty = largeMessages.isEmpty();
   }

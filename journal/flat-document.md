@@ -106,7 +106,19 @@ It is now an open-addressed table by hash. The callbacks of durable writes are p
 | Callbacks of durable writes | 0.80 | 0.38 |
 | Document loops in all | 14.6 | 12.8 |
 
-HINT
+**Overwriting the cached head through its read's hint,** as rows do, lost 0.2 us in both of two alternating pairs (commits, preloading and cache updates took 2.57 : 2.78 and 2.81 : 3.03 us, with 6 shards). The body's append
+still needs the grouped update, which hid the head's misses for free. Not kept.
+
+**A document shard gets only three messages in a sender's run,** so preloading overlapped almost nothing. The inbox now sorts its runs by address, and a group spans senders. One run chose the order at random for each drain.
+In its last five periods, nanoseconds of CPU for each message:
+
+| Node | Messages in a group | In arrival order | In order of address |
+|---|--:|---|---|
+| Document | 2.8 : 10.7 | 3,605; 3,989; 4,398; 3,751; 3,624 | 3,415; 3,742; 4,143; 3,518; 3,388 |
+| Row | 8.5 : 21.4 | 1,714; 2,016; 2,146; 1,813; 1,791 | 1,633; 1,950; 2,095; 1,742; 1,752 |
+| Coordinator | 20 : 27 | 483; 528; 583; 495; 501 | 488; 527; 577; 500; 495 |
+
+That is 6% on documents and 3% on rows.
 
 **Writing the head only with every 16th append** was bounded again, now with the workers of all replicas. In `ApplyBenchmark` a node's appliers fell from 350 to 255 ns, and its checkpoints by 20 to 260 ns. That is about
 0.7 us for each check-in on three replicas, and some compaction. The stored head would give only bounds on the size and the version. An eviction would then change a version under a reader, and the size limit would need the body. Not built.

@@ -75,7 +75,7 @@ These rest on the profile and on arithmetic.
 
 - **Followers without an index,** which sort their batches at the checkpoint. The index costs about 150 ns for each mutation, and sorting the duplicates that it merges would cost about as much. A new leader would have to
   index up to ten seconds of writes before its first read.
-- **Caching trips and extending them on append.** Half of the reads are of idle vehicles, and a busy one's trip is read five times in its life, so about 30% of the reads would go, for more work on the loop.
+- **Caching trips and extending them on append.** Half of the reads are of idle vehicles, and a busy one's trip is read five times in its life, so about 30% of the reads would go, for more work on the loop. It was [built later](flat-document.md#reading-a-trip).
 - **Applying a leader's batch from its uncompressed bytes.** Decompression is 45 ns of a document node's loop.
 - **A document leader that leaves applying to the worker too.** Its misses make it apply on the loop, for 300 ns. Its uncommitted index would have to cover the pending batches, and its reads could wait for the worker.
 

@@ -1,4 +1,5 @@
 package io.twofold.runtime.system;
+import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -60,6 +61,42 @@ class InboxTest {
     }
 
     assertThat(preloaded).isEmpty();
+  }
+
+  @Test
+  void sendersShareAnAddressesGroupAndKeepTheirOrder() {
+    Inbox inbox = new Inbox();
+    List<List<Integer>> sent = new ArrayList<>();
+    for (int runNumber = 0; runNumber < 12; runNumber++) {
+      int sender = runNumber % 3;
+      int address = 1 - runNumber % 2;
+      ByteWriter run = new ByteWriter();
+      for (int index = 0; index < 7; index++) {
+        run.writeInt(Integer.BYTES).writeInt(sent.size());
+        sent.add(List.of(address, sender, sent.size()));
+      }
+      inbox.offer(sender, address, run.array(), 0, run.size());
+    }
+    List<Integer> groupSizes = new ArrayList<>();
+    List<List<Integer>> received = new ArrayList<>();
+
+    inbox.drainTo(
+        new Inbox.Receiver() {
+          @Override
+          public void preload(int address, MessageGroup messages) {
+            groupSizes.add(messages.size());
+          }
+
+          @Override
+          public void onMessage(int senderNodeId, int address, ByteReader payload) {
+            received.add(List.of(address, senderNodeId, payload.readInt()));
+          }
+        },
+        Long.MAX_VALUE);
+
+    assertThat(groupSizes).containsExactly(32, 10, 32, 10);
+    sent.sort(Comparator.comparing(List::getFirst));
+    assertThat(received).isEqualTo(sent);
   }
 
   @Test

@@ -16,7 +16,8 @@ final class CheckinCluster implements AutoCloseable {
   private final Ledger ledger;
   private final ClosedLoop load;
 
-  CheckinCluster(int vehicleCount, int inFlightCount, long seed, String... settings) throws Exception {
+  CheckinCluster(int vehicleCount, int inFlightCount, long seed, String... settings)
+      throws Exception {
     nodes = new NineNodes(settings);
     TwofoldClient client = nodes.client;
     Fleet fleet =

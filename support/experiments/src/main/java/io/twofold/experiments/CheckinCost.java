@@ -1,9 +1,9 @@
 package io.twofold.experiments;
-import java.util.Arrays;
 
 import io.twofold.experiments.ThreadCosts.Cost;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeSet;
@@ -11,10 +11,10 @@ import java.util.TreeSet;
 /**
  * Measures the CPU time and allocation of a check-in, by thread and by part.
  *
- * <p>Usage: {@code taskset -c 0-3 bin/experiment CheckinCost [IN_FLIGHT [CHECK_INS [VEHICLES [SETTING=VALUE...]]]]}. It sends a
- * fixed number of check-ins with a fixed number in flight, so that every version of the code meets
- * the same data and similar batches. The threads' figures are exact, and their parts are sampled.
- * The stacks stay in {@code .build/checkin-cost}.
+ * <p>Usage: {@code taskset -c 0-3 bin/experiment CheckinCost [IN_FLIGHT [CHECK_INS [VEHICLES
+ * [SETTING=VALUE...]]]]}. It sends a fixed number of check-ins with a fixed number in flight, so
+ * that every version of the code meets the same data and similar batches. The threads' figures are
+ * exact, and their parts are sampled. The stacks stay in {@code .build/checkin-cost}.
  */
 public final class CheckinCost {
   private static final Path OUTPUT_DIRECTORY = Path.of(".build", "checkin-cost");

@@ -1,5 +1,4 @@
 package io.twofold.experiments;
-import java.util.Arrays;
 
 import io.twofold.bench.BenchmarkOptions;
 import io.twofold.bench.BenchmarkRun;
@@ -11,6 +10,7 @@ import io.twofold.client.TwofoldClient;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -20,8 +20,9 @@ import java.util.Optional;
  * Runs a workload of the benchmark at one rate after another, to show what goodput and the cost of
  * a commit do beyond saturation.
  *
- * <p>Usage: {@code taskset -c 0-3 bin/experiment LoadCurve WORKLOAD VEHICLES SECONDS RATE... [SETTING=VALUE...]}. The
- * first rate warms the code up. The stacks of each rate stay in {@code .build/load-curve}.
+ * <p>Usage: {@code taskset -c 0-3 bin/experiment LoadCurve WORKLOAD VEHICLES SECONDS RATE...
+ * [SETTING=VALUE...]}. The first rate warms the code up. The stacks of each rate stay in {@code
+ * .build/load-curve}.
  */
 public final class LoadCurve {
   private static final Path OUTPUT_DIRECTORY = Path.of(".build", "load-curve");

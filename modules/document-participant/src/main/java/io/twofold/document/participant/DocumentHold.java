@@ -1,5 +1,4 @@
 package io.twofold.document.participant;
-import io.twofold.document.store.Preloadable;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,6 +6,7 @@ import io.twofold.document.json.Draft;
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.Patch;
 import io.twofold.document.store.Document;
+import io.twofold.document.store.Preloadable;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.lock.Hold;

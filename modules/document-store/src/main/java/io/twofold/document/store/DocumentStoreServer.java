@@ -100,11 +100,7 @@ public final class DocumentStoreServer implements MessageHandler {
       case StoreRequest.ListRange range ->
           ((RangeLister) store)
               .listRange(
-                  range.key(),
-                  range.toKey(),
-                  range.limit(),
-                  range.sinceVersion(),
-                  response::send);
+                  range.key(), range.toKey(), range.limit(), range.sinceVersion(), response::send);
       case StoreRequest.ScanKeys scan ->
           store.scanKeys(
               scan.key(),

@@ -1,9 +1,4 @@
 package io.twofold.document.store;
-import io.twofold.runtime.SequenceRing;
-import io.twofold.runtime.MessageHandler;
-import io.twofold.runtime.MessageGroup;
-import io.twofold.runtime.Message;
-import io.twofold.runtime.ByteWriter;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditCursor;
@@ -14,16 +9,21 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Message;
+import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.MessageHandler;
+import io.twofold.runtime.SequenceRing;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A document shard on another node. Each call is resent until it is
- * answered: at once to a new leader, and with backoff to the same one.
+ * A document shard on another node. Each call is resent until it is answered: at once to a new
+ * leader, and with backoff to the same one.
  */
 public final class RemoteDocumentStore implements DocumentStore, RangeLister {
   private static final int POLL_INTERVAL_MS = 25;
@@ -139,7 +139,8 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
     int slowCount = isQuick(patch) ? 0 : 1;
     slowUpdateCount += slowCount;
     Call call =
-        new Call(new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch), onWritten) {
+        new Call(
+            new StoreRequest.CompareAndSet(key, expectedVersion, attachment, patch), onWritten) {
           @Override
           void complete(ByteReader result) {
             slowUpdateCount -= slowCount;

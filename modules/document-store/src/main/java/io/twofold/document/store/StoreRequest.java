@@ -1,9 +1,9 @@
 package io.twofold.document.store;
-import io.twofold.runtime.ByteSlice;
 
 import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.Message;

@@ -1,6 +1,4 @@
 package io.twofold.document.store;
-import java.util.HashMap;
-import java.util.Map;
 
 import static io.twofold.document.store.DocumentStore.CONFLICT;
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
@@ -19,7 +17,9 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.store.SimulatedStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

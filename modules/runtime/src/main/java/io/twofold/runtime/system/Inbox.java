@@ -1,10 +1,10 @@
 package io.twofold.runtime.system;
-import java.util.Arrays;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,5 +1,4 @@
 package io.twofold.runtime.system;
-import java.util.Comparator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,6 +7,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.MessageGroup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

@@ -30,6 +30,7 @@ import io.twofold.transaction.PreparedAttemptGauge;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -181,6 +182,24 @@ final class InDoubtTest extends ScriptedCluster {
     Reply reply = waitFor(read);
     assertThat(reply.results()).allMatch(result -> Tally.parseCount(result) == 1);
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @Test
+  void commitsOfOneEntryShareMessagesAndAwaitNoOtherParticipant() {
+    startCluster(StoreKind.ROWS);
+    int commitCount = 2 * Commit.MAX_COUNT + 1;
+    Cancellable loss = network.drop(matchRequests(Commit.class, second.shard()));
+    Interceptor commits = network.record(matchRequests(Commit.class, first.shard()));
+    Stream.generate(() -> submit(createId(), first.add(1), second.add(1)))
+        .limit(commitCount)
+        .toList()
+        .forEach(reply -> assertThat(waitFor(reply).isCommitted()).isTrue());
+
+    assertThat(readCounts(first)).containsExactly((long) commitCount);
+    assertThat(commits.messages()).hasSizeLessThan(commitCount / 4);
+    restartNodes(Role.COORDINATOR);
+    loss.cancel();
+    assertThat(readCounts(first, second)).containsOnly((long) commitCount);
   }
 
   @Test

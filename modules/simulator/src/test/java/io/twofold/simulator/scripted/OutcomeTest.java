@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An id has one outcome, however often and wherever it is sent (R14 to R17). */
 final class OutcomeTest extends ScriptedCluster {
@@ -53,6 +54,32 @@ final class OutcomeTest extends ScriptedCluster {
     assertThat(reply.isCommitted() && reply.duplicate()).as("%s", reply).isTrue();
     assertThat(Tally.parseCount(reply.results().getFirst())).isZero();
     assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  /** A leader reads no outcome for an id that {@code SeenIds} takes for new. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60_000})
+  void idWithATimeAppliesOnceUnderThisLeaderAndTheNext(int clientClockLeadMs) {
+    startCluster(StoreKind.ROWS);
+    world.runFor(2_000);
+    long nowMs = getLeader(COORDINATOR).machine().runtime().loops().getFirst().wallClockMs();
+    String id = ID + "@" + (nowMs + clientClockLeadMs);
+    Interceptor votes =
+        network.hold(matchResponses(ParticipantResponse.Executed.class, first.shard()));
+    CompletableFuture<Reply> original = submit(id, first.increment());
+    world.runFor(200);
+    CompletableFuture<Reply> concurrentCopy = submit(id, first.increment());
+    world.runFor(20);
+    votes.release();
+    assertThat(waitFor(original).isCommitted()).isTrue();
+    assertThat(waitFor(concurrentCopy).duplicate()).isTrue();
+    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+
+    restartNodes(Role.COORDINATOR);
+    world.runFor(2_000);
+
+    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+    assertThat(readCounts(first)).containsExactly(1L);
   }
 
   @Test

@@ -61,11 +61,13 @@ real nodes, and with 24 MB it gave 4.9. So the real loops miss the last-level ca
 - **Preloading requests and new arrays both win now.** The first harness made requests on the loop's own thread, and kept the pool in the cache.
 - **Commit records are removed for a whole entry.** An unreachable participant so keeps the records of its entries' other commits. It delays no message.
 
+Three mutations were each caught by a scripted test and by the simulator: `SeenIds` ignores earlier leaders (18 of 60 seeds), a lingering transaction is not indexed (3), and a batch is forgotten early (22).
+
 ### An attempt as one slot: refuted
 
 A prototype of the successful path alone ran in two layouts. With every attempt in a slot of one array it took 2.41 µs and 181 bytes, and with a transaction, an attempt and an array
 it took 2.58 µs and 532 bytes. The product took 3.23 µs in that run. Young collections paused for a median of 2.9 and 2.7 ms. So slots would gain 0.17 µs, which is 0.3% of a check-in, and
-would need a generation in every callback and a second place for large attempts.
+would need a generation in every callback and a second layout for large attempts.
 
 ### One admission step: built on the shard
 

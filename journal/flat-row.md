@@ -67,6 +67,7 @@ where a row has several copies, it gives their mean.
 | The commit overwrites the cached record through the address that its read found | -9% | yes |
 | Lock buckets are preloaded, in place of a bitmap that spared their reads but not their stores | -4.5% | yes |
 | Flags in `Executed`, no second decoding of an `Execute`, and adds applied in one pass over the row | -4% together, four copies; each within the noise | yes |
+| The chains by id are linked from stored hashes, not from the branches | -2%, four copies | yes |
 | Preloading a commit's branch, hold and lock in separate passes | +6% | no |
 | Preloading the first lock of each bucket too | 0 | no |
 | Varints without loops (`Long.expand`, `Long.compress`) | 0 in one run, +6 to +12% in another | no |
@@ -78,6 +79,8 @@ where a row has several copies, it gives their mean.
 
 The map was meant to be rare. But a read's `Confirm` gave its branch a new number, so its `Release` looked it up by id, and each such lookup moved every branch older than the last 1,024 into the map.
 A shard has about 2,000. The trial understates this, probably because its map stayed in the last-level cache. Now only the sweep renumbers a branch, so a busy one is also asked about every 250 ms.
+In `CheckinCost`, one `Execute` in 400 still needs a lookup by id, because it arrives after one with a higher sequence number. That run also showed commits without preloading: the inbox
+skipped runs of under four messages, and one message now holds up to 64 commits. It preloads every run.
 
 Forbidding the compiler to inline `writeVarint` and `readLongVarint` cost 9%, which probably explains the longer varint code's loss. With one process for each set of JVM options, deeper inlining and
 the parallel collector gained 2 to 3% each, and allocation prefetching, no loop unrolling and AVX2 nothing.
@@ -91,7 +94,7 @@ in three copies. A real one would still need the index for ranges, partitions an
 
 | State | Bytes allocated | ns, in three windows |
 |---|--:|---|
-| the product, without the last change above (one copy) | 457 | 1,739; 1,520; 1,597 |
+| the product, with the first three changes (one copy) | 457 | 1,739; 1,520; 1,597 |
 | model, objects as large as the product's | 398 | 1,325; 1,189; 1,234 |
 | model, objects with a 56-byte branch | 262 | 1,261; 1,135; 1,188 |
 | model, a ring of branches and a pool of locks in `long[]` and `byte[]` | 36 | 1,267; 1,142; 1,188 |

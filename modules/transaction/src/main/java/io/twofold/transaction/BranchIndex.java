@@ -13,16 +13,18 @@ import org.jspecify.annotations.Nullable;
  * descending numbers and end below the ring's first, so removing a branch touches no chain.
  */
 final class BranchIndex<A extends Branch> {
-  private static final int MIN_CAPACITY = 64;
-  private static final int SHRINK_RATIO = 64;
+  private static final int INITIAL_CAPACITY = 64;
 
   private final SequenceRing<A> ring;
 
   /** The highest linked number of each hash bucket. */
-  private long[] newestNumbers = new long[MIN_CAPACITY];
+  private long[] newestNumbers = new long[INITIAL_CAPACITY];
 
-  /** For each linked number, modulo the length, the next lower one of its bucket. */
-  private long[] previousNumbers = new long[MIN_CAPACITY];
+  /**
+   * For each number, modulo the length: its branch's id hash until it is linked, and then the next
+   * lower number of its bucket.
+   */
+  private long[] links = new long[INITIAL_CAPACITY];
 
   private long firstUnlinkedNumber;
 
@@ -51,7 +53,7 @@ final class BranchIndex<A extends Branch> {
   @Nullable A findById(AttemptId id) {
     linkNewBranches();
     long number = newestNumbers[getIndex(id.hashAttempt())];
-    for (; ring.isInRange(number); number = previousNumbers[getIndex(number)]) {
+    for (; ring.isInRange(number); number = links[getIndex(number)]) {
       A branch = ring.find(number);
       if (branch != null && branch.isSameAttempt(id)) {
         return branch;
@@ -62,7 +64,14 @@ final class BranchIndex<A extends Branch> {
 
   /** Gives a branch the next number. */
   void add(A branch) {
+    if (ring.getNextNumber() - ring.getFirstNumber() == links.length) {
+      newestNumbers = new long[2 * links.length];
+      links = new long[newestNumbers.length];
+      ring.forEach((other, number) -> links[getIndex(number)] = other.hashAttempt());
+      firstUnlinkedNumber = ring.getFirstNumber();
+    }
     branch.number = ring.add(branch);
+    links[getIndex(branch.number)] = branch.hashAttempt();
   }
 
   /** Moves a branch behind all others. Its lock token then no longer finds it. */
@@ -76,21 +85,12 @@ final class BranchIndex<A extends Branch> {
   }
 
   private void linkNewBranches() {
-    int span = Math.toIntExact(ring.getNextNumber() - ring.getFirstNumber());
-    int capacity = Math.max(MIN_CAPACITY, 2 * Integer.highestOneBit(span));
-    if (capacity > newestNumbers.length || capacity < newestNumbers.length / SHRINK_RATIO) {
-      newestNumbers = new long[capacity];
-      previousNumbers = new long[capacity];
-      firstUnlinkedNumber = ring.getFirstNumber();
-    }
     firstUnlinkedNumber += Math.max(0, ring.getFirstNumber() - firstUnlinkedNumber);
     for (; firstUnlinkedNumber != ring.getNextNumber(); firstUnlinkedNumber++) {
-      A branch = ring.find(firstUnlinkedNumber);
-      if (branch != null) {
-        int bucket = getIndex(branch.hashAttempt());
-        previousNumbers[getIndex(firstUnlinkedNumber)] = newestNumbers[bucket];
-        newestNumbers[bucket] = firstUnlinkedNumber;
-      }
+      int index = getIndex(firstUnlinkedNumber);
+      int bucket = getIndex(links[index]);
+      links[index] = newestNumbers[bucket];
+      newestNumbers[bucket] = firstUnlinkedNumber;
     }
   }
 

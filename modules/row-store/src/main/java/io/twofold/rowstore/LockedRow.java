@@ -1,8 +1,8 @@
 package io.twofold.rowstore;
-import io.twofold.replication.ReplicatedStore;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;

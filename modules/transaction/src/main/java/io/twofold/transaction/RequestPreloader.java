@@ -1,11 +1,11 @@
 package io.twofold.transaction;
+
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
-import io.twofold.transaction.lock.LockTable;
-
 import io.twofold.runtime.MessageGroup;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Execute;
+import io.twofold.transaction.lock.LockTable;
 
 /**
  * Loads into the CPU cache what the next requests will read: the stored values of Executes, and the

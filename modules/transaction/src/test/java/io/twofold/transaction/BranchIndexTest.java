@@ -24,7 +24,8 @@ class BranchIndexTest {
     BranchIndex<EmptyBranch> index = new BranchIndex<>(LockToken.getFirst(3));
     SequencedMap<AttemptId, EmptyBranch> expected = new LinkedHashMap<>();
     for (int step = 0; step < 20_000; step++) {
-      AttemptId id = new AttemptId(random.nextInt(2), random.nextInt(2), random.nextInt(sequenceCount));
+      AttemptId id =
+          new AttemptId(random.nextInt(2), random.nextInt(2), random.nextInt(sequenceCount));
       EmptyBranch branch = expected.get(id);
       if (random.nextInt(8) == 0) {
         assertThat(index.findById(id)).isSameAs(branch);

@@ -1,17 +1,17 @@
 package io.twofold.transaction;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
-import io.twofold.simulation.SimulatedWorld;
-import io.twofold.runtime.Settings;
-import io.twofold.runtime.EventLoop;
-import io.twofold.transaction.lock.LockTable;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.MessageGroup;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.SimulatedWorld;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import io.twofold.transaction.ParticipantRequest.Mode;
+import io.twofold.transaction.lock.LockTable;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;

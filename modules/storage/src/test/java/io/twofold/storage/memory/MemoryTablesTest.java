@@ -156,7 +156,8 @@ class MemoryTablesTest {
       assertThat(lookup.isComplete()).isEqualTo(i < 20_000);
     }
     assertThat(memtable.getUsedBytes()).isGreaterThan(200_000L * 12);
-    assertThat(memtable.getUsedBytes()).isBetween(pool.getUsedBytes() * 9 / 10, pool.getUsedBytes());
+    assertThat(memtable.getUsedBytes())
+        .isBetween(pool.getUsedBytes() * 9 / 10, pool.getUsedBytes());
     memtable.release();
     assertThat(pool.getUsedBytes()).isZero();
   }

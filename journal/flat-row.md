@@ -77,6 +77,8 @@ where a row has several copies, it gives their mean.
 | No list of a lock's holders, as a bound | -1% | no |
 | No LZ4, as a bound: 55 for 33 bytes in each replica's log | -7% | no |
 
+Together the kept changes took an add from 1,864, 2,463 and 1,870 ns to 1,528, 2,007 and 1,489 ns in three windows, with three copies of each version: 19% less.
+
 The map was meant to be rare. But a read's `Confirm` gave its branch a new number, so its `Release` looked it up by id, and each such lookup moved every branch older than the last 1,024 into the map.
 A shard has about 2,000. The trial understates this, probably because its map stayed in the last-level cache. Now only the sweep renumbers a branch, so a busy one is also asked about every 250 ms.
 In `CheckinCost`, one `Execute` in 400 still needs a lookup by id, because it arrives after one with a higher sequence number. That run also showed commits without preloading: the inbox
@@ -85,7 +87,7 @@ skipped runs of under four messages, and one message now holds up to 64 commits.
 Forbidding the compiler to inline `writeVarint` and `readLongVarint` cost 9%, which probably explains the longer varint code's loss. With one process for each set of JVM options, deeper inlining and
 the parallel collector gained 2 to 3% each, and allocation prefetching, no loop unrolling and AVX2 nothing.
 
-**Software prefetching stays.** Without the inbox's preloading, an add took 23 to 27% longer.
+**Software prefetching stays.** Without the inbox's preloading, an add took 29 to 51% longer in the final code, and 23 to 27% before the lock buckets joined it.
 
 **One probe for the lock and the cached value is refuted.** Its bound is a lock table that neither hashes nor indexes a key which one attempt alone uses. That gained 9% before the buckets were preloaded, and 2% after,
 in three copies. A real one would still need the index for ranges, partitions and uncached rows, and would have to pin locked records.

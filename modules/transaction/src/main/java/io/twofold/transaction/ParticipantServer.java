@@ -65,7 +65,7 @@ public final class ParticipantServer<A extends Branch> {
             context.settings(),
             computeWaiterBudget(context),
             context.meters(),
-            new WaitReporter(loop, shard, context.router())::onConflicts,
+            new WaitReporter(loop, shard, context.router()),
             participant);
     this.branches = new BranchTable<>(loop, shard, hostTerm, context);
     this.admission = new AdmissionCheck(shard, context, participant, branches);

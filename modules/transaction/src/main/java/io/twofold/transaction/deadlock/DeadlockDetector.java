@@ -25,6 +25,10 @@ public final class DeadlockDetector implements LeaderService {
   /** Searches become rarer as the graph grows, so that they cannot take over the loop. */
   private static final int SEARCHED_CONTENDERS_PER_MS = 200;
 
+  /** A search of all conflicts repeats lost wounds. Any other covers only what has changed. */
+  private static final int FULL_SEARCH_INTERVAL_MS = 50;
+
+  private static final int FULL_SEARCH_CONTENDERS_PER_MS = 10;
   private static final int MAX_KEYS_IN_MESSAGE = 8;
 
   private final ClusterContext context;
@@ -46,6 +50,7 @@ public final class DeadlockDetector implements LeaderService {
     private final ReportedConflicts reports = new ReportedConflicts();
     private boolean isSearchScheduled;
     private long searchDelayMs = 1;
+    private long nextFullSearchMs;
 
     ReportHandler(EventLoop loop) {
       this.loop = loop;
@@ -66,8 +71,15 @@ public final class DeadlockDetector implements LeaderService {
     private void breakDeadlocks() {
       isSearchScheduled = false;
       victims.removeExpired();
-      List<Conflict> conflicts = reports.listConflicts(loop.nowMs());
+      List<Conflict> conflicts = reports.takeAffectedConflicts(loop.nowMs());
       searchDelayMs = 1L + Conflict.countContenders(conflicts) / SEARCHED_CONTENDERS_PER_MS;
+      if (loop.nowMs() >= nextFullSearchMs) {
+        conflicts = reports.listConflicts(loop.nowMs());
+        nextFullSearchMs =
+            loop.nowMs()
+                + FULL_SEARCH_INTERVAL_MS
+                + Conflict.countContenders(conflicts) / FULL_SEARCH_CONTENDERS_PER_MS;
+      }
       for (WaitForGraph.Deadlock deadlock :
           WaitForGraph.findDeadlocks(conflicts, victims::contains)) {
         List<String> keys = deadlock.keyDescriptions();

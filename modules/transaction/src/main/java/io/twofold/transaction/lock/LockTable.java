@@ -8,9 +8,7 @@ import io.twofold.runtime.Settings;
 import io.twofold.transaction.inspection.FrequentKeys;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,15 +33,13 @@ public final class LockTable {
    * Creates a table.
    *
    * @param waiterBudget the number of waiters that the queues of all keys share
-   * @param conflictListener gets the conflicts every few milliseconds while the table has waiters,
-   *     and an empty list after the last waiter
    */
   public LockTable(
       EventLoop loop,
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      Consumer<List<Conflict>> conflictListener,
+      ConflictListener conflictListener,
       LockStore store) {
     this.loop = loop;
     this.store = store;

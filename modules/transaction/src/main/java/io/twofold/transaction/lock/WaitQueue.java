@@ -52,6 +52,7 @@ final class WaitQueue {
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
   final ByteKey key;
+  private final Lock lock;
 
   /** Requests that wait for a condition, such as an add whose bounds depend on pending adds. */
   final SequencedSet<Waiter> conditionWaiters = new LinkedHashSet<>();
@@ -62,6 +63,10 @@ final class WaitQueue {
   /** The holder that waits to become the only one. A second would be a deadlock. */
   @Nullable Waiter upgrader;
 
+  /** What the {@link ConflictReporter} has reported, and whether that may be outdated. */
+  List<Conflict> conflicts = List.of();
+
+  boolean isChanged;
   boolean isDispatchScheduled;
   boolean isStallCheckScheduled;
 
@@ -76,8 +81,9 @@ final class WaitQueue {
   private long lastGrantTimeMs;
   private double meanHoldTimeMs;
 
-  WaitQueue(byte[] key, LockStore store, long nowMs) {
-    this.key = new ByteKey(key);
+  WaitQueue(Lock lock, LockStore store, long nowMs) {
+    this.key = new ByteKey(lock.key);
+    this.lock = lock;
     this.store = store;
     this.lastGrantTimeMs = nowMs;
   }
@@ -133,8 +139,9 @@ final class WaitQueue {
     return all;
   }
 
-  /** Adds the conflicts of the blocking waiters that began to wait by {@code latestStartTimeMs}. */
-  void collectConflicts(Lock lock, long latestStartTimeMs, List<Conflict> conflicts) {
+  /** Lists the conflicts of the blocking waiters that began to wait by {@code latestStartTimeMs}. */
+  List<Conflict> listConflicts(long latestStartTimeMs) {
+    List<Conflict> current = new ArrayList<>();
     List<Contender> waiters = new ArrayList<>();
     for (Waiter waiter : blockingWaiters) {
       if (waiter.startTimeMs > latestStartTimeMs) {
@@ -145,17 +152,18 @@ final class WaitQueue {
         waiters.add(contender);
       } else {
         // A waiter that is also a holder does not wait for itself.
-        conflicts.add(
+        current.add(
             new Conflict(describeKey(), List.of(contender), lock.listHoldersExcept(waiter.owner)));
       }
     }
     if (!waiters.isEmpty()) {
-      conflicts.add(new Conflict(describeKey(), waiters, lock.listHoldersExcept(null)));
+      current.add(new Conflict(describeKey(), waiters, lock.listHoldersExcept(null)));
     }
+    return current;
   }
 
   /** Returns whether a waiter is compatible with the holders, and so waits only for its turn. */
-  boolean hasCompatibleWaiter(Lock lock) {
+  boolean hasCompatibleWaiter() {
     return lock.mode != LockMode.EXCLUSIVE && !getWaiters(lock.mode).isEmpty();
   }
 
@@ -165,12 +173,12 @@ final class WaitQueue {
   }
 
   /** Returns the waiters that can be granted now. They stay in the queue. */
-  List<Waiter> selectGrantable(Lock lock, long nowMs, long stallTimeoutMs) {
+  List<Waiter> selectGrantable(long nowMs, long stallTimeoutMs) {
     if (upgrader != null && lock.findOldestHoldExcept(upgrader.owner) == null) {
       return List.of(upgrader);
     }
     if (lock.isHeld()) {
-      return canJoinHolders(lock, lock.mode, nowMs, stallTimeoutMs)
+      return canJoinHolders(lock.mode, nowMs, stallTimeoutMs)
           ? List.copyOf(getWaiters(lock.mode))
           : List.of();
     }
@@ -190,7 +198,7 @@ final class WaitQueue {
    * Returns whether a request may be granted now: it is compatible with the holders, and either no
    * waiter conflicts with it or the waiters are blocked by a stalled holder anyway.
    */
-  boolean canJoinHolders(Lock lock, LockMode mode, long nowMs, long stallTimeoutMs) {
+  boolean canJoinHolders(LockMode mode, long nowMs, long stallTimeoutMs) {
     if (!lock.admitsMode(mode)) {
       return false;
     }

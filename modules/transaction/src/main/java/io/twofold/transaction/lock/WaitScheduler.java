@@ -17,12 +17,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The contended locks of a {@link LockTable}: queues their requests and passes the locks on. */
 final class WaitScheduler {
   private static final long STALL_CHECK_INTERVAL_MS = 5;
+  private static final long SWEEP_INTERVAL_MS = 25;
 
   /** A queue this short is never refused for the sake of other keys. */
   private static final int MIN_QUEUE_LIMIT = 4;
@@ -50,6 +50,7 @@ final class WaitScheduler {
 
   private int waiterCount;
   private long nextWaiterSequence;
+  private boolean isSweepScheduled;
 
   WaitScheduler(
       EventLoop loop,
@@ -58,11 +59,11 @@ final class WaitScheduler {
       Settings settings,
       int waiterBudget,
       MeterRegistry meters,
-      Consumer<List<Conflict>> conflictListener) {
+      ConflictListener conflictListener) {
     this.loop = loop;
     this.table = table;
     this.store = store;
-    this.reporter = new ConflictReporter(loop, this, conflictListener);
+    this.reporter = new ConflictReporter(loop, conflictListener);
     this.maxQueueLength = settings.get(TransactionSettings.LOCK_QUEUE_LIMIT);
     this.waiterBudget = waiterBudget;
     this.stallTimeoutMs = settings.get(TransactionSettings.LOCK_STALL_TIMEOUT);
@@ -71,7 +72,8 @@ final class WaitScheduler {
 
   /** Grants a lock that has waiters or a conflicting holder, or queues or refuses the request. */
   @Nullable Hold acquire(Lock lock, LockOwner owner, LockMode mode, Runnable onGranted) {
-    if (lock.queue != null && lock.queue.canJoinHolders(lock, mode, loop.nowMs(), stallTimeoutMs)) {
+    if (lock.queue != null && lock.queue.canJoinHolders(mode, loop.nowMs(), stallTimeoutMs)) {
+      reporter.onChanged(lock.queue);
       return table.grant(lock, owner, mode, isPassingWaiters(lock));
     }
     enqueue(lock, owner, mode, null, onGranted);
@@ -136,6 +138,7 @@ final class WaitScheduler {
   private void dequeue(WaitQueue queue, Waiter waiter) {
     if (queue.remove(waiter)) {
       Invariants.check(--waiterCount >= 0, "a waiter is dequeued once");
+      reporter.onChanged(queue);
     }
   }
 
@@ -157,15 +160,16 @@ final class WaitScheduler {
     owner.waiter = waiter;
     if (owner.isDistributed() || owner.getHoldCount() > 0) {
       requireNonNull(lock.queue).blockingWaiters.add(waiter);
+      reporter.onChanged(lock.queue);
     }
     return waiter;
   }
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(lock.key, store, loop.nowMs());
+      lock.queue = new WaitQueue(lock, store, loop.nowMs());
       contendedLocks.add(lock);
-      reporter.onContention();
+      scheduleSweep();
     }
     return requireNonNull(lock.queue);
   }
@@ -177,6 +181,7 @@ final class WaitScheduler {
 
   /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
   void onLockChanged(Lock lock, WaitQueue queue) {
+    reporter.onChanged(queue);
     if (!queue.isDispatchScheduled) {
       queue.isDispatchScheduled = true;
       loop.runAtIterationEnd(() -> dispatchWaiters(lock));
@@ -191,7 +196,7 @@ final class WaitScheduler {
     }
     queue.isDispatchScheduled = false;
     resumeConditionWaiters(lock, queue);
-    List<Waiter> group = queue.selectGrantable(lock, loop.nowMs(), stallTimeoutMs);
+    List<Waiter> group = queue.selectGrantable(loop.nowMs(), stallTimeoutMs);
     boolean isPassingWaiters = isPassingWaiters(lock);
     for (Waiter waiter : group) {
       if (waiter == queue.upgrader) {
@@ -235,7 +240,7 @@ final class WaitScheduler {
 
   /** Dispatches again later, when compatible waiters may be able to pass a stalled holder. */
   private void scheduleStallCheck(Lock lock, WaitQueue queue) {
-    if (!queue.isStallCheckScheduled && queue.hasCompatibleWaiter(lock)) {
+    if (!queue.isStallCheckScheduled && queue.hasCompatibleWaiter()) {
       queue.isStallCheckScheduled = true;
       loop.schedule(
           STALL_CHECK_INTERVAL_MS,
@@ -250,19 +255,22 @@ final class WaitScheduler {
     refuse(waiter.owner, requireNonNull(waiter.lock.queue).getError(Refusal.TIMEOUT));
   }
 
-  /**
-   * Returns the conflicts that may be part of a deadlock and are at least {@code minWaitMs} old.
-   */
-  List<Conflict> listConflicts(long minWaitMs) {
-    List<Conflict> conflicts = new ArrayList<>();
-    for (Lock lock : contendedLocks) {
-      requireNonNull(lock.queue).collectConflicts(lock, loop.nowMs() - minWaitMs, conflicts);
+  private void scheduleSweep() {
+    if (!isSweepScheduled && !contendedLocks.isEmpty()) {
+      isSweepScheduled = true;
+      loop.schedule(
+          SWEEP_INTERVAL_MS - Math.floorMod(loop.nowMs(), SWEEP_INTERVAL_MS),
+          () -> {
+            isSweepScheduled = false;
+            preemptHolders();
+            reporter.refresh();
+            scheduleSweep();
+          });
     }
-    return conflicts;
   }
 
   /** Refuses the preemptible holders for which a request has waited too long. */
-  void preemptHolders() {
+  private void preemptHolders() {
     List<LockOwner> victims = new ArrayList<>();
     for (Lock lock : contendedLocks) {
       Waiter blocked =

@@ -1,4 +1,5 @@
 package io.twofold.transaction.lock;
+import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,7 +17,7 @@ final class LockTableFixture {
   final SimulatedWorld world = new SimulatedWorld(1);
   final EventLoop loop = world.addNode(1, _ -> {}).loop();
   final LockTable table;
-  List<Conflict> reportedConflicts = List.of();
+  final List<Conflict> reportedConflicts = new ArrayList<>();
   private int ownerCount;
 
   LockTableFixture(Settings settings) {
@@ -26,7 +27,10 @@ final class LockTableFixture {
             settings,
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
-            conflicts -> reportedConflicts = conflicts,
+            (removed, added) -> {
+ removed.forEach(reportedConflicts::remove);
+ reportedConflicts.addAll(added);
+},
             key -> new String(key, UTF_8));
   }
 

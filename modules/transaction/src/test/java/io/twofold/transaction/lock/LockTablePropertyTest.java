@@ -22,6 +22,8 @@ class LockTablePropertyTest {
     return IntStream.range(0, 20);
   }
 
+  private static final int MAX_REPORT_DELAY_MS = 200;
+
   @ParameterizedTest
   @MethodSource("listSeeds")
   void holdersAreCompatibleAndNoWaiterIsLost(int seed) {
@@ -49,6 +51,14 @@ class LockTablePropertyTest {
       if (random.nextInt(4) == 0) {
         locks.world.runFor(1 + random.nextInt(10));
         assertEveryWaiterHasABlocker(locks);
+      }
+      if (step % 50 == 0) {
+        locks.world.runFor(MAX_REPORT_DELAY_MS);
+        List<Conflict> conflicts = listConflicts(locks);
+        locks.world.runFor(MAX_REPORT_DELAY_MS);
+        if (conflicts.equals(listConflicts(locks))) {
+          assertThat(locks.reportedConflicts).containsExactlyInAnyOrderElementsOf(conflicts);
+        }
       }
       recordGrants(requests, grants);
       assertCompatible(grants);
@@ -88,7 +98,12 @@ class LockTablePropertyTest {
   }
 
   private static void assertEveryWaiterHasABlocker(LockTableFixture locks) {
-    assertThat(locks.table.waits.listConflicts(0))
-        .noneMatch(conflict -> conflict.holders().isEmpty());
+    assertThat(listConflicts(locks)).noneMatch(conflict -> conflict.holders().isEmpty());
+  }
+
+  private static List<Conflict> listConflicts(LockTableFixture locks) {
+    return locks.table.getContendedLocks().stream()
+        .flatMap(lock -> lock.queue.listConflicts(Long.MAX_VALUE).stream())
+        .toList();
   }
 }

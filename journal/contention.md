@@ -201,3 +201,22 @@ between batches, in three alternating runs on a busy machine:
 In a loaded cluster the first version took about 3.6 us, without the store. No allocation site has more than 6% of
 the bytes, so a further gain needs a separate path for uncontended adds, which was not worth a second escrow
 implementation.
+
+## Reports of changes only
+
+Every report rebuilt all conflicts of its shard, and every search the whole graph. Both slowed down as they grew, which delayed each cycle of `deadlock`. A lock table now reports the
+keys that have changed, and the detector searches from the new conflicts. Nine nodes on 4 busy cores, `bin/experiment LoadCurve`, 250,000 vehicles, 7 s for each figure:
+
+| Version | `deadlock`: CPU of both, cores | Time to break a cycle, p99 | Check-ins at twice the capacity: CPU for each commit |
+|---|--:|--:|--:|
+| Everything, each time | 0.36 | 37, 39 and 38 ms | 4.9 µs |
+| Changes, after 2 ms | 0.03 | 39, 24 and 27 ms | 6.5 µs |
+| Changes, after a delay that follows the recent reports | 0.06 | 44 and 34 ms | 2.7 µs |
+
+The second row reported every short wait of an overload, which the old version had skipped by being slow. The times are dominated by the shortage of cores, and decide nothing.
+
+## `exclusive` beyond its peak
+
+On the same 4 cores with 50 depots, the peak was 2,950/s. Twice that offered committed 2,670 and 3,020/s, and four times 2,640/s, with the released retry loop. With 400 depots, 12,000/s were served, and
+24,000/s offered gave 9,200/s in its only run, which included the recompilation of the refusal paths. At most one transaction for each depot is under way, so batches stay small:
+at 12,000/s system calls and wake-ups were 40 to 50% of the loops' and the gRPC threads' time, and no step of the protocol was above 2%. The lock hold was not shortened.

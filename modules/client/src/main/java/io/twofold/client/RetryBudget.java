@@ -123,6 +123,6 @@ final class RetryBudget {
   }
 
   private static int toSlot(String id) {
-    return (id.hashCode() * 0x9E3779B9 >>> 8) % SLOT_COUNT;
+    return ((id.hashCode() * 0x9E3779B9) >>> 8) % SLOT_COUNT;
   }
 }

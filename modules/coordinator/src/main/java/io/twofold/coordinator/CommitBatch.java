@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -180,14 +181,17 @@ final class CommitBatch {
     return deliveries.stream().map(Delivery::stream);
   }
 
-  /** Returns the commits that a participant has not acknowledged, in the order of their numbers. */
-  Stream<PendingCommit> listPendingCommits(CommitStream stream) {
+  /**
+   * Returns the matching commits that a participant has not acknowledged, in the order of their
+   * numbers.
+   */
+  Stream<PendingCommit> listPendingCommits(CommitStream stream, Predicate<Commit> filter) {
     Stream.Builder<PendingCommit> commits = Stream.builder();
     for (Delivery delivery : deliveries) {
       if (delivery.stream.equals(stream)) {
         Commit commit = decode(new ByteReader(bytes, delivery.offset, delivery.length));
         do {
-          if (!stream.areAcknowledged(commit.deliveryNumber(), 1)) {
+          if (filter.test(commit) && !stream.areAcknowledged(commit.deliveryNumber(), 1)) {
             Message single = commit::encodeCurrent;
             commits.add(new PendingCommit(decode(new ByteReader(single.toBytes())), sentAtMs));
           }

@@ -95,9 +95,8 @@ final class CommitDelivery {
     CommitStream stream = getStream(participant.code());
     return sentBatches.stream()
         .filter(batch -> batch.containsSequence(attempt.sequence()))
-        .flatMap(batch -> batch.listPendingCommits(stream))
+        .flatMap(batch -> batch.listPendingCommits(stream, attempt::isSameAttempt))
         .map(PendingCommit::message)
-        .filter(attempt::isSameAttempt)
         .findFirst()
         .orElse(null);
   }
@@ -127,7 +126,7 @@ final class CommitDelivery {
       List<CommitBatch> batches = overdueBatches.get(stream);
       if (batches != null) {
         stream.resendIfDue(
-            batches.stream().flatMap(batch -> batch.listPendingCommits(stream)),
+            batches.stream().flatMap(batch -> batch.listPendingCommits(stream, _ -> true)),
             batches.getFirst().getSentAtMs(),
             links);
       }
@@ -141,7 +140,7 @@ final class CommitDelivery {
     for (CommitStream stream : streams) {
       String shardName = ShardId.fromCode(stream.shardCode).toString();
       sentBatches.stream()
-          .flatMap(batch -> batch.listPendingCommits(stream))
+          .flatMap(batch -> batch.listPendingCommits(stream, _ -> true))
           .limit(InspectionOrder.MAX_ENTRIES + 1)
           .map(commit -> new SentCommit(commit.message().attempt(), commit.sentAtMs()))
           .forEach(

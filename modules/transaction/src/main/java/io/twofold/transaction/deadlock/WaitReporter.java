@@ -1,7 +1,6 @@
 package io.twofold.transaction.deadlock;
+
 import static java.util.Objects.requireNonNull;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
@@ -10,7 +9,9 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.lock.Conflict;
 import io.twofold.transaction.lock.ConflictListener;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Sends the changes in a lock table's conflicts to the {@link DeadlockDetector}. Repeating all of a
@@ -51,7 +52,8 @@ public final class WaitReporter implements ConflictListener {
       return;
     }
     List<Long> removedNumbers = new ArrayList<>(removed.size());
-    removed.forEach(conflict -> removedNumbers.add(requireNonNull(numbersByConflict.remove(conflict))));
+    removed.forEach(
+        conflict -> removedNumbers.add(requireNonNull(numbersByConflict.remove(conflict))));
     WaitReport report =
         new WaitReport(participant, false, removedNumbers, assignNumbers(added), added);
 

@@ -139,7 +139,9 @@ final class WaitQueue {
     return all;
   }
 
-  /** Lists the conflicts of the blocking waiters that began to wait by {@code latestStartTimeMs}. */
+  /**
+   * Lists the conflicts of the blocking waiters that began to wait by {@code latestStartTimeMs}.
+   */
   List<Conflict> listConflicts(long latestStartTimeMs) {
     List<Conflict> current = new ArrayList<>();
     List<Contender> waiters = new ArrayList<>();

@@ -1,5 +1,4 @@
 package io.twofold.transaction.lock;
-import java.util.ArrayList;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.transaction.AttemptId;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,9 +28,9 @@ final class LockTableFixture {
             Integer.MAX_VALUE,
             new SimpleMeterRegistry(),
             (removed, added) -> {
- removed.forEach(reportedConflicts::remove);
- reportedConflicts.addAll(added);
-},
+              removed.forEach(reportedConflicts::remove);
+              reportedConflicts.addAll(added);
+            },
             key -> new String(key, UTF_8));
   }
 

@@ -74,6 +74,8 @@ where a row has several copies, it gives their mean.
 | Prepare records without their redundant fields: 31 for 33 bytes in the log | 0 | no |
 | Integers of a row decoded once; the command's type and the layout's flags in fields; preloading before votes | 0 each | no |
 | Records encoded straight into their segment, without the case of long ones | -2% | no |
+| Groups of 64 messages for 32 | -2%, within the noise | no |
+| No sampling of hot keys, as a bound | -4% here; 0.04 us in real processes | no |
 | No list of a lock's holders, as a bound | -1% | no |
 | No LZ4, as a bound: 55 for 33 bytes in each replica's log | -7% | no |
 

@@ -33,7 +33,7 @@ final class RocksOptions implements AutoCloseable {
   /** The mean number of sorted runs that starts a compaction. A read may consult each of them. */
   private static final int READ_RUN_COUNT = 10;
 
-  /** The same while nothing reads. It rewrites a record half as often (journal/flat-storage.md). */
+  /** The same while nothing reads, for a third less compaction (journal/flat-storage.md). */
   private static final int UNREAD_RUN_COUNT = 24;
 
   /** Merging fewer runs at a time would rewrite each record more often. */

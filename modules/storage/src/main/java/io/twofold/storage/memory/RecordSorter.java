@@ -4,7 +4,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Sorts records by key, in rounds. A round reads the next eight key bytes of some <em>runs</em> of
+ * Sorts records by key, in rounds. A round reads the next eight key bytes of each <em>run</em> of
  * records that agree so far, packs up to 31 of the bits that differ within a run into a
  * <em>digit</em>, and sorts by that. A digit and an address share a {@code long}.
  */
@@ -12,9 +12,6 @@ final class RecordSorter {
   private static final int MIN_RADIX_SORT_COUNT = 40;
   private static final int MAX_RADIX_BITS = 11;
   private static final int PRELOAD_COUNT = 128;
-
-  /** A round takes the newest runs up to this size, so the next finds them in the CPU cache. */
-  private static final int ROUND_ITEM_COUNT = 512;
 
   private final RecordArena arena;
   private final long[] items;
@@ -27,7 +24,7 @@ final class RecordSorter {
   private final int[] groupDepths = new int[PRELOAD_COUNT];
 
   /** Triples of start, end and depth: a run of items whose keys agree on the first depth bytes. */
-  private final IntArrayList pendingRuns = new IntArrayList();
+  private IntArrayList pendingRuns = new IntArrayList();
 
   @SuppressWarnings("UnusedVariable") // See Preloader.
   private long preloadChecksum;
@@ -52,15 +49,9 @@ final class RecordSorter {
     }
     sortByDigit(0, items.length, Integer.SIZE - Integer.numberOfLeadingZeros(addressBits));
     addRun(0, items.length, 0);
-    IntArrayList runs = new IntArrayList();
     while (!pendingRuns.isEmpty()) {
-      int size = pendingRuns.size();
-      for (int itemCount = 0; size > 0 && itemCount < ROUND_ITEM_COUNT; size -= 3) {
-        itemCount += pendingRuns.getInt(size - 2) - pendingRuns.getInt(size - 3);
-      }
-      runs.clear();
-      runs.addElements(0, pendingRuns.elements(), size, pendingRuns.size() - size);
-      pendingRuns.size(size);
+      IntArrayList runs = pendingRuns;
+      pendingRuns = new IntArrayList();
       loadKeyBytes(runs);
       for (int i = 0; i < runs.size(); i += 3) {
         sortRun(runs.getInt(i), runs.getInt(i + 1), runs.getInt(i + 2));

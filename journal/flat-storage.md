@@ -69,15 +69,69 @@ A profile puts a quarter of a small record's `SstFileWriter.put` in copying its 
 
 The sorter takes four key bytes in each pass, so a common prefix wastes passes. Skipping a prefix that a sample suggests made a checkpoint of outcomes slower: 0.84 to 0.89 µs against 0.77 to 0.82.
 
-## Not built
+## Second pass: less work for each record
 
-These rest on the profile and on arithmetic.
+A profile of real processes at 340,000/s gave checkpoints 5.0 µs of a check-in, appliers 4.0, and the loops of document leaders 1.1 for applying and indexing. The machine again ran seven other
+benchmarks, and a dependent cache miss cost 190 to 250 ns. Small steps were compared in one process, with each version in its own class loader and taking turns. Figures are ns of CPU for one operation on one replica, from single runs.
 
-- **Followers without an index,** which sort their batches at the checkpoint. The index costs about 150 ns for each mutation, and sorting the duplicates that it merges would cost about as much. A new leader would have to
-  index up to ten seconds of writes before its first read.
-- **Caching trips and extending them on append.** Half of the reads are of idle vehicles, and a busy one's trip is read five times in its life, so about 30% of the reads would go, for more work on the loop. It was [built later](flat-document.md#reading-a-trip).
-- **Applying a leader's batch from its uncompressed bytes.** Decompression is 45 ns of a document node's loop.
-- **A document leader that leaves applying to the worker too.** Its misses make it apply on the loop, for 300 ns. Its uncommitted index would have to cover the pending batches, and its reads could wait for the worker.
+`ApplyBenchmark` before and after, side by side, seconds 30 to 300. The appliers now also do the leaders' part, which was on the loop for documents and outcomes.
+The document node's loop also includes the [caching of appended values](flat-document.md), and its new version ran under a profiler.
+
+| Node | Checkpoints | Compaction | Appliers | Loop | Bytes written |
+|---|---|---|---|---|---|
+| Documents, 320,000/s | 764 → 591 | 821 → 636 | 360 → 561 | 1,145 → 1,074 | 96 → 81 |
+| Rows, 900,000/s | 142 → 76 | 81 → 69 | 204 → 190 | 356 → 361 | 5 → 5 |
+| Outcomes, 300,000/s | 644 → 363 | none | 178 → 214 | 335 → 335 | 37 → 38 |
+
+For a check-in's three replicas, checkpoints fell from 5.5 to 3.5 µs and compaction from 3.2 to 2.5, while the appliers rose from 3.5 to 4.0. The goal of half was missed. A third of what remains in a document checkpoint
+or compaction is LZ4, and a fifth of the checkpoint is cache misses.
+
+| Kept | Alone |
+|---|---|
+| **SST files are encoded in Java.** `SstFileWriter` copies both arrays across JNI and does bookkeeping for each record. The format is RocksDB's version 5 with its 32-bit Bloom filter, whose hash is ten lines, and `SstBuilderTest` checks it against RocksDB. | With the first radix sort: outcomes 620 → 460, documents 770 → 650 |
+| **The radix sort preloads its keys,** and packs only the bits that differ. Its first version read keys in a loop with branches, and took a quarter of the checkpoint in serial misses. | Outcomes 460 → 420, documents 650 → 540 |
+| **Followers compact at about 24 runs.** The trigger came from the directory's name, which is the same on every machine, and is now random. | Over 144 checkpoints, 20 runs against 10: 730 against 1,070, with reads a third slower |
+| **`RecentKeys`,** so that a leader's cache miss neither indexes nor applies. It moves work: the loop is the scarcer thread. A lookup can now wait for the worker's chunk. | Document node: loop 1,710 → 1,540, appliers 480 → 705. With a lookup for every write, as above for outcomes, the loop gains nothing. |
+| **The index grows early** to the size of the previous memtable's. | Applying: outcomes 255 → 187, documents 501 → 464, rows 238 → 222 |
+| **LZ4 acceleration 3** for checkpoint files. | Outcomes 355 → 324, documents 487 → 453, for 1 and 3% more bytes; rows the same, for 19% more |
+
+The files are synced after each MiB. Beside 90 MB/s of such writes, three syncing threads had the same latency as beside RocksDB's `sync_file_range`, direct writes or none (p50 0.32 to 0.36 ms, p99 3.6 to 4.4), so that test only shows the machine's noise.
+After the first seconds, a document node's longest call on the loop took 0.6 and 2.2 ms in two periods of 15 s.
+
+| Not kept | Result |
+|---|---|
+| Checkpoints half as often | Documents: 500 → 470, and compaction 1,070 → 900. It needs twice the memtable memory, and twice the log, which a new node must zero. |
+| Compacting only runs of similar size | 1,070 → 940, but with 20 times the allowed space amplification. In a model of RocksDB's choices it degenerates after some thousand checkpoints. |
+| LZ4 acceleration in compactions | No gain. |
+| LZ4 acceleration for log entries | At 4, real batches compress 14 to 29% faster and are 7 to 18% larger. |
+| Sorting in cache-sized groups, or from a copy of each key's first 24 bytes | Within 4%. |
+| Records aligned to cache lines | 20 to 90 less for documents and rows, 20 more for outcomes, and up to twice the memory for a small record. |
+| Tighter preloading loops; a probe without branches; groups of 256 | Within 7%; 7 to 24% slower; the same. |
+| Skipping G1's write barrier when a view keeps its array | The same. |
+
+In that model, the default style also degenerates at 10 runs, to 17 rewrites of each record after 30,000 checkpoints, against 5 at 24 runs. That was not measured on RocksDB.
+
+Real batches of rows and of coordinators shrink only to 0.66, for 2.3 ns a byte on the leader's loop. Leaving them uncompressed would trade about 1 µs for 330 bytes of log, which only a whole cluster can judge.
+
+## Writing once, and applying later
+
+Both were built as prototypes, and lost.
+
+**One table on a leader.** A row goes into the cache and the memtable; the index of uncommitted writes is now rarely built. In the best case for a single table, every row is in the memtable and no checkpoint runs. A row node
+without a cache then took 484 ns on the loop and 137 on appliers, against 365 and 192 with it. Reads of recently written rows make the loop apply.
+
+**Followers without an index,** which append each write to the arena and sort it, duplicates included, at the checkpoint:
+
+| Workload | Applying | Checkpoint | Sum | Memory for each operation, bytes | Indexing one shard for a new leader |
+|---|---|---|---|--:|---|
+| Documents | 541 → 246 | 496 → 622 | 1,037 → 868 | 175 | 18 to 61 ms for 100,000 operations |
+| Rows | 215 → 81 | 93 → 190 | 308 → 271 | 48 | 43 to 97 ms for 500,000 |
+| Outcomes | 258 → 106 | 368 → 362 | 626 → 468 | 71 | 87 to 349 ms for 500,000 |
+
+Two followers would save 0.9 µs of a check-in, and growing the index early has since taken about a third of that. Every failover and every planned handover would wait for the last column, and overwritten rows would fill the memtables.
+Applying later with the index, in chunks of 1 MiB, saved 14% of a row's 202 ns, and raised a node's failover from 3 to 21 ms.
+
+Applying a leader's batch from its uncompressed bytes would save the 45 ns of decompression, and was not built.
 
 ## Checking the workers
 

@@ -1,6 +1,6 @@
 package io.twofold.storage;
-import io.twofold.runtime.ByteSlice;
 
+import io.twofold.runtime.ByteSlice;
 import java.io.IOException;
 
 /**

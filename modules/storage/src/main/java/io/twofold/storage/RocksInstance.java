@@ -4,6 +4,7 @@ import io.twofold.runtime.Invariants;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -95,6 +96,9 @@ final class RocksInstance {
   }
 
   static IOException translateFileException(IOException exception) {
+    if (exception instanceof NoSuchFileException) {
+      return new DamagedDataException("a database is damaged: " + exception);
+    }
     return String.valueOf(exception.getMessage()).endsWith(NO_SPACE_REASON)
         ? new DiskFullException(exception.toString())
         : exception;

@@ -1,8 +1,8 @@
 package io.twofold.storage;
-import java.io.Closeable;
 
 import io.twofold.runtime.ByteSlice;
 import io.twofold.storage.sst.SstBuilder;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -60,7 +60,7 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
       for (int offset = 0; offset < length; ) {
         int count = Math.min(length - offset, SYNC_BYTES - unsyncedBytes);
         instance.awaitWriteQuota(count);
-        count = channel.write(ByteBuffer.wrap(bytes, offset, count));
+        count = writeBuffered(channel, ByteBuffer.wrap(bytes, offset, count));
         offset += count;
         unsyncedBytes += count;
         if (unsyncedBytes == SYNC_BYTES) {
@@ -83,6 +83,18 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
       if (file.toString().endsWith(STAGED_SUFFIX)) {
         Files.deleteIfExists(file);
       }
+    }
+  }
+
+  /**
+   * The JDK reports a lack of space only as a localized message, and hardly anything else fails a
+   * buffered write. Other faults recur when the next attempt creates or syncs its file.
+   */
+  static int writeBuffered(FileChannel channel, ByteBuffer bytes) throws DiskFullException {
+    try {
+      return channel.write(bytes);
+    } catch (IOException e) {
+      throw new DiskFullException("cannot write a checkpoint file: " + e);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.twofold.storage;
-import io.twofold.storage.CheckpointWriter.RecordType;
-import io.twofold.runtime.ByteSlice;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Settings;
+import io.twofold.storage.CheckpointWriter.RecordType;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -111,7 +111,10 @@ class RocksDatabaseModelTest {
         expected.put(key, value);
       }
       default -> {
-        writer.write(RecordType.APPEND, ByteSlice.of(key.getBytes(UTF_8)), ByteSlice.of(value.getBytes(UTF_8)));
+        writer.write(
+            RecordType.APPEND,
+            ByteSlice.of(key.getBytes(UTF_8)),
+            ByteSlice.of(value.getBytes(UTF_8)));
         expected.merge(key, value, String::concat);
       }
     }

@@ -1,14 +1,17 @@
 package io.twofold.storage;
-import io.twofold.storage.CheckpointWriter.RecordType;
-import io.twofold.runtime.ByteSlice;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.Settings;
+import io.twofold.storage.CheckpointWriter.RecordType;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
@@ -78,6 +81,15 @@ class RocksFullDiskTest {
 
       assertThat(nextGeneration).doesNotExist();
       database.beginReplacement(0).close();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void checkpointFileWithoutSpaceIsAFullDisk() throws IOException {
+    try (FileChannel full = FileChannel.open(Path.of("/dev/full"), StandardOpenOption.WRITE)) {
+      assertThatThrownBy(() -> SstCheckpointWriter.writeBuffered(full, ByteBuffer.allocate(1)))
+          .isInstanceOf(DiskFullException.class);
     }
   }
 

@@ -1,7 +1,4 @@
 package io.twofold.storage;
-import java.time.Duration;
-import io.twofold.runtime.process.Waiting;
-import io.twofold.storage.CheckpointWriter.RecordType;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.storage.CheckpointWriter.RecordType;
 import io.twofold.storage.memory.Key;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.SlabPool;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -244,6 +244,14 @@ class RocksStorageEngineTest {
     assertThatThrownBy(() -> engine.openDatabase(NAME))
         .isInstanceOf(DamagedDataException.class)
         .hasMessageContaining(fileName);
+  }
+
+  @Test
+  void checkpointInADeletedDirectoryReportsDamage() throws IOException {
+    Directories.deleteRecursively(directory.resolve(NAME));
+
+    assertThatThrownBy(() -> appendAndCommit(database.beginUpdate(List.of(), false), "a"))
+        .isInstanceOf(DamagedDataException.class);
   }
 
   @Test

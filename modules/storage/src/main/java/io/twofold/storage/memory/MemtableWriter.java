@@ -1,11 +1,11 @@
 package io.twofold.storage.memory;
-import io.twofold.storage.CheckpointWriter.RecordType;
-import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.ByteSlice;
 
 import static io.twofold.storage.memory.RecordArena.NONE;
 
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.CheckpointWriter;
+import io.twofold.storage.CheckpointWriter.RecordType;
 import io.twofold.storage.KeyRange;
 import java.io.IOException;
 import java.util.List;

@@ -3,8 +3,8 @@ package io.twofold.storage.sst;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
-import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 import net.jpountz.lz4.LZ4Factory;
+import net.jpountz.lz4.LZ4JNIFastResetCompressor;
 
 /**
  * Frames a file's blocks, and passes them on in chunks. A <em>handle</em> is the offset and the

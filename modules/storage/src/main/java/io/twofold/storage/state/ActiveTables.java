@@ -1,6 +1,6 @@
 package io.twofold.storage.state;
-import io.twofold.storage.memory.Lookup;
 
+import io.twofold.storage.memory.Lookup;
 import io.twofold.storage.memory.Memtable;
 import io.twofold.storage.memory.TransientTable;
 import java.util.ArrayList;
@@ -13,8 +13,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * The tables that take a store's committed batches, and the batches that they do not hold yet.
  *
- * <p>Batches are pending until a reader needs them. If they fill a chunk first, as most do, a worker applies them. So apart from {@link #lookUp}, the loop may use the tables
- * only between {@link #flush} and the next {@link #add}.
+ * <p>Batches are pending until a reader needs them. If they fill a chunk first, as most do, a
+ * worker applies them. So apart from {@link #lookUp}, the loop may use the tables only between
+ * {@link #flush} and the next {@link #add}.
  */
 final class ActiveTables {
   /** With more chunks queued, the loop applies one itself. */
@@ -24,6 +25,7 @@ final class ActiveTables {
   private final Runnable chunkApplier = this::applyOldestChunk;
   private final Queue<Chunk> chunks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger queuedBytes = new AtomicInteger();
+  private final AtomicInteger appliedCount = new AtomicInteger();
   private final TransientTable transients;
   private Memtable memtable;
   private int previousKeyCount;
@@ -31,7 +33,6 @@ final class ActiveTables {
   private int batchBytes;
   private boolean isWorkerInvolved;
   private int addedCount;
-  private volatile int appliedCount;
   private volatile long memtableBytes;
   private volatile int deletedRangeCount;
 
@@ -76,10 +77,12 @@ final class ActiveTables {
 
   /** Returns at least the number of batches that the tables lack. */
   int getPendingCount() {
-    return addedCount - appliedCount;
+    return addedCount - appliedCount.get();
   }
 
-  /** Looks up a key that no pending batch writes. It may wait for the worker to finish one chunk. */
+  /**
+   * Looks up a key that no pending batch writes. It may wait for the worker to finish one chunk.
+   */
   synchronized void lookUp(MemtableChain memtables, Lookup lookup) {
     memtables.lookUp(lookup);
   }
@@ -132,7 +135,7 @@ final class ActiveTables {
 
   private void applyBatches(List<byte[]> committed) {
     MutationApplier.getInstance().applyBatches(committed, memtable, transients);
-    appliedCount += committed.size();
+    appliedCount.addAndGet(committed.size());
     publishSizes();
   }
 

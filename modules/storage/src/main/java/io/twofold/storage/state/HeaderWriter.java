@@ -1,6 +1,6 @@
 package io.twofold.storage.state;
-import io.twofold.runtime.ByteSlice;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.storage.Checkpoint;
 import io.twofold.storage.CheckpointWriter;
@@ -26,7 +26,8 @@ public final class HeaderWriter implements CheckpointWriter {
   /**
    * @param keyListener receives each key that gets a value
    */
-  HeaderWriter(CheckpointWriter target, CheckpointHeader previous, Consumer<ByteSlice> keyListener) {
+  HeaderWriter(
+      CheckpointWriter target, CheckpointHeader previous, Consumer<ByteSlice> keyListener) {
     this.keyListener = keyListener;
     this.target = target;
     this.highestKeys = new ArrayList<>(previous.highestKeys());

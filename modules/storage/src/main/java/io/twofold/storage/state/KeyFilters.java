@@ -1,10 +1,10 @@
 package io.twofold.storage.state;
-import io.twofold.runtime.ByteSlice;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import io.micrometer.core.instrument.Counter;
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.storage.Checkpoint;

@@ -197,7 +197,9 @@ public final class LeaderState {
     cache.put(key, ByteSlice.of(value));
   }
 
-  /** Returns false if no batch since the last {@code committedCount} committed ones writes a key. */
+  /**
+   * Returns false if no batch since the last {@code committedCount} committed ones writes a key.
+   */
   boolean mayHaveWritten(Key writtenKey, int committedCount) {
     return unappliedWrites.mayContain(writtenKey, committedCount);
   }

@@ -1,8 +1,8 @@
 package io.twofold.storage.state;
 
-import io.micrometer.core.instrument.Counter;
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;

@@ -1,11 +1,11 @@
 package io.twofold.storage.state;
-import org.jspecify.annotations.Nullable;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.KeyRange;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Blind writes that become one log entry. Each is its type (1 byte), its key, and a value or an end

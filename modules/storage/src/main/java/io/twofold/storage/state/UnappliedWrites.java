@@ -20,7 +20,9 @@ import java.util.ArrayDeque;
 final class UnappliedWrites {
   private static final int MIN_CAPACITY = 256;
 
-  /** A larger ring shrinks after a backlog, or its positions would cycle through uncached memory. */
+  /**
+   * A larger ring shrinks after a backlog, or its positions would cycle through uncached memory.
+   */
   private static final int MAX_RETAINED_CAPACITY = 512;
 
   private static final int MAX_FREE_BATCH_COUNT = 16;
@@ -127,7 +129,9 @@ final class UnappliedWrites {
     }
   }
 
-  /** Returns false if neither these batches nor the {@code earlierCount} before them write a key. */
+  /**
+   * Returns false if neither these batches nor the {@code earlierCount} before them write a key.
+   */
   boolean mayContain(Key key, int earlierCount) {
     int batchCount = (int) (batches.getNextNumber() - batches.getFirstNumber());
     return recentKeys.mayContain(key, batchCount + earlierCount);

@@ -124,7 +124,7 @@ class SstBuilderTest {
   private Path writeFile(NavigableMap<byte[], byte[]> records) throws IOException {
     Path file = directory.resolve("records.sst");
     try (OutputStream output = Files.newOutputStream(file);
-      SstBuilder builder = new SstBuilder((bytes, length) -> output.write(bytes, 0, length))) {
+        SstBuilder builder = new SstBuilder((bytes, length) -> output.write(bytes, 0, length))) {
       for (Map.Entry<byte[], byte[]> record : records.entrySet()) {
         builder.add(RecordType.PUT, ByteSlice.of(record.getKey()), ByteSlice.of(record.getValue()));
       }

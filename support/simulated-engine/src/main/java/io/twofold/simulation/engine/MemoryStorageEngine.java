@@ -1,6 +1,6 @@
 package io.twofold.simulation.engine;
-import io.twofold.runtime.ByteSlice;
 
+import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
@@ -232,7 +232,9 @@ public final class MemoryStorageEngine implements StorageEngine {
         case PUT -> state.put(key, value);
         case APPEND ->
             state.merge(
-                key, value, (old, _) -> new ByteWriter().writeRaw(old).writeRaw(value).toByteArray());
+                key,
+                value,
+                (old, _) -> new ByteWriter().writeRaw(old).writeRaw(value).toByteArray());
         case DELETE -> state.remove(key);
       }
     }

@@ -57,7 +57,7 @@ real nodes, and with 24 MB it gave 4.9. So the real loops miss the last-level ca
 
 - **The outcome lookup** took 0.83 µs in the real profile, which includes applying the leader's batches on its loop. `SeenIds` takes 0.11. I rejected a Bloom filter without measuring it, because each false positive
   makes the store index and apply all that is pending. One set for all ids would let a client with a fast clock defeat it for the others. An outcome far in the future still does, from the next leader on.
-- **An inquiry first decoded every batch** whose range of sequences held its attempt, which was the top item on an overloaded coordinator. It now scans a batch's sequences first.
+- **An inquiry first decoded every batch** whose range of sequences held its attempt, which was the top item on an overloaded coordinator. It now scans a batch's sequences first, and copies only its own commit, which took that item from 5.4 to 0.3 µs for each commit (single runs).
 - **Preloading requests and new arrays both win now.** The first harness made requests on the loop's own thread, and kept the pool in the cache.
 - **Commit records are removed for a whole entry.** An unreachable participant so keeps the records of its entries' other commits. It delays no message.
 

@@ -55,3 +55,18 @@ it includes replicating the value twice, as intent and as body.
 
 **Large replies** over unary gRPC and HTTP take up to three times as long as through the Java client. The HTTP figures include parsing the reply into a
 tree, which the Java client does not do for documents. The cause for unary gRPC was not examined.
+
+## The flat data path against 0.2.0
+
+Two clusters of three nodes with one replica shared 4 cores, and took turns on each feature for 0.4 s, through the Java client. The figures are the nodes' CPU time for
+each call without the compilers, as a multiple of 0.2.0's, and medians of four turns. The data was on tmpfs: a log without replicas now syncs twice, which cost a single caller a quarter of its rate on the disk.
+
+| Features | Ratio |
+|---|---|
+| Interactive transaction | 0.78 |
+| Gets of rows and small documents; adds | 0.79 to 0.96; 0.74 to 0.91 |
+| Row scans | 0.97 to 1.10. The highest, 10,000 rows, was 0.99 over 36 turns by itself |
+| Document scans | 0.81 and 0.86 |
+| Documents of 1 and 10 MB | 0.84 to 0.99 |
+| Snapshot reads of rows; of documents | 0.99 to 1.06; 0.40 to 0.89, after [a fix](large-documents.md#small-documents-beside-a-large-one-on-disk) |
+| Opening a snapshot | 1.18, at 60 a second. Not explained |

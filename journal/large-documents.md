@@ -26,4 +26,30 @@ A large body is staged in the keyspace that its document does not use. Pointers 
 pieces to the live record would have left the old body in it. The first version staged every byte before the switch, so a backup's view could show
 the new body with the old attachment. `StagedWritesTest` found that, and the last byte is now written with the head.
 
-A loop still copies a 15 MiB value when it encodes or decodes a message and when it reads the memtable. Removing those copies needs commands and values that are slices.
+## Copies on loops
+
+Nine nodes ran in one process on 4 cores, beside 500 check-ins a second. Each loop iteration above 1 ms of CPU time was matched with a sampled profile.
+
+| Copy of a 15 MiB value | Now |
+|---|---|
+| Into a message, again when its buffer doubled, and out of it, on two coordinators and a participant | The message references it, and it arrives in an array of its own |
+| Into the draft | On a worker |
+| From the memtable, twice | On a worker, once, while the memtable is pinned |
+| Each staged intent into the memtable at a checkpoint, up to 23 ms | Its blocks change owner |
+| A unary gRPC request into a string on the I/O thread, and back | Passed on as bytes |
+
+| Single runs of 9 to 17 s | Iterations above 2 ms | Above 5 ms | Unrelated p99, ms | Puts or edits a second |
+|---|--:|--:|--:|--:|
+| `large-edit` | 36, now 3 | 0, now 0 | 16, now 15 | 1.7 |
+| `large-puts`, one writer | 120, now 9 | 8, now 1 | 46, now 47 | 2.0 |
+| `large-puts`, eight writers | 561, now 131 | 22, now 3 | 114, now 126 | 4.3, now 4.2 |
+
+The latency did not move. Eight writers use nearly all 4 cores, and data on tmpfs gave the same p99, so these runs do not show the target of 50 ms.
+
+A loop still allocates the array of an arriving value, and a new leader joins the pieces of an inherited intent on its loop.
+
+## Small documents beside a large one on disk
+
+Snapshot reads of 1 KB documents took 1.6 to 3 times the CPU time of 0.2.0. Both versions decompressed a 10 MB neighbor, which shared the block or was the next one,
+and the new checkpoint files had CRC32C checksums, which RocksJava seems to compute in software. The files now use XXH3, as RocksDB's own do. A large value has its own
+block, and the index key before it is as high as possible, so that a scan ends there. The same reads now take 0.40 to 1.04 times the CPU time of 0.2.0.

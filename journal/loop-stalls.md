@@ -45,3 +45,20 @@ The cause of the two elections was not found. Logging each loop phase above 2 ms
 | Leader | 444, 502, 601 | 532, 701, 729 |
 
 That is a fifth more. A profiled pair of runs showed no difference, and 25 ns in decompression. A mutation still costs about one memory load and allocates nothing.
+
+## After the flat data path
+
+Single runs of 12 s, with nine nodes in one process on 4 cores and 500 check-ins a second. An iteration's CPU time includes its sockets.
+
+| Workload | Iterations above 1; 2; 5 ms | Unrelated p99, ms | The longest |
+|---|--:|--:|---|
+| `drop-table` | 141; 20; 1 | 48 | Linking code at its first use |
+| `sparse-scan` | 173; 33; 2 | 22 | Nothing of the scan's |
+| `bulk-read` | 670; 43; 0 | 40 | Steps of several shards' scans in one iteration, 3.5 ms |
+| `snapshot`, 200,000 vehicles | 213; 53; 9 | 51 | Loading classes for the first snapshot, 7 ms |
+| `feed` | 16; 3; 1 | 19 | Clearing a new memtable's index, 8 ms |
+
+[Large documents](large-documents.md#copies-on-loops) had the long ones. A scan also walked all locks of its transaction, as in 0.2.0; an owner of over 1,024 now sorts them.
+
+Simulated callbacks take no time, so `LoopStallTest` bounds what each allocates, to 3 MiB. It fails if messages copy their commands. It cannot see work that allocates nothing.
+The commands of one request still run in one callback unless their rows are large, and so do its prepare and its commit.

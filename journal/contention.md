@@ -214,6 +214,7 @@ keys that have changed, and the detector searches from the new conflicts. Nine n
 | Changes, after a delay that follows the recent reports | 0.06 | 44 and 34 ms | 2.7 µs |
 
 The second row reported every short wait of an overload, which the old version had skipped by being slow. The times are dominated by the shortage of cores, and decide nothing.
+`write-burst` drained in 0.24 s alone with either version, and beside its reads in 1.21 s before and 1.28 s after.
 
 ## `exclusive` beyond its peak
 

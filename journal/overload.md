@@ -61,6 +61,9 @@ Its gain was not separated from the elections: the best runs at twice the capaci
 In order, a queue longer than its timeout sends only calls that are about to expire. So the newest go first once the oldest has used half of its time. 400,000 callers that each resent
 after a timeout of 1 s were served in 8 s, at 36,000 to 68,000 a second. The old client was not measured so.
 
+With both changes, `overload` at 45,000/s gave a goodput of 96% for 10 s and no election (one run). The backlog was gone within 2 s of its end.
+The p99 was 63 ms in the third second, and stayed under 50 ms only from the sixth.
+
 **What remains.** The first overload of a process takes rare branches, and recompiling them cost 13 to 23 µs for each commit, against 6 to 9 in later ones. The client's burst limit keeps half a million
 calls alive for 5 s, and collections then pause for 50 to 160 ms.
 

@@ -93,7 +93,9 @@ The remaining reads did not get cheaper. Single runs side by side, in nanosecond
 | Blocks of 4 KiB | 567 : 578, and 713 : 711 |
 | Blocks of 2 KiB | 547 : 578, and 681 : 711, with 60 to 75% more compaction |
 
-A get probes each run's filter, and for each fragment an index and a block. No one of these steps is above a sixth of it.
+A get probes each run's filter, and for each fragment an index and a block. Loading the blocks is about half of it, and smaller ones did not shorten that.
+
+In `aged`, folding a trip takes about 1 us for each check-in. Most of it scans the stored text, once for each level of the path. That is unchanged.
 
 ## The append's cache misses
 
@@ -127,6 +129,7 @@ That is 6% on documents and 3% on rows.
 
 `CheckinCost 3000 500000 1000000 document_participant_placement=coordinator` committed 62,000/s where the default committed 57,000, in single runs. The total CPU time is about the same, and about 4 us move to the coordinators' loops.
 With `LoadCurve` on four cores it sustained 35,000/s and not 45,000, which the default did. Beyond saturation it kept 27,000 to 34,000/s, and it recovered at once.
+A later pair, after gains in all parts, sustained 50,000 against 60,000/s. That is 78 and 83%, in steps of 6 s on a busy machine and without a limit on latency.
 
 The worst gap was the three remote calls, each with its first touches on both sides. They had their own batches, so the inbox could preload nothing. Each call is now a message, and the pending ones are in a ring.
 Scaled as above, the caller's frames fell from 3.5 to 2.25 us and the server's from 5.4 to 4.5, which includes the attachments' gain.

@@ -129,7 +129,7 @@ That is 6% on documents and 3% on rows.
 
 `CheckinCost 3000 500000 1000000 document_participant_placement=coordinator` committed 62,000/s where the default committed 57,000, in single runs. The total CPU time is about the same, and about 4 us move to the coordinators' loops.
 With `LoadCurve` on four cores it sustained 35,000/s and not 45,000, which the default did. Beyond saturation it kept 27,000 to 34,000/s, and it recovered at once.
-A later pair, after gains in all parts, sustained 50,000 against 60,000/s. That is 78 and 83%, in steps of 6 s on a busy machine and without a limit on latency.
+A later pair, after gains in all parts, sustained 50,000 against 60,000/s. That is 83%, in steps of 6 s on a busy machine and without a limit on latency. The first pair gives at most 78%, since it did not find the default's limit.
 
 The worst gap was the three remote calls, each with its first touches on both sides. They had their own batches, so the inbox could preload nothing. Each call is now a message, and the pending ones are in a ring.
 Scaled as above, the caller's frames fell from 3.5 to 2.25 us and the server's from 5.4 to 4.5, which includes the attachments' gain.

@@ -4,9 +4,9 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -28,6 +29,7 @@ import java.util.stream.Stream;
  */
 public final class InterruptCore {
   private static final Path INTERRUPTS = Path.of("/proc/interrupts");
+  private static final Pattern COUNT = Pattern.compile("\\d{1,18}");
 
   /** A process with fewer cores cannot spare one. */
   private static final int MIN_CORE_COUNT = 16;
@@ -38,26 +40,31 @@ public final class InterruptCore {
 
   /** Keeps this process's present and future threads off that core, if Linux reports one. */
   public static void excludeFromAffinity() {
-    if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT
-        || !Files.isReadable(INTERRUPTS)) {
+    if (Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT) {
       return;
     }
     try (Stream<Path> tasks = Files.list(Path.of("/proc/self/task"))) {
       List<Integer> threadIds =
           tasks.map(task -> Integer.parseInt(task.getFileName().toString())).toList();
-      findCore(Files.readAllLines(INTERRUPTS)).ifPresent(core -> excludeCore(core, threadIds));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      findCore(Files.readAllLines(INTERRUPTS, ISO_8859_1))
+          .ifPresent(core -> excludeCore(core, threadIds));
+    } catch (IOException _) {
+      // The files are absent, or a security policy refuses them. That costs only speed.
     }
   }
 
   /** Returns the core with over half of the numbered interrupts in {@code /proc/interrupts}. */
   static OptionalInt findCore(List<String> lines) {
-    List<String[]> rows = lines.stream().map(line -> line.strip().split(" +", -1)).toList();
-    String[] coreNames = rows.isEmpty() ? new String[0] : rows.getFirst();
+    if (lines.isEmpty() || !lines.getFirst().matches("(\\s*CPU\\d{1,5})++\\s*")) {
+      return OptionalInt.empty();
+    }
+    List<String[]> rows = lines.stream().map(line -> line.strip().split("\\s+", -1)).toList();
+    String[] coreNames = rows.getFirst();
     long[] counts = new long[coreNames.length];
     for (String[] row : rows) {
-      if (row[0].matches("\\d+:")) {
+      if (row[0].matches("\\d+:")
+          && row.length > counts.length
+          && Arrays.stream(row, 1, counts.length + 1).allMatch(COUNT.asMatchPredicate())) {
         Arrays.setAll(counts, index -> counts[index] + Long.parseLong(row[index + 1]));
       }
     }
@@ -76,6 +83,10 @@ public final class InterruptCore {
       MemorySegment mask = arena.allocate(CPU_SET_BYTES);
       getAffinity.invokeExact(0, mask.byteSize(), mask);
       BitSet cores = BitSet.valueOf(mask.toArray(JAVA_BYTE));
+      // A local node's ActiveProcessorCount can exceed the cores of its affinity.
+      if (cores.cardinality() < MIN_CORE_COUNT) {
+        return;
+      }
       cores.clear(core);
       mask.fill((byte) 0).copyFrom(MemorySegment.ofArray(cores.toByteArray()));
       for (int threadId : threadIds) {

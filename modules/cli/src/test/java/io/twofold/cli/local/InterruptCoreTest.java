@@ -27,4 +27,19 @@ class InterruptCoreTest {
     assertThat(InterruptCore.findCore(lines)).isEmpty();
     assertThat(InterruptCore.findCore(List.of())).isEmpty();
   }
+
+  @Test
+  void ignoresRowsWithoutACountForEachCore() {
+    List<String> lines =
+        List.of("CPU0\tCPU1", " 1: 900", " 2: 900 edge timer", "", " 3:\t0\t50\tPCI-MSI");
+
+    assertThat(InterruptCore.findCore(lines)).hasValue(1);
+  }
+
+  @Test
+  void findsNoCoreUnderAnUnknownHeader() {
+    assertThat(InterruptCore.findCore(List.of(" 1: 900 0"))).isEmpty();
+    assertThat(InterruptCore.findCore(List.of("", " 1: 900 0"))).isEmpty();
+    assertThat(InterruptCore.findCore(List.of("IRQ CPU0", " 1: 900 0"))).isEmpty();
+  }
 }

@@ -15,11 +15,9 @@ public interface NodeRuntime {
 
   /**
    * Returns the loops for replicas that usually follow. They have little work, and each commit
-   * waits for it, so a runtime may keep them apart from {@link #loops}. The list never changes.
+   * waits for it, so they are separate from {@link #loops}. The list never changes.
    */
-  default List<EventLoop> followerLoops() {
-    return loops();
-  }
+  List<EventLoop> followerLoops();
 
   /** Returns the node's data directory. */
   Disk disk();

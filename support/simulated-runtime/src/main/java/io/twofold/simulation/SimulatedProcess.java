@@ -35,6 +35,7 @@ final class SimulatedProcess implements NodeRuntime {
   private final SimulatedNode node;
   private final SplittableRandom random;
   private final List<EventLoop> loops;
+  private final List<EventLoop> followerLoops;
   private final long monotonicOriginMs;
   private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Int2ObjectOpenHashMap<Registration> registrations = new Int2ObjectOpenHashMap<>();
@@ -57,6 +58,8 @@ final class SimulatedProcess implements NodeRuntime {
       created.add(new SimulatedLoop(this, world.network(), random.split()));
     }
     this.loops = List.copyOf(created);
+    this.followerLoops =
+        List.of(new SimulatedLoop(this, world.network(), new SplittableRandom(monotonicOriginMs)));
   }
 
   @Override
@@ -67,6 +70,11 @@ final class SimulatedProcess implements NodeRuntime {
   @Override
   public List<EventLoop> loops() {
     return loops;
+  }
+
+  @Override
+  public List<EventLoop> followerLoops() {
+    return followerLoops;
   }
 
   @Override

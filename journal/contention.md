@@ -218,6 +218,6 @@ The second row reported every short wait of an overload, which the old version h
 
 ## `exclusive` beyond its peak
 
-On the same 4 cores with 50 depots, the peak was 2,950/s. Twice that offered committed 2,670 and 3,020/s, and four times 2,640/s, with the released retry loop. With 400 depots, 12,000/s were served, and
-24,000/s offered gave 9,200/s in its only run, which included the recompilation of the refusal paths. At most one transaction for each depot is under way, so batches stay small:
+On the same 4 cores with 50 depots, the peak was 2,950/s. Twice that offered committed 2,670 and 3,020/s, and four times 2,640/s, with the released retry loop. With 400 depots, 13,000/s were served. Twice that
+gave 9,700/s in a process's first overload, which recompiles the refusal paths, and 16,200 and 12,300/s in later ones. At most one transaction for each depot is under way, so batches stay small:
 at 12,000/s system calls and wake-ups were 40 to 50% of the loops' and the gRPC threads' time, and no step of the protocol was above 2%. The lock hold was not shortened.

@@ -72,7 +72,7 @@ final class Admission {
     queue.addLast(call);
   }
 
-  /** A call whose outcome is being read may start after that, and so counts against the limit. */
+  /** A dequeued call may start once its outcome is read, and so counts against the limit. */
   void onLookupStarted() {
     lookupCount++;
   }

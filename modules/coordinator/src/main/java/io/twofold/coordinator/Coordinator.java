@@ -106,7 +106,7 @@ public final class Coordinator {
     preloader = new AttemptPreloader(table);
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);
     int minWindow = Math.max(1, context.settings().get(CoordinatorSettings.ADMISSION_WINDOW));
-    admission = new Admission(minWindow, this::handle);
+    admission = new Admission(minWindow, call -> handle(call, true));
     participantLoad =
         new ParticipantLoad(context.shardCounts(), links.getShardCodeCount(), minWindow);
     maxRunningTransactions = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
@@ -202,12 +202,19 @@ public final class Coordinator {
   }
 
   void handle(Call call) {
+    handle(call, false);
+  }
+
+  /** Only an admitted call's lookup counts, or a flood of others would keep the queue waiting. */
+  private void handle(Call call, boolean isAdmitted) {
     byte[] key = call.key;
     if (key == null) {
       handleUndecided(call, null);
     } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)
         && !decisionLog.isExpired(key)) {
       handleUndecided(call, null);
+    } else if (!isAdmitted) {
+      decisionLog.findOutcome(key, outcome -> handleWithOutcome(call, key, outcome));
     } else {
       admission.onLookupStarted();
       decisionLog.findOutcome(

@@ -16,6 +16,7 @@ import io.twofold.transaction.ParticipantResponse;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BacklogTest extends ScriptedCluster {
@@ -50,6 +51,28 @@ class BacklogTest extends ScriptedCluster {
       assertThat(waiters).noneMatch(CompletableFuture::isDone);
       assertThat(waitFor(submitTo(gateway, second.read())).isCommitted()).isTrue();
     }
+  }
+
+  @Test
+  void outcomeQueriesThatWaitForTheDiskDoNotFillTheWindow() {
+    startCluster(StoreKind.ROWS, "admission_window=2", "memtable_memory=32KiB");
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+    // These cause a checkpoint, which moves the outcome to the disk.
+    for (int i = 0; i < 500; i++) {
+      commit(first.increment());
+    }
+    Host gateway = getLeader(COORDINATOR);
+    gateway.machine().setMaxWorkerDelayMs(10_000);
+    List<CompletableFuture<Reply>> queries =
+        Stream.generate(() -> gateway.node().transactions().submit(new Request.GetOutcome(ID)))
+            .limit(2)
+            .toList();
+
+    CompletableFuture<Reply> read = submitTo(gateway, first.read());
+    world.runFor(20);
+
+    assertThat(queries).noneMatch(CompletableFuture::isDone);
+    assertThat(read).isCompletedWithValueMatching(Reply::isCommitted);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.twofold.coordinator;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
-import io.twofold.runtime.Message;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -189,19 +188,17 @@ final class CommitBatch {
     Stream.Builder<PendingCommit> commits = Stream.builder();
     for (Delivery delivery : deliveries) {
       if (delivery.stream.equals(stream)) {
-        Commit commit = decode(new ByteReader(bytes, delivery.offset, delivery.length));
+        ByteReader message = new ByteReader(bytes, delivery.offset, delivery.length);
+        Commit commit = (Commit) new ParticipantRequest.Decoder().decode(message);
         do {
           if (filter.test(commit) && !stream.areAcknowledged(commit.deliveryNumber(), 1)) {
-            Message single = commit::encodeCurrent;
-            commits.add(new PendingCommit(decode(new ByteReader(single.toBytes())), sentAtMs));
+            byte[] voteToken = commit.voteToken().toByteArray();
+            Commit copy = Commit.create(commit, voteToken, commit.deliveryNumber(), commit.stamp());
+            commits.add(new PendingCommit(copy, sentAtMs));
           }
         } while (commit.advance());
       }
     }
     return commits.build();
-  }
-
-  private static Commit decode(ByteReader message) {
-    return (Commit) new ParticipantRequest.Decoder().decode(message);
   }
 }

@@ -237,15 +237,10 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return stamp;
     }
 
-    /** Writes a message of the current commit alone. */
-    public void encodeCurrent(ByteWriter writer) {
-      encodeEntry(
-          sequence(), lockToken, voteToken, stamp, encodePrefix(this, deliveryNumber, writer));
-    }
-
     @Override
     public void encode(ByteWriter writer) {
-      encodeCurrent(writer);
+      encodePrefix(this, deliveryNumber, writer);
+      encodeEntry(sequence(), lockToken, voteToken, stamp, writer);
       writer.writeRaw(laterCommits.array(), laterCommits.position(), laterCommits.remaining());
     }
 

@@ -12,16 +12,22 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.rowstore.RowShardFixture.Transaction;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.Command;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ParticipantResponse.Committed;
 import io.twofold.transaction.ParticipantResponse.Confirmed;
 import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Inquire;
 import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -70,10 +76,43 @@ class ParticipantProtocolTest {
 
     shard.send(transaction.lastRequest);
     assertThat(transaction.getReply().voteToken()).isNotEqualTo(firstToken);
-    shard.send(ParticipantRequest.Commit.create(transaction.id, firstToken, 0, 0));
+    shard.send(Commit.create(transaction.id, firstToken, 0, 0));
 
     assertThat(transaction.listResponses(Committed.class)).hasSize(2);
     assertThat(readStock(shard, 1)).isEqualTo(9);
+  }
+
+  @Test
+  void eachCommitOfAMessageAppliesOnlyItsOwnPrepareAndOnlyOnce() {
+    Transaction applied = shard.begin().prepare(addStock(1, -1));
+    applied.commit();
+    Transaction matching = shard.begin().prepare(addStock(1, -2));
+    Transaction mismatched = shard.begin().prepare(addStock(1, -4));
+    ByteWriter writer = Commit.encodePrefix(applied.id, 7, new ByteWriter());
+    // Every entry has the lock token of one attempt, which is only a hint.
+    long lockToken = matching.getReply().lockToken();
+    ByteSlice appliedToken = ByteSlice.of(applied.getReply().voteToken());
+    ByteSlice matchingToken = ByteSlice.of(matching.getReply().voteToken());
+    Commit.encodeEntry(applied.id.sequence(), lockToken, appliedToken, 0, writer);
+    Commit.encodeEntry(mismatched.id.sequence(), lockToken, matchingToken, 0, writer);
+    Commit.encodeEntry(matching.id.sequence(), lockToken, matchingToken, 0, writer);
+
+    for (int replayCount = 0; replayCount < 2; replayCount++) {
+      shard.responses.clear();
+      shard.send(ParticipantRequest.decode(new ByteReader(writer.toByteArray())));
+
+      assertThat(
+              Stream.of(applied, mismatched, matching)
+                  .flatMap(transaction -> transaction.listResponses(Committed.class).stream())
+                  .flatMapToLong(
+                      range ->
+                          LongStream.range(
+                              range.deliveryNumber(), range.deliveryNumber() + range.count())))
+          .containsExactlyInAnyOrder(7L, 8L, 9L);
+      assertThat(shard.listPrepareRecords()).isEmpty();
+      assertThat(readStock(shard, 1)).isEqualTo(7);
+      shard.failOver();
+    }
   }
 
   @Test
@@ -109,7 +148,7 @@ class ParticipantProtocolTest {
     Transaction unseen = shard.begin();
 
     reader.confirm();
-    shard.send(ParticipantRequest.Commit.create(unseen.id, new byte[] {2, 0}, 0, 0));
+    shard.send(Commit.create(unseen.id, new byte[] {2, 0}, 0, 0));
 
     assertThat(shard.begin().prepare(putDepot(2, 1)).isWaiting()).isTrue();
     assertThat(reader.listResponses(Confirmed.class)).isEmpty();
@@ -121,7 +160,7 @@ class ParticipantProtocolTest {
     Transaction transaction = shard.begin().prepare(addStock(1, -1));
     shard.store.loseQuorum();
     ParticipantRequest commit =
-        ParticipantRequest.Commit.create(transaction.id, transaction.getReply().voteToken(), 0, 0);
+        Commit.create(transaction.id, transaction.getReply().voteToken(), 0, 0);
     shard.send(commit);
     shard.send(commit);
     assertThat(transaction.listResponses(Committed.class)).isEmpty();

@@ -60,10 +60,7 @@ final class OutcomeTest extends ScriptedCluster {
   @ParameterizedTest
   @ValueSource(ints = {0, 60_000})
   void idWithATimeAppliesOnceUnderThisLeaderAndTheNext(int clientClockLeadMs) {
-    startCluster(StoreKind.ROWS);
-    world.runFor(2_000);
-    long nowMs = getLeader(COORDINATOR).machine().runtime().loops().getFirst().wallClockMs();
-    String id = ID + "@" + (nowMs + clientClockLeadMs);
+    String id = startClusterAndCreateTimedId(clientClockLeadMs);
     Interceptor votes =
         network.hold(matchResponses(ParticipantResponse.Executed.class, first.shard()));
     CompletableFuture<Reply> original = submit(id, first.increment());
@@ -80,6 +77,46 @@ final class OutcomeTest extends ScriptedCluster {
 
     assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @Test
+  void idWithATimeThatWasResolvedWhileUnseenNeverRuns() {
+    String id = startClusterAndCreateTimedId(0);
+    assertThat(call(new Request.Resolve(id)).status()).isEqualTo(Status.ABORTED);
+
+    assertThat(waitFor(submit(id, first.increment())).status()).isEqualTo(Status.ABORTED);
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void interactiveTransactionWithATimeInItsIdIsSupersededAndCommitsOnce() {
+    String id = startClusterAndCreateTimedId(0);
+    String supersededHandle = beginWith(id, first.increment());
+    String handle = beginWith(id, second.increment());
+
+    assertThat(call(createCommit(supersededHandle)).status()).isEqualTo(Status.RETRY);
+    assertThat(call(createCommit(handle)).isCommitted()).isTrue();
+    assertThat(call(new Request.GetOutcome(id)).isCommitted()).isTrue();
+    assertThat(readCounts(first, second)).containsExactly(0L, 1L);
+  }
+
+  @Test
+  void idWithATimeAppliesOnceAfterALaterIdHasReplacedItsSet() {
+    String id = startClusterAndCreateTimedId(0);
+    assertThat(waitFor(submit(id, first.increment())).isCommitted()).isTrue();
+    long laterTimeMs = Long.parseLong(id.substring(ID.length() + 1)) + (1 << 16);
+    assertThat(waitFor(submit(ID + "@" + laterTimeMs, second.increment())).isCommitted()).isTrue();
+
+    assertThat(waitFor(submit(id, first.increment())).duplicate()).isTrue();
+    assertThat(readCounts(first, second)).containsExactly(1L, 1L);
+  }
+
+  /** Returns once the leader can prove that the id is new. */
+  private String startClusterAndCreateTimedId(int clientClockLeadMs) {
+    startCluster(StoreKind.ROWS);
+    world.runFor(2_000);
+    long nowMs = getLeader(COORDINATOR).machine().runtime().loops().getFirst().wallClockMs();
+    return ID + "@" + (nowMs + clientClockLeadMs);
   }
 
   @Test

@@ -12,7 +12,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
@@ -81,6 +83,33 @@ class RocksFullDiskTest {
 
       assertThat(nextGeneration).doesNotExist();
       database.beginReplacement(0).close();
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void databaseStaysWritableAfterALeadershipChangeWithoutSpace() throws IOException {
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
+      Database database = engine.openDatabase("row-0");
+      // RocksDB stages its changed options under its next file number.
+      List<Path> links = new ArrayList<>();
+      for (int number = 0; number < 100; number++) {
+        String name = String.format(Locale.ROOT, "row-0/0000000001/OPTIONS-%06d.dbtmp", number);
+        links.add(Files.createSymbolicLink(directory.resolve(name), Path.of("/dev/full")));
+      }
+
+      assertThatThrownBy(() -> database.setServesReads(true)).isInstanceOf(DiskFullException.class);
+
+      for (Path link : links) {
+        Files.deleteIfExists(link);
+      }
+      try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+        writer.put(RETAINED_KEY, new byte[1]);
+        writer.commit();
+      }
+      try (Checkpoint checkpoint = database.openCheckpoint()) {
+        assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
+      }
     }
   }
 

@@ -136,6 +136,9 @@ class LocalStoreConcurrencyTest {
       if (random.nextInt(10) == 0) {
         byte[] key = drawKey(random.nextInt(1, 3));
         leader.get(key, value -> assertThat(value).isEqualTo(expected.get(key)));
+        byte[] largeKey = drawKey(random.nextInt(1, 3));
+        byte[] expectedValue = expected.get(largeKey);
+        leader.getLarge(largeKey, value -> assertThat(value).isEqualTo(expectedValue));
       }
     }
 

@@ -88,7 +88,7 @@ or compaction is LZ4, and a fifth of the checkpoint is cache misses.
 
 | Kept | Alone |
 |---|---|
-| **SST files are encoded in Java.** `SstFileWriter` copies both arrays across JNI and does bookkeeping for each record. The format is RocksDB's version 5 with its 32-bit Bloom filter, whose hash is ten lines, and `SstBuilderTest` checks it against RocksDB. | With the first radix sort: outcomes 620 → 460, documents 770 → 650 |
+| **SST files are encoded in Java.** `SstFileWriter` copies both arrays across JNI and does bookkeeping for each record. The format is RocksDB's version 5 with its 32-bit Bloom filter, whose hash is ten lines, and `SstBuilderTest` and `SstConformanceTest` check it against RocksDB. | With the first radix sort: outcomes 620 → 460, documents 770 → 650 |
 | **The radix sort preloads its keys,** and packs only the bits that differ. Its first version read keys in a loop with branches, and took a quarter of the checkpoint in serial misses. | Outcomes 460 → 420, documents 650 → 540 |
 | **Followers compact at about 24 runs.** The trigger came from the directory's name, which is the same on every machine, and is now random. | Over 144 checkpoints, 20 runs against 10: 730 against 1,070, with reads a third slower |
 | **`RecentKeys`,** so that a leader's cache miss neither indexes nor applies. It moves work: the loop is the scarcer thread. A lookup can now wait for the worker's chunk. | Document node: loop 1,710 → 1,540, appliers 480 → 705. With a lookup for every write, as above for outcomes, the loop gains nothing. |
@@ -109,9 +109,25 @@ After the first seconds, a document node's longest call on the loop took 0.6 and
 | Tighter preloading loops; a probe without branches; groups of 256 | Within 7%; 7 to 24% slower; the same. |
 | Skipping G1's write barrier when a view keeps its array | The same. |
 
-In that model, the default style also degenerates at 10 runs, to 17 rewrites of each record after 30,000 checkpoints, against 5 at 24 runs. That was not measured on RocksDB.
-
 Real batches of rows and of coordinators shrink only to 0.66, for 2.3 ns a byte on the leader's loop. Leaving them uncompressed would trade about 1 µs for 330 bytes of log, which only a whole cluster can judge.
+
+## Compaction of an old shard
+
+By default RocksDB's trigger is also its limit of sorted runs, above which it merges the newest runs whatever their sizes. A growing shard needs more runs as it ages. Once the old ones
+reach the limit, one growing run is rewritten every few checkpoints. The limit (`max_read_amp`) is now 32 for every trigger.
+
+Rewrites of each record, and the mean number of runs, with a node's options at a leader's lowest trigger of 8. RocksDB ran in memory, and each checkpoint was a flush of 12 KB of new keys. Single runs:
+
+| Checkpoints | Limit 8 | Limit 32 |
+|---|---|---|
+| Up to 3,000 | 5.5, 6.3 runs | 5.5, 6.3 runs |
+| Up to 15,000 | 8.7, 7.6 runs | 6.5, 7.7 runs |
+| Up to 30,000 | 22.7, 8.3 runs | 7.3, 8.4 runs |
+| Up to 45,000 | 33.6, 8.4 runs | 8.3, 8.8 runs |
+| Up to 60,000 | 81.1, 8.6 runs | 7.2, 9.1 runs |
+
+RocksDB also checks space amplification only at the trigger, so a full follower could keep 29 versions of its data. When space is scarce, a shard is therefore compacted
+if its largest run holds less than half of its bytes. After that compaction it must double before the rule applies again.
 
 ## Writing once, and applying later
 

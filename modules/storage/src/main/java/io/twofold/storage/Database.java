@@ -42,8 +42,8 @@ public interface Database extends AutoCloseable {
   boolean isCompactionBehind() throws IOException;
 
   /**
-   * Frees the disk space of deleted records, unless an open checkpoint may need them. May run
-   * beside a writer, and may take as long as rewriting the database.
+   * Frees the disk space of deleted and overwritten records, unless an open checkpoint may need
+   * them. May run beside a writer, and may take as long as rewriting the database.
    */
   void reclaimSpace() throws IOException;
 

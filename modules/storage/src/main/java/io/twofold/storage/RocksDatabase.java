@@ -175,7 +175,7 @@ final class RocksDatabase implements Database {
 
   @Override
   public void reclaimSpace() throws IOException {
-    getCurrent().compactDeletions();
+    getCurrent().reclaimSpace();
   }
 
   /** Does not block. */

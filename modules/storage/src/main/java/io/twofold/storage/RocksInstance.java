@@ -14,6 +14,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.ColumnFamilyMetaData;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.CompactRangeOptions.BottommostLevelCompaction;
 import org.rocksdb.FlushOptions;
@@ -26,6 +27,7 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileMetaData;
 import org.rocksdb.Status;
 import org.rocksdb.WriteOptions;
 import org.slf4j.Logger;
@@ -45,10 +47,10 @@ final class RocksInstance {
   private volatile boolean closing;
   private volatile boolean closed;
 
-  /** The size of the files after the last ingestion or {@link #compactDeletions}. */
+  /** The size of the files after the last ingestion or {@link #reclaimSpace}. */
   private volatile long sizeBytes;
 
-  /** The sequence number up to which {@link #compactDeletions} has nothing left to do. */
+  /** The sequence number up to which {@link #reclaimSpace} has nothing left to do. */
   private volatile long compactedSequence = -1;
 
   /** A use of native objects. */
@@ -199,17 +201,17 @@ final class RocksInstance {
   }
 
   /**
-   * Compacts all files if any has a tombstone. Tombstones are small, so they alone never start a
-   * universal compaction. The files record their counts, so a restart forgets nothing.
+   * Compacts all files if any has a tombstone, or if most data may be overwritten. Neither starts a
+   * universal compaction below its number of runs. The files show both, also after a restart.
    */
-  void compactDeletions() throws IOException {
+  void reclaimSpace() throws IOException {
     try {
       callNative(
           () -> {
             long sequence = rocksDb.getLatestSequenceNumber();
             if (sequence != compactedSequence
                 && checkpoints.stream().allMatch(checkpoint -> checkpoint.sequence >= sequence)) {
-              if (hasTombstones()) {
+              if (hasTombstones() || isMostDataOutsideLargestRun()) {
                 compactAllFiles();
               }
               compactedSequence = sequence;
@@ -228,6 +230,18 @@ final class RocksInstance {
   private boolean hasTombstones() throws RocksDBException {
     return rocksDb.getPropertiesOfAllTables().values().stream()
         .anyMatch(file -> file.getNumDeletions() + file.getNumRangeDeletions() > 0);
+  }
+
+  /** A sorted run is one file of level 0, or all files of another level. */
+  private boolean isMostDataOutsideLargestRun() {
+    ColumnFamilyMetaData metadata = rocksDb.getColumnFamilyMetaData();
+    return metadata.levels().stream()
+        .flatMap(
+            level ->
+                level.level() == 0
+                    ? level.files().stream().map(SstFileMetaData::size)
+                    : Stream.of(level.size()))
+        .allMatch(runBytes -> 2 * runBytes < metadata.size());
   }
 
   private void compactAllFiles() throws RocksDBException {

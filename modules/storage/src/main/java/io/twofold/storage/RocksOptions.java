@@ -8,7 +8,6 @@ import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
-import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
@@ -42,6 +41,12 @@ final class RocksOptions implements AutoCloseable {
   /** Runs count as equally large if they differ by this much, as checkpoints do. */
   private static final int RUN_SIZE_TOLERANCE_PERCENT = 30;
 
+  /**
+   * Above this many runs RocksDB merges the newest ones whatever their sizes. At its default, the
+   * trigger, a large database would rewrite one growing run every few checkpoints.
+   */
+  private static final int MAX_RUN_COUNT = 32;
+
   static final int LEVEL0_MAX_FILE_COUNT = 64;
 
   /** For one shard. Weeks of outcomes fill more files than this, which are almost never read. */
@@ -64,10 +69,6 @@ final class RocksOptions implements AutoCloseable {
   private final Filter filter = new BloomFilter(10);
   private final MergeOperator appendOperator = new StringAppendOperator("");
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
-  private final CompactionOptionsUniversal compactionOptions =
-      new CompactionOptionsUniversal()
-          .setMinMergeWidth(MIN_MERGED_RUN_COUNT)
-          .setSizeRatio(RUN_SIZE_TOLERANCE_PERCENT);
   private final Cache blockCache;
   private final RateLimiter rateLimiter;
   private final SstFileManager fileManager;
@@ -88,7 +89,6 @@ final class RocksOptions implements AutoCloseable {
             .setTableFormatConfig(createTableConfig())
             .setCompressionType(CompressionType.LZ4_COMPRESSION)
             .setCompactionStyle(CompactionStyle.UNIVERSAL)
-            .setCompactionOptionsUniversal(compactionOptions)
             .setSstPartitionerFactory(keyspacePartitioner)
             .setTargetFileSizeBase(TARGET_FILE_BYTES)
             // The checkpoint writer applies back pressure itself, without blocking a thread.
@@ -111,13 +111,16 @@ final class RocksOptions implements AutoCloseable {
             .setCreateIfMissing(true);
   }
 
-  /**
-   * RocksDB rewrites each file of the last level just to clear its sequence numbers, which doubles
-   * the writes of an ascending keyspace. RocksJava has no setter for the option that delays this.
-   */
+  /** Sets the options for which RocksJava has no setters. */
   private static Options createBaseOptions() {
     Properties properties = new Properties();
+    // Otherwise RocksDB rewrites each file of the last level just to clear its sequence numbers,
+    // which doubles the writes of an ascending keyspace.
     properties.setProperty("bottommost_file_compaction_delay", "31536000");
+    properties.setProperty(
+        "compaction_options_universal",
+        "{min_merge_width=%s;size_ratio=%s;max_read_amp=%s}"
+            .formatted(MIN_MERGED_RUN_COUNT, RUN_SIZE_TOLERANCE_PERCENT, MAX_RUN_COUNT));
     try (DBOptions defaults = new DBOptions();
         ColumnFamilyOptions columnFamilyOptions =
             ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties)) {
@@ -166,7 +169,6 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     databaseOptions.close();
-    compactionOptions.close();
     fileManager.close();
     rateLimiter.close();
     blockCache.close();

@@ -106,6 +106,45 @@ class RocksStorageEngineTest {
     assertThat(readValue()).isEqualTo("a".repeat(16));
   }
 
+  /** A database reaches such runs after some ten thousand checkpoints. */
+  @Test
+  void runsAboveTheTriggerAreMergedOnlyWithRunsOfSimilarSize() throws IOException {
+    putRandomValue(5 << 20);
+    for (int valueBytes : List.of(900 << 10, 150 << 10, 25 << 10)) {
+      for (int i = 0; i < 4; i++) {
+        putRandomValue(valueBytes);
+      }
+    }
+    List<Path> largeFiles = findFiles(".sst");
+    for (int i = 0; i < 4; i++) {
+      putRandomValue(1 << 10);
+    }
+    Path smallFile =
+        findFiles(".sst").stream().filter(file -> !largeFiles.contains(file)).toList().getFirst();
+
+    database.setServesReads(true);
+    putRandomValue(1 << 10);
+
+    assertThat(Waiting.waitUntil(Duration.ofMinutes(1), () -> !Files.exists(smallFile))).isTrue();
+    engine.close();
+    assertThat(findFiles(".sst")).containsAll(largeFiles);
+  }
+
+  @Test
+  void reclamationFreesOverwrittenValuesAndRewritesNoLiveData() throws IOException {
+    for (int i = 0; i < 16; i++) {
+      putRandomValue(100_000);
+    }
+
+    database.reclaimSpace();
+    assertThat(engine.getCompactionWorkspaceBytes()).isBetween(100_000L, 110_000L);
+
+    appendAndCommit(database.beginUpdate(List.of(), false), "a");
+    List<Path> files = findFiles(".sst");
+    database.reclaimSpace();
+    assertThat(findFiles(".sst")).containsExactlyInAnyOrderElementsOf(files);
+  }
+
   @Test
   void deletedRangeGivesItsFilesBack() throws IOException {
     appendAndCommit(database.beginUpdate(List.of(), false), "a");
@@ -295,6 +334,15 @@ class RocksStorageEngineTest {
     assertThat(directory).isEmptyDirectory();
     database = engine.openDatabase(NAME);
     assertThat(readValue()).isNull();
+  }
+
+  private void putRandomValue(int byteCount) throws IOException {
+    byte[] value = new byte[byteCount];
+    new SplittableRandom(1).nextBytes(value);
+    try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
+      writer.put(KEY, value);
+      writer.commit();
+    }
   }
 
   private static void appendAndCommit(CheckpointWriter writer, String suffix) throws IOException {

@@ -140,9 +140,9 @@ class RocksStorageEngineTest {
     assertThat(engine.getCompactionWorkspaceBytes()).isBetween(100_000L, 110_000L);
 
     appendAndCommit(database.beginUpdate(List.of(), false), "a");
-    List<Path> files = findFiles(".sst");
+    long twoRunBytes = engine.getCompactionWorkspaceBytes();
     database.reclaimSpace();
-    assertThat(findFiles(".sst")).containsExactlyInAnyOrderElementsOf(files);
+    assertThat(engine.getCompactionWorkspaceBytes()).isEqualTo(twoRunBytes);
   }
 
   @Test

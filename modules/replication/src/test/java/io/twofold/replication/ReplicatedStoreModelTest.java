@@ -23,6 +23,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.assertj.core.api.Assertions;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -57,6 +58,28 @@ class ReplicatedStoreModelTest {
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + " failed", e);
       }
+    }
+  }
+
+  /** The random writes append in every keyspace, where a hint is then ignored. */
+  @Test
+  void overwriteReplacesAnEarlierWriteOfItsBatch(@TempDir Path directory) throws IOException {
+    try (StorageEngine engine = EngineKind.MEMORY.open(directory)) {
+      replica = new ScriptedReplica(new SimulatedWorld(1), 0, engine, SETTINGS);
+      ReplicatedStore store = replica.getStore();
+      ByteSlice key = ByteSlice.of(new byte[] {1, 1});
+      ByteWriter output = new ByteWriter();
+
+      replica.run(
+          () -> {
+            store.put(key, ByteSlice.of(new byte[] {1}));
+            store.readFromMemory(key, output);
+            store.put(key, ByteSlice.of(new byte[] {2}));
+            store.overwrite(key, ByteSlice.of(new byte[] {3}), store.getCacheHint());
+            store.readFromMemory(key, output);
+          });
+
+      assertThat(output.toByteArray()).containsExactly(1, 3);
     }
   }
 

@@ -212,6 +212,28 @@ class MemoryTablesTest {
   }
 
   @Test
+  void hintDoesNotOverwriteARecordThatACompactionHasMoved() {
+    ReadCache cache = new ReadCache(pool, 0, () -> 8 << 20);
+    long[] hints = new long[32];
+    for (int step = 0; step < 12_000; step++) {
+      ByteSlice value = ByteSlice.of(new ByteWriter().writeInt(step).toByteArray());
+      for (int number = 0; number < hints.length; number++) {
+        Key key = createKey(number);
+        if (!cache.tryOverwrite(hints[number], ByteSlice.of(key.toByteArray()), value)) {
+          cache.put(key, value);
+        }
+        ByteWriter output = new ByteWriter();
+        cache.read(key, output);
+        assertThat(Arrays.mismatch(output.toByteArray(), value.toByteArray())).isEqualTo(-1);
+        hints[number] = cache.getLastReadHint();
+      }
+      // Rising sizes start a compaction, which each of these calls advances.
+      byte[] filler = new byte[1_000 + step / 3_000 * 300];
+      cache.put(createKey(hints.length + step % 3_000), ByteSlice.of(filler));
+    }
+  }
+
+  @Test
   void growingValuesStayCurrentAndDisplaceNoSmallOnes() {
     ReadCache cache = new ReadCache(pool, 0, () -> 1 << 20);
     Map<Integer, ByteWriter> expected = new HashMap<>();

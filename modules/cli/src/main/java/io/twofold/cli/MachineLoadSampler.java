@@ -49,7 +49,7 @@ final class MachineLoadSampler implements MachineLoad {
     this.cpuPercentListener = cpuPercentListener;
   }
 
-  /** The utilization of a machine that {@code hasAllNodes} says nothing of one node, and is 0. */
+  /** The utilization of a machine that {@code hasAllNodes} says nothing of one node, so only {@code cpuPercentListener} gets it. */
   static MachineLoad start(boolean hasAllNodes, IntConsumer cpuPercentListener) {
     MachineLoadSampler sampler = new MachineLoadSampler(hasAllNodes, cpuPercentListener);
     var _ =
@@ -73,10 +73,9 @@ final class MachineLoadSampler implements MachineLoad {
     long compilationTimeMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
     isWarmingUp = compilationTimeMs - lastCompilationTimeMs > WARM_UP_COMPILATION_MS;
     lastCompilationTimeMs = compilationTimeMs;
-    if (!hasAllNodes) {
-      cpuPercent = measureCpuPercent();
-      cpuPercentListener.accept(cpuPercent);
-    }
+    int measuredPercent = measureCpuPercent();
+    cpuPercent = hasAllNodes ? 0 : measuredPercent;
+    cpuPercentListener.accept(measuredPercent);
   }
 
   /** The JDK counts steal time as idle, so a saturated virtual machine would seem to have room. */

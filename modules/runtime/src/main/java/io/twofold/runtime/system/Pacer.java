@@ -14,7 +14,6 @@ final class Pacer {
   private static final double UNSCALED_CPU_PERCENT = 55;
 
   private static final double FULLY_SCALED_CPU_PERCENT = 80;
-  private static final double MAX_SCALE = 5;
 
   private final double unpacedLoad;
   private final double fullyPacedLoad;
@@ -36,10 +35,10 @@ final class Pacer {
   }
 
   /** A machine that runs out of cores trades latency for fewer wake-ups. Thread-safe. */
-  void setCpuPercent(int cpuPercent) {
+  void setCpuPercent(int cpuPercent, double maxScale) {
     double excess =
         (cpuPercent - UNSCALED_CPU_PERCENT) / (FULLY_SCALED_CPU_PERCENT - UNSCALED_CPU_PERCENT);
-    scale = 1 + (MAX_SCALE - 1) * Math.clamp(excess, 0, 1);
+    scale = 1 + (maxScale - 1) * Math.clamp(excess, 0, 1);
   }
 
   void recordIteration(long busyNs, long nowNs) {

@@ -175,7 +175,9 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
 
   /** Lengthens the batch intervals while the machine's cores are busy. Thread-safe. */
   public void setCpuPercent(int cpuPercent) {
-    scheduler.getThreads().forEach(thread -> thread.pacer.setCpuPercent(cpuPercent));
+    // Longer batches save most where packets are expensive.
+    double maxScale = options.isLoopback() ? 2 : 5;
+    scheduler.getThreads().forEach(thread -> thread.pacer.setCpuPercent(cpuPercent, maxScale));
   }
 
   @Override
@@ -228,7 +230,7 @@ public final class SystemRuntime implements NodeRuntime, AutoCloseable {
     // Less than a loop's interval, so that a worker that one thread feeds is ready for each batch.
     long intervalNs = options.getIntervalNs(RuntimeSettings.BATCH_INTERVAL_US) * 2 / 3;
     // The syncs of busy nodes that share a disk wait for each other, so fewer are as fast.
-    long busyIntervalNs = options.isLoopback() ? 2 * intervalNs : intervalNs;
+    long busyIntervalNs = options.isLoopback() ? intervalNs * 3 / 2 : intervalNs;
     ExecutorService worker =
         new PacedWorker(
             createThreadFactory(name),

@@ -26,14 +26,14 @@ class PacingTest {
   @Test
   void busyMachineLengthensTheIntervalOfABusyThreadOnly() {
     Pacer pacer = new Pacer(0.25, 0.45, 0);
-    pacer.setCpuPercent(95);
+    pacer.setCpuPercent(95, 5);
     assertThat(pacer.getPace()).isZero();
 
     for (int second = 1; second < 20; second++) {
       pacer.recordIteration(SECOND_NS, second * SECOND_NS);
     }
     assertThat(pacer.getPace()).isBetween(4.9, 5.0);
-    pacer.setCpuPercent(50);
+    pacer.setCpuPercent(50, 5);
     assertThat(pacer.getPace()).isBetween(0.99, 1.0);
   }
 

@@ -15,7 +15,13 @@ final class WindowSizer {
   /** After a full window for this long, the smallest one shows whether the latency has fallen. */
   private static final int PROBE_INTERVAL_MS = 10_000;
 
+  /** A fast shard gets this much of its recent peak rate, so that a slow sync does not fill it. */
+  private static final double MIN_WINDOW_MS = 60;
+
+  private static final double PEAK_RATE_DECAY = 0.9;
+
   private final int minLimit;
+  private double peakRatePerMs;
   private double baseLatencyMs;
   private int fullDurationMs;
 
@@ -34,8 +40,8 @@ final class WindowSizer {
     baseLatencyMs =
         Math.min(latencyMs, meanRunningCount <= minLimit ? MAX_BASE_LATENCY_MS : baseLatencyMs);
     fullDurationMs = wasFull && meanRunningCount > minLimit ? fullDurationMs + periodMs : 0;
-    return fullDurationMs >= PROBE_INTERVAL_MS
-        ? minLimit
-        : Math.max(minLimit, (int) (HEADROOM * ratePerMs * baseLatencyMs));
+    peakRatePerMs = Math.max(ratePerMs, PEAK_RATE_DECAY * peakRatePerMs);
+    double limit = Math.max(HEADROOM * ratePerMs * baseLatencyMs, MIN_WINDOW_MS * peakRatePerMs);
+    return fullDurationMs >= PROBE_INTERVAL_MS ? minLimit : Math.max(minLimit, (int) limit);
   }
 }

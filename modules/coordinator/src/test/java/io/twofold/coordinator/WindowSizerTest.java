@@ -22,7 +22,13 @@ class WindowSizerTest {
 
   @Test
   void saturatedParticipantsDoNotEnlargeTheWindowAgainAndAgain() {
-    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(1_500);
+    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(3_000);
+  }
+
+  @Test
+  void fastShardKeepsItsRateWhenTheLatencyTriples() {
+    runPeriods(10, 70, 1_000, 15);
+    assertThat(runPeriods(10, 70, 1_000, 45)).allMatch(window -> window >= 70 * 45);
   }
 
   @Test
@@ -34,7 +40,7 @@ class WindowSizerTest {
   void latencyOfAColdClusterIsForgottenUnderSustainedOverload() {
     runPeriods(5, 100, 10, 10);
     runPeriods(60, 100, 50, 10);
-    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(1_500);
+    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(3_000);
   }
 
   /** Models participants with a capacity and an unloaded latency, and returns the limits. */

@@ -167,6 +167,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       streamCount += stream.flush() ? 1 : 0;
     }
     evictCalls();
+    updateEvictablePermitCount();
     return streamCount;
   }
 
@@ -196,9 +197,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   /** Ends the oldest calls of the largest backlogs while the client is over its limit. */
   private void evictCalls() {
     UnsentCalls largest = null;
-    int unsentPermitCount = 0;
     for (NodeStream stream : readyStreams) {
-      unsentPermitCount += stream.unsentCalls.getPermitCount();
       if (largest == null || stream.unsentCalls.getPermitCount() > largest.getPermitCount()) {
         largest = stream.unsentCalls;
       }
@@ -207,13 +206,19 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
       Call evicted;
       if (largest != null && largest.getPermitCount() > refusedCalls.getPermitCount()) {
         evicted = largest.removeOldest();
-        unsentPermitCount -= evicted.permitCount;
       } else if ((evicted = refusedCalls.evict()) == null) {
         break;
       }
       failUnsent(evicted, inFlight.overloadError);
     }
-    evictablePermitCount = unsentPermitCount + refusedCalls.getPermitCount();
+  }
+
+  private void updateEvictablePermitCount() {
+    int permitCount = refusedCalls.getPermitCount();
+    for (NodeStream stream : readyStreams) {
+      permitCount += stream.unsentCalls.getPermitCount();
+    }
+    evictablePermitCount = permitCount;
   }
 
   @Override
@@ -364,6 +369,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         checkLiveness(stream);
       }
     }
+    // Calls also leave a backlog between batches, by a timeout or a higher request limit.
+    updateEvictablePermitCount();
   }
 
   /** When one node after another seems silent they are all slow, and resending slows them more. */

@@ -44,9 +44,12 @@ final class UnsentCalls {
   }
 
   List<Call> removeExpired(long nowNanos) {
-    return nowNanos - earliestTimeoutNanos < 0
-        ? List.of()
-        : removeIf(call -> !call.canSendAt(nowNanos));
+    if (calls.isEmpty() || nowNanos - earliestTimeoutNanos < 0) {
+      return List.of();
+    }
+    // The scan adds each remaining call again, which lowers this bound to the earliest timeout.
+    earliestTimeoutNanos = calls.getLast().timeoutEndNanos;
+    return removeIf(call -> !call.canSendAt(nowNanos));
   }
 
   List<Call> removeIf(Predicate<Call> filter) {

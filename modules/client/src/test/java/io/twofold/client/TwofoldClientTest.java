@@ -95,6 +95,31 @@ class TwofoldClientTest {
   }
 
   @Test
+  void callThatWasKeptBackAndThenSentCountsAgainstMaxInFlight() {
+    node.initialRequestLimit = 1;
+    try (TwofoldClient client =
+        node.createClientBuilder().maxInFlight(1).timeout(LONG_TIMEOUT).connect()) {
+      client.transact("first", WRITE);
+      node.script = request -> new CompletableFuture<>();
+      CompletableFuture<Reply> second = client.transactAsync("second", WRITE);
+      waitForTick();
+      node.sendRequestLimit(10);
+      waitUntil(() -> node.received.size() == 2);
+      waitForTick();
+
+      assertThat(client.transactAsync("third", WRITE))
+          .isCompletedWithValueMatching(reply -> reply.error().code() == ErrorCode.OVERLOADED);
+      assertThat(second).isNotDone();
+    }
+  }
+
+  /** A dispatcher pings only from its tick, and the first ping may already be in transit. */
+  private void waitForTick() {
+    int expectedPingCount = node.pingCount.get() + 2;
+    waitUntil(() -> node.pingCount.get() >= expectedPingCount);
+  }
+
+  @Test
   void beginsOfRefusedIdsAreNotAllSent() {
     node.script =
         request ->

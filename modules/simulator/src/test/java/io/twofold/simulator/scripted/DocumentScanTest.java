@@ -12,6 +12,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Role;
 import io.twofold.model.Status;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
@@ -107,9 +108,18 @@ final class DocumentScanTest extends ScriptedCluster {
         staleHost.node().transactions().submit(createOneShot(null, LONG_TIMEOUT_MS, scans));
     waitUntilCaptured(confirms);
     network.drop(matchEndpoint(Endpoint.RAFT, COORDINATOR).and(matchReceiver(staleHost)));
-    // A node heartbeat names the successor, which would end the attempt before its last check.
+    // The successor's heartbeat would end the attempt before its last check. Those of the store
+    // nodes must arrive, or the participant could find no leader to send that check to.
     network.drop(
-        matchReceiver(staleHost).and(message -> message.address() == Endpoint.FIRST_NODE_ADDRESS));
+        matchReceiver(staleHost)
+            .and(message -> message.address() == Endpoint.FIRST_NODE_ADDRESS)
+            .and(
+                message ->
+                    cluster
+                        .hosts()
+                        .get(message.senderNodeId())
+                        .config()
+                        .canHold(Role.COORDINATOR)));
     pauseLeader(COORDINATOR);
     commit(put(key, "1"));
     if (isDeletedAgain) {

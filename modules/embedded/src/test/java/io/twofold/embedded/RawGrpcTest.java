@@ -3,12 +3,17 @@ package io.twofold.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.MethodDescriptor;
+import io.grpc.stub.ClientCalls;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
+import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.api.wire.StreamWire;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterChange;
@@ -17,16 +22,18 @@ import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** Changes that reach a running cluster over raw gRPC, without the Java client's checks. */
+/** Requests that reach a running cluster over raw gRPC, without the Java client's checks. */
 @Timeout(120)
-class SchemaRequestTest {
+class RawGrpcTest {
   private static EmbeddedTwofold cluster;
   private static TwofoldClient client;
   private static ManagedChannel channel;
@@ -85,6 +92,53 @@ class SchemaRequestTest {
       assertThatThrownBy(() -> stub.changeCluster(TopologyProtos.toProto(change)), "%s", change)
           .hasMessageStartingWith("INVALID_ARGUMENT: this change needs a change_token");
     }
+  }
+
+  @Test
+  void unaryRequestsThatAreNotProtobufAreInvalid() {
+    // A truncated varint, a field past the end, a string that is not UTF-8, and a zero tag.
+    for (String hex : List.of("ff", "0a0561", "0a01ff", "00")) {
+      for (MethodDescriptor<?, Proto.Reply> method :
+          List.of(
+              TwofoldGrpc.getTransactMethod(),
+              TwofoldGrpc.getResolveMethod(),
+              TwofoldGrpc.getGetOutcomeMethod(),
+              TwofoldGrpc.getBeginMethod(),
+              TwofoldGrpc.getExecuteMethod(),
+              TwofoldGrpc.getCommitMethod(),
+              TwofoldGrpc.getRollbackMethod(),
+              TwofoldGrpc.getAbandonMethod(),
+              TwofoldGrpc.getOpenSnapshotMethod(),
+              TwofoldGrpc.getCloseSnapshotMethod(),
+              TwofoldGrpc.getEnableFeedMethod(),
+              TwofoldGrpc.getDisableFeedMethod(),
+              TwofoldGrpc.getReadFeedMethod())) {
+        Proto.Reply reply = sendBytes(method, HexFormat.of().parseHex(hex));
+
+        assertThat(reply.getStatus())
+            .as("%s of %s", method.getBareMethodName(), hex)
+            .isEqualTo(Proto.Reply.Status.INVALID);
+      }
+    }
+  }
+
+  @Test
+  void compressedUnaryRequestsAreServed() {
+    Proto.OutcomeRequest request = Proto.OutcomeRequest.newBuilder().setId("compressed").build();
+
+    Proto.Reply reply = stub.withCompression("gzip").resolve(request);
+
+    assertThat(reply.getId()).isEqualTo("compressed");
+    assertThat(reply.getStatus()).isEqualTo(Proto.Reply.Status.ABORTED);
+  }
+
+  private static Proto.Reply sendBytes(MethodDescriptor<?, Proto.Reply> method, byte[] request) {
+    return ClientCalls.blockingUnaryCall(
+        channel,
+        method.toBuilder(StreamWire.METHOD.getRequestMarshaller(), method.getResponseMarshaller())
+            .build(),
+        CallOptions.DEFAULT,
+        new ByteArrayInputStream(request));
   }
 
   private static Catalog sendChange(SchemaChange change) {

@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ReferenceEquality") // Locks and holds have identity.
 public abstract class LockOwner {
   private static final int MAX_UNINDEXED_HOLDS = 8;
-  static final int MAX_UNSORTED_HOLDS = 1024;
 
   @Nullable Waiter waiter;
   private @Nullable Hold firstHold;
@@ -105,7 +104,7 @@ public abstract class LockOwner {
     return holdIndex.get(lock);
   }
 
-  final void addHold(Hold hold) {
+  final void addHold(Hold hold, int maxUnsortedHoldCount) {
     if (lastHold == null) {
       firstHold = hold;
     } else {
@@ -115,7 +114,7 @@ public abstract class LockOwner {
     holdCount++;
     if (holdsByKey != null) {
       holdsByKey.put(hold.lock.getKey(), hold);
-    } else if (holdCount > MAX_UNSORTED_HOLDS) {
+    } else if (holdCount > maxUnsortedHoldCount) {
       holdsByKey = new TreeMap<>(Arrays::compareUnsigned);
       for (Hold each = firstHold; each != null; each = each.next) {
         holdsByKey.put(each.lock.getKey(), each);

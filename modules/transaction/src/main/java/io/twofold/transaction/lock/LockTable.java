@@ -3,6 +3,7 @@ package io.twofold.transaction.lock;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Settings;
 import io.twofold.transaction.inspection.FrequentKeys;
@@ -20,11 +21,16 @@ import org.jspecify.annotations.Nullable;
  * happen inside the call that made the request.
  */
 public final class LockTable {
+  /** An owner of more holds keeps them sorted by key. */
+  static final InternalLimit MAX_UNSORTED_HOLD_COUNT =
+      new InternalLimit("unsorted_hold_count", 1024, 1);
+
   private static final int MAX_ANNOUNCED_COUNT = 192;
 
   final WaitScheduler waits;
   private final EventLoop loop;
   private final LockStore store;
+  private final int maxUnsortedHoldCount;
   private final LockIndex locks = new LockIndex();
   private final int[] announcedHashes = new int[MAX_ANNOUNCED_COUNT];
   private int announcedCount;
@@ -43,6 +49,7 @@ public final class LockTable {
       LockStore store) {
     this.loop = loop;
     this.store = store;
+    this.maxUnsortedHoldCount = loop.getLimit(MAX_UNSORTED_HOLD_COUNT);
     this.waits =
         new WaitScheduler(loop, this, store, settings, waiterBudget, meters, conflictListener);
   }
@@ -182,7 +189,7 @@ public final class LockTable {
     hold.hasPassedWaiters = hasPassedWaiters;
     lock.mode = mode;
     lock.addHold(hold);
-    owner.addHold(hold);
+    owner.addHold(hold, maxUnsortedHoldCount);
     return hold;
   }
 

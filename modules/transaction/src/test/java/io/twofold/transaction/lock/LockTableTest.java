@@ -44,7 +44,7 @@ class LockTableTest {
 
   @Test
   void findsTheHoldsOfARangeAmongFewAndAmongMany() {
-    for (int holdCount : new int[] {30, 2 * LockOwner.MAX_UNSORTED_HOLDS}) {
+    for (int holdCount : new int[] {30, 2 * LockTable.MAX_UNSORTED_HOLD_COUNT.defaultValue()}) {
       Owner owner = locks.request("k0000", SHARED);
       for (int index = holdCount - 1; index > 0; index--) {
         owner.request("k%04d".formatted(index), SHARED);

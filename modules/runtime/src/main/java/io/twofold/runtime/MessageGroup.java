@@ -13,16 +13,12 @@ public final class MessageGroup {
   private int size;
   private int nextIndex;
 
-  /** Moves before the first of at most {@link #MAX_SIZE} consecutive messages. */
-  public MessageGroup wrap(byte[] newArray, int offset, int length) {
+  /** Empties the group, whose next messages lie in {@code newArray}. */
+  public void reset(byte[] newArray) {
     array = newArray;
     size = 0;
     nextIndex = 0;
     reader.wrap(newArray, 0, 0);
-    for (int position = offset; position < offset + length; ) {
-      position = add(position);
-    }
-    return this;
   }
 
   /** Adds the message at {@code offset} of the array, and returns the offset after it. */

@@ -56,7 +56,10 @@ class RequestPreloaderTest {
             .set(new AttemptId(1, 2, 3), 1, LockToken.NONE, Mode.LOCK, 0, 0, 1, false, commands)
             .toBytes();
     byte[] buffer = new ByteWriter().writeInt(message.length).writeRaw(message).toByteArray();
-    preloader.preload(new MessageGroup().wrap(buffer, 0, buffer.length));
+    MessageGroup group = new MessageGroup();
+    group.reset(buffer);
+    group.add(0);
+    preloader.preload(group);
     return new WeakReference<>(buffer);
   }
 }

@@ -220,10 +220,10 @@ final class SimulatedProcess implements NodeRuntime {
       receiveBuffer.truncate(0);
       receiveBuffer.writeInt(payload.length).writeRaw(payload);
       MessageGroup group = new MessageGroup();
-      registration.handler.preload(group.wrap(receiveBuffer.array(), 0, receiveBuffer.size()));
-      registration.handler.onMessage(
-          envelope.senderNodeId(),
-          group.wrap(receiveBuffer.array(), 0, receiveBuffer.size()).readNext());
+      group.reset(receiveBuffer.array());
+      group.add(0);
+      registration.handler.preload(group);
+      registration.handler.onMessage(envelope.senderNodeId(), group.read(0));
     }
   }
 

@@ -111,7 +111,7 @@ final class Inbox {
     draining.clear(MAX_IDLE_CAPACITY);
     batch.wrap(draining.array(), 0, 0);
     runHeader.wrap(draining.array(), 0, 0);
-    group.wrap(draining.array(), 0, 0);
+    group.reset(draining.array());
     LargeMessage large = drainingLarge;
     if (large != null) {
       drainingLarge = null;
@@ -128,7 +128,7 @@ final class Inbox {
     if (runIndex == sortedRunCount) {
       sortNextRuns();
     }
-    group.wrap(batch.array(), 0, 0);
+    group.reset(batch.array());
     int address = getAddress(runIndex);
     while (runIndex < sortedRunCount
         && getAddress(runIndex) == address

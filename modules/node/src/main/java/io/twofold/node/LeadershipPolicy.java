@@ -155,17 +155,15 @@ final class LeadershipPolicy {
    * leader would restart the snapshot of a voter that is catching up (R29).
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
-    if (!topology.getLinks().isImpaired(leaderNodeId)) {
-      leaderImpairedMs = 0;
-      return;
-    }
-    leaderImpairedMs += POLL_INTERVAL_MS;
     List<Integer> successors =
-        leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList();
-    if (loop.nowMs() >= nextTakeoverMs
-        && successors.size() > 1
+        topology.getLinks().isImpaired(leaderNodeId)
+            ? leaderOrder.stream().filter(nodeId -> nodeId != leaderNodeId).toList()
+            : List.of();
+    boolean isOnlyFault = successors.size() > 1 && successors.stream().allMatch(topology::canLead);
+    leaderImpairedMs = isOnlyFault ? leaderImpairedMs + POLL_INTERVAL_MS : 0;
+    if (isOnlyFault
+        && loop.nowMs() >= nextTakeoverMs
         && successors.getFirst() == loop.nodeId()
-        && successors.stream().allMatch(topology::canLead)
         && successors.stream().noneMatch(nodeId -> topology.hasWarning(nodeId, shard))
         && !isOverloadLikely(successors)
         && raft.tryTakeOverLeadership()) {

@@ -74,6 +74,20 @@ class PartialFailureTest {
   }
 
   @Test
+  void nodeThatReconnectsLastAfterAnOutageKeepsItsShards() {
+    long electionCount = world.getCounter("twofold.raft.elections");
+    world.network().partition(COORDINATORS, List.of(3, 4, 5, 6, 7, 8));
+    world.network().partition(List.of(3, 4, 5), DOCUMENT_NODES);
+    world.runFor(1_100);
+    world.network().heal();
+    world.network().partition(COORDINATORS, List.of(6));
+    world.runFor(100);
+    world.network().heal();
+    world.runFor(RECOVERY_MS);
+    assertThat(world.getCounter("twofold.raft.elections")).isEqualTo(electionCount);
+  }
+
+  @Test
   void slowLeaderKeepsItsShardsAfterAnotherFaultWhileASuccessorIsSaturated() {
     pauseUntilImpaired(3);
     setDocumentCpuPercents(95, 90, 88);

@@ -103,7 +103,7 @@ The tunnel took about one core, and the loops about one, in short iterations. Th
 | 5 | Steal counts as load; no shard is shed to a cold node | 31,000 | 0 | 0 |
 | 6 | One shard is shed every 0.8 s | 0 | 0 | 48,000 |
 
-Runs 5 and 6 are A and B in the documentation. In run 6 both surviving coordinator machines were above 90% after the power loss, so no move could help, and one document machine had 0.4 to 0.8 cores of steal.
+In run 6 both surviving coordinator machines were above 90% after the power loss, so no move could help, and one document machine had 0.4 to 0.8 cores of steal.
 Whether the slower shedding also contributed is unknown. An emptied coordinator, measured only in run 6, cost 1 s when it was killed and 16 s after its return; the cause was not isolated.
 
 | Also tried | Result |
@@ -121,3 +121,46 @@ successor and moved on. A node now sheds one every 0.8 s.
 
 The recovery from a total power loss did not improve. The slowest machine starts after 6 to 7 s, no coordinator shard may elect before it answers (R18), and all compilers then need
 15 s or more of a core. Compiled code in the JDK's ahead-of-time cache would address that; method profiles alone do not.
+
+## Every fault of every role
+
+Two further sets of nine machines, on later code, at 100,000 check-ins a second. Earlier runs had tried each fault on one role, and far apart. Thirteen faults 15 s apart failed 594,000 check-ins.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| No takeover within 15 s of any other impairment | A delayed node kept its shards for the whole fault. A capped coordinator failed 191,000 check-ins, and a capped row node 403,000. | It takes 0.5 s longer instead, and needs successors that are not saturated. The same faults then failed none. |
+| That wait had already passed when an outage of all links ended | The last node of each role to reconnect was deposed | It counts only while the successors are sound |
+| A leader with a slow disk gave all 11 shards to its first peer | That peer looked impaired, and the slow node took shards back; 3 s under 95% | Shards alternate, and a replica that awaits its disk does not take over; 1 s |
+
+A crash fails nothing at 150,000 a second either on the first set, but costs 3 to 7 s. For the first second or two the survivors' optimizing compiler takes over a core: one coordinator logged 86 deoptimizations in the second of the fault,
+in Raft, Netty and TLS alike, so no single branch is to blame. Row faults cost most, since a check-in needs three row shards and a new leader's cache is empty.
+
+### Power loss of all machines
+
+The optimizing compiler is the critical path: both of its threads are busy from the launch until goodput is back. Each figure is one power loss on the first set, in seconds from the launch to the first second with a goodput of 95%.
+
+| Change | Without | With | Verdict |
+|---|---|---|---|
+| `-XX:+AOTCompileEagerly` | 11.4, 10.2, 10.2 | 10.4, 7.2, 9.3 | Kept |
+| A new leader replays in slices six times as large as a follower's | 9.3, 10.1, 10.4 | 9.1, 9.2, 9.3 | Kept. The last coordinator shard served 1.9 to 2.3 s after the elections, instead of 2.3 to 4.2 s. |
+| `-XX:CICompilerCount=5` | 11.4 | 10.4 | Not kept: 10.0 together with eager compilation, and wrong for larger machines |
+| Compiler threads at nice 10 | 11.4 | 13.5 | Rejected |
+| Less inlining, at 150,000 a second | About 14 | About 12 | Rejected: the loops used about a tenth more CPU, and single faults were no cheaper |
+
+A class initialization log showed where a start goes: 1.1 s to touch the heap, 0.4 s to read all subcommands, 0.35 s for Bouncy Castle, which Netty uses to read a key, and 0.3 s to register Netty's recorder events.
+The subcommands and the events are gone. Their gain was not measured alone.
+
+The second set missed the target by far, and neither kept change was compared on it. Its coordinator and document machines were 80 to 98% busy for 20 s, with a core for the compiler, and handed over 70 to 90 shards
+in that time. Each handover empties a cache, so the guess was that they prolong the overload. Six consecutive power losses, in turn and on growing data, did not confirm that, and the policy is unchanged:
+
+| Policy | Handovers in 20 s | Seconds to 95% |
+|---|---|---|
+| Unchanged | 73, 90 | 19, 20 |
+| No shard returns to a saturated node, and none is shed to a busy one | 28, 23 | 24, over 28 |
+| Only the former | 43, 61 | 13 with a relapse, over 25 |
+
+### Open: busy keys after an outage
+
+`mixed` at 80,000 a second, one run each. With 2,000,000 vehicles, p99 was back under 300 ms 17 s after a power loss's launch and 8 s after a partition of 5 s (second set, not audited). With 400,000, whose busy vehicles get five times the traffic, it was not:
+4% of the check-ins still took seconds when the run ended, 27 s after the partition, in all depots alike (first set, audit passed). The likely cause is that readers and writers of one vehicle deadlock across its row and its document
+once both have a queue. That was not confirmed.

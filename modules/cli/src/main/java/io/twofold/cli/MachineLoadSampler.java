@@ -49,7 +49,10 @@ final class MachineLoadSampler implements MachineLoad {
     this.cpuPercentListener = cpuPercentListener;
   }
 
-  /** The utilization of a machine that {@code hasAllNodes} says nothing of one node, so only {@code cpuPercentListener} gets it. */
+  /**
+   * The utilization of a machine that {@code hasAllNodes} says nothing of one node, so only {@code
+   * cpuPercentListener} gets it.
+   */
   static MachineLoad start(boolean hasAllNodes, IntConsumer cpuPercentListener) {
     MachineLoadSampler sampler = new MachineLoadSampler(hasAllNodes, cpuPercentListener);
     var _ =

@@ -59,3 +59,13 @@ the same rate then gave a worst second of 123 ms. Both figures are from single r
 ## Not done
 
 Shards count equally, so the planner does not spread hot shards. Shards are not split.
+
+## Growth and restarts on one machine
+
+Single runs of the check-in with 2,000,000 vehicles. All nodes and the generator shared one 32-core machine with other
+work (load average 55 to 80), so the latencies are upper bounds, and more nodes add no capacity here.
+
+| Command | Change | Failed | Audit | p99 | Slowest |
+|---|---|--:|---|--:|--:|
+| `bin/bench-membership grow 20000 35` | 9 to 18 nodes in 17 s | 0 of 698,586 | passed | 938 ms | 2.9 s |
+| `bin/bench-membership restart 20000 70` | Nine restarts in 87 s, the first 70 s under load; leaderships still returned all at once | 0 of 1,401,136 | passed | 114 ms | 1.0 s |

@@ -101,6 +101,9 @@ A model drove `Admission` with 66,700 transactions a second, a sixth of 400,000,
 
 So the window limits neither that rate nor the recovery from a pause. A sudden lasting rise beyond 23 ms does queue requests, for 0.2 s at 25 ms and 0.5 s at 35 ms, until the window has grown.
 
+Slow syncs cause such a rise, so the window was later given a minimum of 60 ms of the recent peak rate, which decays by a tenth every 200 ms. The tables above predate that minimum.
+It follows the rate alone, so queueing cannot enlarge it. It exceeds 1,536 above 25,600 transactions a second on one shard.
+
 A slow participant's transactions filled the window for 200 ms each, and then `max_running_transactions`. A queue for each participant would have filled
 `max_queued_requests` instead. So a shard that owes four times the median of its role is exempt from the window, and its transactions are refused once it owes four
 times the capacity that is still free. My first version thereby turned the window off for a workload with one popular shard, so the exemption also requires

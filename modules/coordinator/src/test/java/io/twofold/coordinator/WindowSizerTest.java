@@ -37,10 +37,17 @@ class WindowSizerTest {
   }
 
   @Test
+  void peakRateIsForgottenAfterTheCapacityFalls() {
+    runPeriods(10, 70, 1_000, 15);
+    assertThat(runPeriods(30, 70, 2, 15)).endsWith(MIN_LIMIT);
+  }
+
+  /** At a capacity above 25 per ms, the window for the peak rate would hide the base latency. */
+  @Test
   void latencyOfAColdClusterIsForgottenUnderSustainedOverload() {
     runPeriods(5, 100, 10, 10);
-    runPeriods(60, 100, 50, 10);
-    assertThat(Collections.max(runPeriods(200, 100, 50, 10))).isEqualTo(3_000);
+    runPeriods(60, 100, 20, 10);
+    assertThat(Collections.max(runPeriods(200, 100, 20, 10))).isEqualTo(1_500);
   }
 
   /** Models participants with a capacity and an unloaded latency, and returns the limits. */

@@ -324,3 +324,24 @@ Both tests in `OperatorMistakeTest` fail without the fixes. Three other things c
   When sampled, the status said that MongoDB gave no answer within 2 s and that its flushes were 34 s behind. Commits had resumed after 27 s. That second cluster (seed 30906) was stopped before it served.
 - At 15,000/s on 8 cores, `in_doubt_free_ms` was 3.1 to 3.7 s after a coordinator was killed, paused or isolated.
 - `exclusive` failed a quarter of its check-ins with no fault. Its 40 depots each got 75 exclusive locks a second, which is the probable cause; it was not examined.
+
+### After the last changes to the commit path
+
+All runs are of `a43394cc`, on one machine of 32 cores, by someone who wrote none of those changes.
+
+| Check | Result |
+|---|---|
+| `.ci/run` | 1,873 tests, no failure. The fixture writer is skipped, as always. |
+| `bin/simulate --count 10000`, from seeds 81000000 and 82000000 | All seeds pass: 2,087,352 and 2,043,224 transactions |
+| `verify --duration 180`, seed 626930310, beside the simulator | No violation in 910,228 transactions under 25 faults |
+| `verify --duration 120`, seed 1944941461: small, coordinator placement | No violation in 670,426 transactions under 24 faults |
+
+Both `verify` runs had all ten kinds of node fault. They cover the seven [guarantees](../docs/guarantees.md), except that only the simulator has power loss and wrong clocks.
+The HTTP client, which times a resolve, and `verify --databases` were not run again.
+
+The changed tests were checked by mutation of the code under test:
+
+- **`DocumentScanTest` is as strict as before `65286b2c`.** It fails if the range check refuses nothing, ignores deleted keys, or stops after its first batch.
+- **The reclamation test still detects a needless compaction** after `71f4c854`.
+- **`WindowSizerTest` had become weaker in `9bf92115`.** The new minimum hid the base latency, so the test passed without the latency probe. It now uses a lower capacity and
+  its original bound of 1,500. The decay of the peak rate had no test, and now has one.

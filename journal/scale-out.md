@@ -157,3 +157,68 @@ elections on the document nodes. It gave correct answers, but took 83 s. On fast
 24 machines carried 460,000/s at a p99 of 101 ms and 700,000/s at 146 ms with no hand tuning, where release 0.1.0 needed tuning for 460,000/s at 92 ms. Offered
 1,000,000/s, they committed 673,000/s while the busiest machine used 64% of its cores. The network thread had the most CPU time of any thread on each of six nodes
 examined, so the next step is to spread the peer sockets and TLS over several threads. That it is the limit was not confirmed.
+
+## The flat data path on 24 and 96 machines
+
+The targets were 1,000,000 check-ins a second on 24 machines of 8 cores and 3,000,000 on 96, at a p99 of 100 ms. Both are missed. [docs/scaling.md](../docs/scaling.md#measured)
+has the method. These are all the runs, in order, and every audit passed. Runs 1 to 7 are of `9bf92115`, the rest of `a43394cc`. A run marked * began on a new cluster
+with cold JVMs; the others kept the previous run's processes and data. Runs 1, 5, 8 and 9 had 60 s of warm-up, the others 45 s.
+
+| Run | Machines | Vehicles | Offered | Committed | Failed | p50; p99, ms | Steal in cores: mean; worst | Round trip, ms: p50; p99 | Elections |
+|--:|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 1* | 9 + 6 + 9 | 5 M | 1,000,000 | 997,000 | 1.1% | 54; 1,835 | 0.3; 1.3 | 3.1; 17 | Coordinator |
+| 2 | 9 + 6 + 9 | 5 M | 1,000,000 | 1,001,000 | 0 | 69; 432 | 0.4; 2.3 | 3.9; 19 | Coordinator |
+| 3 | 9 + 6 + 9 | 5 M | 1,000,000 | 1,000,000 | 0 | 57; 126 | 0.3; 0.9 | 2.9; 14 | None |
+| 4 | 9 + 6 + 9 | 5 M | 700,000 | 699,000 | 0 | 52; 177 | 0.5; 1.8 | 3.8; 20 | Coordinator, document |
+| 5* | 12 + 6 + 6 | 5 M | 1,000,000 | 518,000 | 48% | 99; 3,834 | 0.6; 2.2 | 4.6; 22 | Coordinator, document |
+| 6 | 12 + 6 + 6 | 20 M | 1,000,000 | 209,000 | 79% | 74; 8,028 | 0.6; 2.4 | 4.0; 19 | Coordinator, document |
+| 7* | 9 + 6 + 9 | 5 M | 600,000 | 600,000 | 0 | 37; 93 | 0.3; 1.7 | 2.7; 14 | Coordinator |
+| 8* | 9 + 6 + 9 | 20 M | 1,000,000 | 1,001,000 | 0.3% | 70; 1,229 | 0.5; 2.3 | 3.9; 26 | Coordinator, document |
+| 9* | 36 + 30 + 30 | 20 M | 3,000,000 | 2,481,000 | 17% | 95; 4,358 | 0.3; 1.0 | 3.8; 32 | All roles |
+| 10 | 36 + 30 + 30 | 20 M | 2,000,000 | 2,000,000 | 0 | 66; 151 | 0.4; 2.1 | 3.4; 25 | Coordinator, document |
+| 11 | 36 + 30 + 30 | 20 M | 3,000,000 | 2,427,000 | 19% | 92; 4,686 | 0.3; 1.4 | 4.1; 28 | All roles |
+| 12 | 36 + 30 + 30 | 20 M | 2,500,000 | 2,500,000 | 0 | 68; 153 | 0.3; 1.7 | 3.4; 22 | Document |
+| 13 | 36 + 30 + 30 | 20 M | 1,000,000 | 1,000,000 | 0 | 56; 133 | 0.3; 2.6 | 2.8; 21 | Not measured |
+
+Runs 5 and 6 had 48, 24 and 24 shards, and the generators of runs 6 and 13 started up to 3 s apart. Elections, stages and waits come from each node's metrics, read 3 s (runs 1 and 2)
+or 14 s before the window and at its end. The failures in run 2's warm-up, over 14,000, are not counted. One single-threaded loop took 35 to 113 ms on the smaller set of machines
+and 35 to 123 ms on the larger.
+
+### Where the time goes
+
+Means for each node, in cores. The rest of a machine's busy time is outside the node's process, presumably the tunnel.
+
+| Run | Role | Machine (busiest) | Process | Loops | gRPC | Lock waits a second |
+|--:|---|--:|--:|--:|--:|--:|
+| 3 | Coordinator | 4.6 (5.4) | 3.2 | 1.4 | 1.0 | |
+| 3 | Row | 3.7 (4.0) | 2.8 | 1.9 | | 1,300 |
+| 3 | Document | 3.5 (4.5) | 2.7 | 1.5 | | 9,300 |
+| 12 | Coordinator | 4.3 (5.4) | 2.7 | 1.3 | 0.8 | |
+| 12 | Row | 3.2 (4.1) | 2.1 | 1.5 | | 570 |
+| 12 | Document | 3.7 (4.5) | 2.7 | 1.5 | | 5,400 |
+
+A node's busiest thread averaged at most 0.74 cores in these two runs, and every node sent close to its budget of 4,800 frames a second. The mean stages in run 3 were 2 ms of admission,
+23 for the row votes beside 22 for the document's, and 16 for the decision. In run 12 they were 1, 28 beside 36, and 15. With a median of 57 ms or more and 7 to 9% of check-ins
+waiting for a lock, a p99 of 100 ms needs shorter hops. On 96 machines even 1,000,000/s misses it.
+
+### Leadership moves on 24 machines
+
+The one run at 1,000,000/s without a leadership move had the best p99. In run 1 a coordinator with 1.25 cores of steal shed three shards in 2 s. Its triple then passed shards back and forth,
+compilers took up to 2.6 cores of a node, and the backlog lasted about 15 s. In run 4, at only 700,000/s, document shards moved and their nodes read from disk up to 7,300 times a second, against 28
+in run 3. Whether the moves cause the tail or only follow the steal is open: no run had shedding turned off.
+
+Two wrong guesses:
+
+- Coordinators were the busiest role, so 12 + 6 + 6 should have been better. The document nodes saturated, their votes took 160 ms, and half of the load failed.
+- Four times the vehicles should have removed the lock waits from the tail. They did halve, but document shards moved, their nodes read from disk 5,900 times a second, and p99 was 1.2 s.
+
+### The deadlock detector on 96 machines
+
+| Offered | Lock waits a second | Deadlock victims a second | Mean document vote |
+|--:|--:|--:|--:|
+| 2,000,000 | 112,000 | 850 | 33 ms |
+| 3,000,000, twice | 487,000; 485,000 | 30,000 | 93; 90 ms |
+
+In both runs at 3,000,000/s the longest collector pauses were on the three replicas of coordinator shard 0, whose leader runs the detector: up to 2.7 s, against at most 53 ms on the other 93 servers.
+In run 11 its preferred leader had one loop thread near 100%, and in run 9 that node's heap after a collection grew from 0.1 to 1.7 GB. The shard changed its leader about every 2 s. No profile was taken, so the detector is
+the suspect by location only, and it may amplify a backlog that began elsewhere. The next steps are a profile of that loop, a bound on the reports that it accepts, and then dividing the graph.

@@ -39,11 +39,27 @@ The guess was that allocation evicts the cache, so that a third of the objects w
 three times rarer, but CPU time at 200,000/s fell by only 11 to 14%. The profile is still led by first touches of a transaction's state after each hop. Each `flat-*.md` has its part's figures.
 Reused records were no faster than fresh ones wherever they were tried. Primitive arrays for branches and locks gained 4% in a model ([flat-row.md](flat-row.md)).
 
+## Tracing the tail
+
+A temporary patch logged each pass of a loop, network or log thread that took over 9 ms, with its CPU time, beside safepoints, deoptimizations and sampled latencies. Variants took turns every 2.5 s
+within one run. Other changes landed between the runs, so only the figures of one row compare. The short warm-ups above had misled too: after 40 s, the same code carried 280,000/s at a p99 of 36 ms in one run.
+
+| Change | Evidence | Effect |
+|---|---|---|
+| Followers have loops of their own, on the network thread | A commit waited for a leader's batch twice on each follower | At 200,000/s, p50 13.2 to 14.6 ms against 15.3 to 16.8 |
+| A loop sends its votes before it handles new requests | | In the same run, 12.7 to 13.1 ms |
+| The balancer counts wall time again | A saturated thread had a core for 82% of the time, and the limit was 85%. Under steal, nodes shrank to one thread. | Not measured alone |
+| No thread runs on the core that takes the disk's interrupts | On a quiet host, all four long backlogs of one run began there, with a quarter of system time and twice the cost for each message | At 380,000/s, a phase's p99 was 32 to 59 ms against 37 to 547, under uneven steal |
+| A saturated loop parks for an instant, and its slices last 3 ms, not 25 | Two saturated threads shared one core for up to 1.3 s while others were idle | At 360,000/s, a median p99 of 48 ms against 108; 76 with the parking alone |
+| Busy local nodes sync less often | Nine logs share one disk queue | Twice the interval at 200,000/s: p50 11.4 to 12.3 ms against 12.4 to 13.5 |
+| Intervals grow on a busy local machine | | 1.5 times at 400,000/s: p99 33 to 49 ms against 32 to 89, and p50 3 to 4 ms higher |
+
+My first guess was deoptimization, since hundreds occur in each run. Nodes without speculation had almost none, stalled more, and used 5 to 8% more CPU.
+Less inlining, a lower priority for background threads, and three leader loops in place of two gave no clear gain. With three, loops waited 7.3 cores against 2.3.
+
 ## Open
 
-- At 200,000/s, some seconds have a p99 of 80 to 225 ms. In some of them every stage on the coordinators is under 30 ms and no collector pauses for long, which points at the client's
-  or the gRPC threads. One earlier build had 23 to 36 ms in 13 of 16 seconds, so a later change may be the cause.
-- A loop iteration has a fixed cost. Going from 1.2 to 1.8 ms saved 1.5 cores on the loops at 200,000/s, which puts that cost near a third of their time.
-- Overload is still metastable: it costs more for each commit, starts elections, and takes many seconds to drain.
-- At 100,000/s a node's only thread is near saturation, and may split too late. On the development machine, with a 50 ms window and that thread's wall time as its load, p99 was 50 and 74 ms.
-  It was 156 ms without that change, under more steal, and 73 ms for 0.2.0. These single runs decide nothing, so the change is not kept.
+- 400,000/s held for 110 s at a p99 of 45 ms, in one run with `admission_window=4096`. Over 5 minutes, compaction adds up to 3 cores at times, and one or two backlogs in a run take seconds to drain.
+  Their start was not traced on the final code. On an earlier build the log stalled for 15% of the time, on one host and not on the next, and the generator then paused for 100 ms at a time.
+  Next: pace compaction by the machine's free cores, and keep the client's backlog out of its young generation.
+- The document loops are the busiest threads, at about 0.6 cores each.

@@ -49,7 +49,7 @@ within one run. Other changes landed between the runs, so only the figures of on
 | Followers have loops of their own, on the network thread | A commit waited for a leader's batch twice on each follower | At 200,000/s, p50 13.2 to 14.6 ms against 15.3 to 16.8 |
 | A loop sends its votes before it handles new requests | | In the same run, 12.7 to 13.1 ms |
 | The balancer counts wall time again | A saturated thread had a core for 82% of the time, and the limit was 85%. Under steal, nodes shrank to one thread. | Not measured alone |
-| No thread runs on the core that takes the disk's interrupts | On a quiet host, all four long backlogs of one run began there, with a quarter of system time and twice the cost for each message | At 380,000/s, a phase's p99 was 32 to 59 ms against 37 to 547, under uneven steal |
+| No thread runs on the core that takes the disk's interrupts | All four long backlogs of one run began there, with a quarter of system time and twice the cost for each message | At 380,000/s, a phase's p99 was 32 to 59 ms against 37 to 547, under uneven steal |
 | A saturated loop parks for an instant, and its slices last 3 ms, not 25 | Two saturated threads shared one core for up to 1.3 s while others were idle | At 360,000/s, a median p99 of 48 ms against 108; 76 with the parking alone |
 | Busy local nodes sync less often | Nine logs share one disk queue | Twice the interval at 200,000/s: p50 11.4 to 12.3 ms against 12.4 to 13.5 |
 | Intervals grow on a busy local machine | | 1.5 times at 400,000/s: p99 33 to 49 ms against 32 to 89, and p50 3 to 4 ms higher |

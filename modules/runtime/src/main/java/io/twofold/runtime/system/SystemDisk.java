@@ -68,7 +68,8 @@ public final class SystemDisk implements Disk, AutoCloseable {
   @Override
   public DiskFile openLog(String path) throws IOException {
     DiskFile file = open(path);
-    FileStore store = Files.getFileStore(root.resolve(path));
+    // A FileStore queries the path that it was created for, and log files are renamed and deleted.
+    FileStore store = Files.getFileStore(requireNonNull(root.resolve(path).getParent()));
     logFileStore = store;
     return DIRECT_FILE_SYSTEMS.contains(store.type())
             && store.getBlockSize() == DirectFile.BLOCK_BYTES

@@ -32,6 +32,17 @@ class SystemDiskTest {
     }
   }
 
+  @Test
+  void usableBytesAreKnownAfterTheNewestLogFileIsDeleted(@TempDir Path directory)
+      throws IOException {
+    try (SystemDisk disk = new SystemDisk(directory)) {
+      disk.openLog("log/spare").close();
+      disk.delete("log/spare");
+
+      assertThat(disk.getUsableBytes()).isPositive();
+    }
+  }
+
   /** Direct I/O bypasses the page cache but not the device's, and only a sync flushes that. */
   @Test
   @EnabledOnOs(OS.LINUX)

@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,17 @@ sealed interface RaftMessage extends Message {
     return reader.readEnum(Kind.VALUES).decoder.apply(reader);
   }
 
+  /** A message with entries or a snapshot's data, whose size has no limit. */
+  sealed interface DataMessage extends TermMessage {
+    /** Encodes this message, and writes each of its payloads with {@code payloadWriter}. */
+    void encode(ByteWriter writer, BiConsumer<ByteWriter, byte[]> payloadWriter);
+
+    @Override
+    default void encode(ByteWriter writer) {
+      encode(writer, ByteWriter::writeBytes);
+    }
+  }
+
   /** A message that is valid in one term only. */
   sealed interface TermMessage extends RaftMessage {
     long term();
@@ -63,7 +75,7 @@ sealed interface RaftMessage extends Message {
       LogPosition previous,
       long commitIndex,
       List<LogEntry> entries)
-      implements TermMessage {
+      implements DataMessage {
     static Append decode(ByteReader reader) {
       long term = reader.readVarint();
       long session = reader.readLong();
@@ -81,12 +93,13 @@ sealed interface RaftMessage extends Message {
     }
 
     @Override
-    public void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer, BiConsumer<ByteWriter, byte[]> payloadWriter) {
       writer.writeEnum(Kind.APPEND).writeVarint(term).writeLong(session).writeVarint(round);
       previous.encode(writer);
       writer.writeVarint(commitIndex).writeVarint(entries.size());
       for (LogEntry entry : entries) {
-        writer.writeVarint(entry.term()).writeByte(entry.type()).writeBytes(entry.payload());
+        writer.writeVarint(entry.term()).writeByte(entry.type());
+        payloadWriter.accept(writer, entry.payload());
       }
     }
   }
@@ -191,7 +204,7 @@ sealed interface RaftMessage extends Message {
   /** One chunk of a snapshot; {@code data} is null in the message after the last chunk. */
   record SnapshotChunk(
       long term, long transferId, long sequence, byte[] metadata, byte @Nullable [] data)
-      implements TermMessage {
+      implements DataMessage {
     static SnapshotChunk decode(ByteReader reader) {
       return new SnapshotChunk(
           reader.readVarint(),
@@ -202,10 +215,10 @@ sealed interface RaftMessage extends Message {
     }
 
     @Override
-    public void encode(ByteWriter writer) {
+    public void encode(ByteWriter writer, BiConsumer<ByteWriter, byte[]> payloadWriter) {
       writer.writeEnum(Kind.SNAPSHOT_CHUNK).writeVarint(term).writeLong(transferId);
       writer.writeVarint(sequence).writeBytes(metadata);
-      writer.writeOptional(data, (bytes, target) -> target.writeBytes(bytes));
+      writer.writeOptional(data, (bytes, target) -> payloadWriter.accept(target, bytes));
     }
   }
 

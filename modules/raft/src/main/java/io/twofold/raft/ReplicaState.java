@@ -2,6 +2,7 @@ package io.twofold.raft;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.twofold.raft.HardState.Provenance;
+import io.twofold.raft.RaftMessage.DataMessage;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.LogEntry;
 import io.twofold.runtime.ByteWriter;
@@ -357,6 +358,29 @@ final class ReplicaState {
   /** Sends a message, followed by this replica's incarnation. */
   void send(int targetNodeId, RaftMessage message) {
     loop.send(targetNodeId, options.address(), new SentMessage(message, incarnation));
+  }
+
+  /** Returns whether a message with {@code payloadBytes} needs {@link #sendFragmented}. */
+  boolean needsFragments(long payloadBytes) {
+    return payloadBytes > loop.getLimit(Message.MAX_ORDERED_BYTES) / 2;
+  }
+
+  /** Like {@link #send}, for a message of any size. Messages from that method overtake it. */
+  void sendFragmented(int targetNodeId, DataMessage message) {
+    loop.send(targetNodeId, options.address(), new FragmentedMessage(message, incarnation));
+  }
+
+  private record FragmentedMessage(DataMessage message, long incarnation) implements Message {
+    @Override
+    public void encode(ByteWriter writer) {
+      message.encode(writer, ByteWriter::writeShared);
+      writer.writeLong(incarnation);
+    }
+
+    @Override
+    public boolean isAlwaysFragmented() {
+      return true;
+    }
   }
 
   private record SentMessage(RaftMessage message, long incarnation) implements Message {

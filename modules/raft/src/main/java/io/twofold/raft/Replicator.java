@@ -54,6 +54,15 @@ final class Replicator {
   /** The sum over {@link #inFlight}. It exceeds its limit by at most one message. */
   private long inFlightBytes;
 
+  /**
+   * While the last of {@link #inFlight} is fragmented, the position that it follows. Other messages
+   * overtake that append. So no entries are sent, and heartbeats name this position, since the peer
+   * would reject a later one.
+   */
+  private @Nullable LogPosition positionBeforeFragments;
+
+  private int ticksSinceFragments;
+
   private Mode mode = Mode.PIPELINING;
 
   /** Present exactly while the mode is SENDING_SNAPSHOT. */
@@ -201,6 +210,10 @@ final class Replicator {
     if (snapshotSender != null) {
       snapshotSender.onTick();
     }
+    if (positionBeforeFragments != null && ++ticksSinceFragments >= state.timing.electionTicks()) {
+      // This arrives after the fragmented append, so the peer rejects it only if that was lost.
+      sendFragmentedAppend(List.of());
+    }
     sendEntries();
     sendHeartbeat();
   }
@@ -261,6 +274,9 @@ final class Replicator {
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex <= matchIndex) {
       inFlightBytes -= inFlight.removeFirst().byteCount;
     }
+    if (inFlight.isEmpty()) {
+      positionBeforeFragments = null;
+    }
     boolean prefersSnapshot = suspended && mode == Mode.SENDING_SNAPSHOT;
     if (mode != Mode.PIPELINING && !prefersSnapshot && matchIndex >= getPreviousIndex()) {
       enterMode(Mode.PIPELINING);
@@ -318,6 +334,7 @@ final class Replicator {
     mode = next;
     inFlight.clear();
     inFlightBytes = 0;
+    positionBeforeFragments = null;
     if (snapshotSender != null) {
       snapshotSender.close();
       snapshotSender = null;
@@ -327,6 +344,7 @@ final class Replicator {
   private void sendEntries() {
     while (isPipelining()
         && !readingLog
+        && positionBeforeFragments == null
         && nextIndex <= state.log.getLastIndex()
         && inFlightBytes < state.loop.getLimit(MAX_IN_FLIGHT_BYTES)) {
       if (nextIndex <= state.log.getBaseIndex()) {
@@ -389,10 +407,15 @@ final class Replicator {
 
   /** Sends the entries that begin at the next index. */
   private void sendBatch(List<LogEntry> entries) {
-    sendAppend(entries);
     int byteCount = 0;
     for (LogEntry entry : entries) {
       byteCount += ReplicaState.getSize(entry);
+    }
+    if (state.needsFragments(byteCount)) {
+      positionBeforeFragments = getPreviousPosition();
+      sendFragmentedAppend(entries);
+    } else {
+      sendAppend(getPreviousPosition(), entries);
     }
     if (isLagging()) {
       throttle.consume(byteCount);
@@ -403,15 +426,29 @@ final class Replicator {
   }
 
   private void sendHeartbeat() {
-    sendAppend(List.of());
+    sendAppend(
+        positionBeforeFragments == null ? getPreviousPosition() : positionBeforeFragments,
+        List.of());
   }
 
-  private void sendAppend(List<LogEntry> entries) {
+  private void sendAppend(LogPosition previous, List<LogEntry> entries) {
     sentRound = reads.getRound();
-    LogPosition previous = state.getPosition(getPreviousIndex());
-    state.send(
-        nodeId,
-        new Append(state.getTerm(), session, sentRound, previous, state.getCommitIndex(), entries));
+    state.send(nodeId, createAppend(previous, entries));
+  }
+
+  /** Leaves a new ReadIndex round to a heartbeat, which arrives sooner. */
+  private void sendFragmentedAppend(List<LogEntry> entries) {
+    ticksSinceFragments = 0;
+    state.sendFragmented(nodeId, createAppend(getPreviousPosition(), entries));
+  }
+
+  private Append createAppend(LogPosition previous, List<LogEntry> entries) {
+    return new Append(
+        state.getTerm(), session, sentRound, previous, state.getCommitIndex(), entries);
+  }
+
+  private LogPosition getPreviousPosition() {
+    return state.getPosition(getPreviousIndex());
   }
 
   /** Returns the index that the next append follows. The base is the earliest that one can name. */

@@ -122,6 +122,11 @@ final class SnapshotSender {
   private void send(SnapshotChunk chunk) {
     unacknowledged = chunk;
     ticksSinceSend = 0;
-    state.send(nodeId, chunk);
+    byte[] data = chunk.data();
+    if (data != null && state.needsFragments(data.length)) {
+      state.sendFragmented(nodeId, chunk);
+    } else {
+      state.send(nodeId, chunk);
+    }
   }
 }

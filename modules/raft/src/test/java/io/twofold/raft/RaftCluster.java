@@ -9,6 +9,7 @@ import io.twofold.raft.log.Redundancy;
 import io.twofold.raft.log.SharedLog;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 
 /** One simulated Raft group on real shared logs that are small enough to be reclaimed often. */
@@ -66,8 +68,13 @@ final class RaftCluster {
   }
 
   RaftCluster(long seed, int voterCount, Settings settings) {
+    this(seed, voterCount, settings, InternalLimit::defaultValue);
+  }
+
+  RaftCluster(long seed, int voterCount, Settings settings, ToIntFunction<InternalLimit> limits) {
     this.settings = settings;
     world = new SimulatedWorld(seed);
+    world.setLimits(limits);
     network = world.network();
     bootstrapVoters = IntStream.rangeClosed(1, voterCount).boxed().toList();
     targetVoters = bootstrapVoters;
@@ -175,9 +182,13 @@ final class RaftCluster {
 
   /** Proposes a new command on a leader and returns it. */
   long propose(int nodeId) {
+    return propose(nodeId, COMMAND_PADDING_BYTES);
+  }
+
+  long propose(int nodeId, int paddingBytes) {
     long command = nextCommand++;
     ByteWriter payload = new ByteWriter().writeLong(command);
-    getGroup(nodeId).propose(payload.writeRaw(new byte[COMMAND_PADDING_BYTES]).toByteArray());
+    getGroup(nodeId).propose(payload.writeRaw(new byte[paddingBytes]).toByteArray());
     return command;
   }
 

@@ -2,13 +2,24 @@ package io.twofold.runtime;
 
 /** A value that can be sent to another node. */
 public interface Message {
+  /** The transport drops a larger message that {@link #keepsOrder}. */
+  InternalLimit MAX_ORDERED_BYTES = new InternalLimit("ordered_message_bytes", 4 << 20, 1 << 10);
+
   void encode(ByteWriter writer);
 
   /**
-   * Returns whether later messages wait for this one, however large it is. Such a message shares no
-   * bytes.
+   * Returns whether later messages wait for this one, even if it is large. Such a message shares no
+   * bytes, and has at most {@link #MAX_ORDERED_BYTES}.
    */
   default boolean keepsOrder() {
+    return false;
+  }
+
+  /**
+   * Returns whether this message travels in fragments even if it is small. Unless one is lost,
+   * fragmented messages overtake neither each other nor earlier messages. Later ones overtake them.
+   */
+  default boolean isAlwaysFragmented() {
     return false;
   }
 

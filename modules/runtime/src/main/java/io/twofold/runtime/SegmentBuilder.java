@@ -36,7 +36,8 @@ public final class SegmentBuilder {
   /**
    * Appends {@code message} to a writer that was created with this builder.
    *
-   * @return the message's size. If it {@link #isLarge}, the caller must call {@link #takeSegments}.
+   * @return the message's size. If it {@link #isFragmented}, the caller must call {@link
+   *     #takeSegments}.
    */
   public long encode(Message message, ByteWriter writer) {
     start = writer.size();
@@ -44,8 +45,13 @@ public final class SegmentBuilder {
     return writer.size() - start + sharedBytes;
   }
 
-  public boolean isLarge(long messageBytes) {
+  private boolean isLarge(long messageBytes) {
     return messageBytes > maxSmallMessageBytes;
+  }
+
+  /** Returns whether {@code message}, of {@code messageBytes}, travels in fragments. */
+  public boolean isFragmented(Message message, long messageBytes) {
+    return message.isAlwaysFragmented() || (isLarge(messageBytes) && !message.keepsOrder());
   }
 
   /** Removes the last message and all after {@code newSize} from {@code writer}, and returns it. */

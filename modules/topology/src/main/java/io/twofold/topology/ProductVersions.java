@@ -5,7 +5,7 @@ public final class ProductVersions {
   public static final String RELEASE = "0.3.0";
 
   /** Nodes with different values refuse each other. */
-  static final int PEER_PROTOCOL = 3;
+  static final int PEER_PROTOCOL = 4;
 
   /** The cluster version until the metadata shard has recorded the founding. */
   static final int NO_CLUSTER = 0;

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.runtime.Invariants;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.SegmentBuilder;
@@ -102,8 +103,12 @@ final class SimulatedLoop implements EventLoop {
   @Override
   public void send(int nodeId, int address, Message message) {
     writer.truncate(0);
-    boolean isLarge = segments.isLarge(segments.encode(message, writer)) && !message.keepsOrder();
-    List<ByteSlice> parts = isLarge ? segments.takeSegments(writer, 0) : null;
+    long length = segments.encode(message, writer);
+    Invariants.check(
+        !message.keepsOrder() || length <= getLimit(Message.MAX_ORDERED_BYTES),
+        "an ordered message fits ordered_message_bytes, above which the transport drops it");
+    List<ByteSlice> parts =
+        segments.isFragmented(message, length) ? segments.takeSegments(writer, 0) : null;
     byte[] payload = parts == null ? writer.toByteArray() : parts.getFirst().toByteArray();
     outbox.add(new Envelope(nodeId(), nodeId, address, payload, parts, process.getIdentity()));
     scheduleIterationEnd();

@@ -13,8 +13,13 @@ import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** The links between nodes. Without faults each link delivers every message once and in order. */
+/**
+ * The links between nodes. Without faults each link delivers every message once and in order,
+ * except that a fragmented message is overtaken by later ones that are not.
+ */
 public final class SimulatedNetwork {
+  private static final long MAX_FRAGMENT_DELAY_US = 1_000;
+
   private final EventQueue events;
   private final SplittableRandom random;
   private final IntFunction<@Nullable SimulatedNode> nodes;
@@ -22,6 +27,7 @@ public final class SimulatedNetwork {
   private final LongOpenHashSet blockedLinks = new LongOpenHashSet();
   private final LongOpenHashSet isolatedNodeIds = new LongOpenHashSet();
   private final Long2LongOpenHashMap lastArrivalUsByLink = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap lastFragmentArrivalUsByLink = new Long2LongOpenHashMap();
   private final Long2LongOpenHashMap sendDelaysUsByNode = new Long2LongOpenHashMap();
   private final CRC32C payloadChecksum = new CRC32C();
   private NetworkFaults faults = NetworkFaults.NONE;
@@ -133,8 +139,23 @@ public final class SimulatedNetwork {
               + (sender == receiver ? 0 : sendDelaysUsByNode.get(sender));
       long arrivalUs = Math.max(events.nowUs() + latencyUs, lastArrivalUsByLink.get(link));
       lastArrivalUsByLink.put(link, arrivalUs);
-      events.add(arrivalUs - events.nowUs(), null, () -> frame.forEach(this::arrive));
+      events.add(arrivalUs - events.nowUs(), null, () -> frame.forEach(this::arriveInFrame));
     }
+  }
+
+  /** The last fragment of a message arrives some frames after its first. */
+  private void arriveInFrame(Envelope envelope) {
+    if (envelope.segments() == null) {
+      arrive(envelope);
+      return;
+    }
+    long link = toLink(envelope.senderNodeId(), envelope.receiverNodeId());
+    long arrivalUs =
+        Math.max(
+            events.nowUs() + random.nextLong(MAX_FRAGMENT_DELAY_US),
+            lastFragmentArrivalUsByLink.get(link));
+    lastFragmentArrivalUsByLink.put(link, arrivalUs);
+    events.add(arrivalUs - events.nowUs(), null, () -> arrive(envelope));
   }
 
   private static void addToFrame(List<List<Envelope>> frames, Envelope envelope) {

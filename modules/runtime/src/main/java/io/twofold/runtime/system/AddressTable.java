@@ -54,14 +54,16 @@ final class AddressTable {
     return address >= 0 && address < ADDRESS_COUNT ? routes.get(address) : null;
   }
 
-  /** Moves a batch to the inboxes and wakes their loops. */
-  void dispatch(int senderNodeId, ByteReader batch) {
+  /** Moves a batch to the inboxes and wakes their loops. Returns the size of its fragment runs. */
+  int dispatch(int senderNodeId, ByteReader batch) {
+    int fragmentBytes = 0;
     while (batch.hasRemaining()) {
       int address = batch.readInt();
       int length = batch.readInt();
       int offset = batch.skip(length);
       if (address == Fragments.ADDRESS) {
         receiveFragment(senderNodeId, new ByteReader(batch.array(), offset, length));
+        fragmentBytes += RUN_HEADER_BYTES + length;
         continue;
       }
       Route route = findRoute(address);
@@ -72,6 +74,7 @@ final class AddressTable {
         route.loop.wakeUp();
       }
     }
+    return fragmentBytes;
   }
 
   /** Moves a complete large message to its inbox, without copying it. */

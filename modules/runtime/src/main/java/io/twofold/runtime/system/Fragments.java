@@ -23,6 +23,9 @@ final class Fragments {
   static final int ADDRESS = -1;
   static final int FRAGMENT_BYTES = 256 << 10;
 
+  /** Keeps every offset within an {@code int}. */
+  static final int MAX_BYTES = Integer.MAX_VALUE - FRAGMENT_BYTES;
+
   private static final int HEADER_BYTES = Long.BYTES + 4 * Integer.BYTES;
   private static final int SAME_SEGMENT = -1;
 
@@ -56,7 +59,7 @@ final class Fragments {
     int length = fragment.readInt();
     int offset = fragment.readInt();
     int segmentLength = fragment.readInt();
-    if (length < 0 || length > Outbox.MAX_MESSAGE_BYTES || segmentLength > length) {
+    if (length < 0 || length > MAX_BYTES || segmentLength > length) {
       throw new DecodingException(
           "a fragmented message has " + length + " bytes and a segment of " + segmentLength);
     }

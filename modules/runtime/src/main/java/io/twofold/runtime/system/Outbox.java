@@ -18,8 +18,8 @@ import org.slf4j.LoggerFactory;
  * address. A receiver thus routes and copies them together, and handles one shard's in a row.
  */
 final class Outbox {
-  /** The largest message: a log entry of 64 MiB with room for what surrounds it. */
-  static final int MAX_MESSAGE_BYTES = 72 << 20;
+  /** The largest message that is not fragmented. */
+  static final int MAX_MESSAGE_BYTES = Message.MAX_ORDERED_BYTES.defaultValue();
 
   /** The bytes that may wait for one node at each stage. Later messages are dropped. */
   static final int MAX_QUEUED_BYTES = 32 << 20;
@@ -41,6 +41,8 @@ final class Outbox {
 
   private record Run(Target target, ByteWriter buffer) {}
 
+  private record LargeMessage(int nodeId, Fragments fragments) {}
+
   private final int localNodeId;
   private final AddressTable addresses;
   private final PeerTransport transport;
@@ -49,6 +51,9 @@ final class Outbox {
   private final Int2ObjectOpenHashMap<Target> targetsByNodeId = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<Run> runsByDestination = new Long2ObjectOpenHashMap<>();
   private final List<Target> filledTargets = new ArrayList<>();
+
+  /** Queued after the iteration's runs, so that they overtake none of them. */
+  private final List<LargeMessage> largeMessages = new ArrayList<>();
 
   Outbox(int localNodeId, AddressTable addresses, PeerTransport transport, Counter dropCounter) {
     this.localNodeId = localNodeId;
@@ -71,12 +76,15 @@ final class Outbox {
     }
     int payloadStart = buffer.writeInt(0).size();
     long length = segments.encode(message, buffer);
-    if (length > MAX_MESSAGE_BYTES) {
-      LOG.error("Dropping a message of {} bytes; the limit is {}", length, MAX_MESSAGE_BYTES);
+    boolean isFragmented = segments.isFragmented(message, length);
+    int maxBytes = isFragmented ? Fragments.MAX_BYTES : MAX_MESSAGE_BYTES;
+    if (length > maxBytes) {
+      LOG.error("Dropping a message of {} bytes; the limit is {}", length, maxBytes);
       segments.takeSegments(buffer, start);
-    } else if (segments.isLarge(length) && !message.keepsOrder()) {
-      sendLarge(
-          nodeId, Fragments.wrap(address, segments.takeSegments(buffer, start), (int) length));
+    } else if (isFragmented) {
+      largeMessages.add(
+          new LargeMessage(
+              nodeId, Fragments.wrap(address, segments.takeSegments(buffer, start), (int) length)));
     } else {
       buffer.setInt(payloadStart - Integer.BYTES, (int) length);
       if (target.byteCount == 0) {
@@ -125,6 +133,10 @@ final class Outbox {
       target.byteCount = 0;
     }
     filledTargets.clear();
+    for (LargeMessage message : largeMessages) {
+      sendLarge(message.nodeId, message.fragments);
+    }
+    largeMessages.clear();
     transport.requestFlush();
   }
 }

@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.twofold.runtime.ByteReader;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
@@ -33,6 +34,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final PeerTransport transport;
   private final Channel channel;
   private final @Nullable PeerLink dialingLink;
+  private final FragmentWindow fragmentWindow = new FragmentWindow();
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
 
@@ -61,6 +63,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     return channel.isWritable();
   }
 
+  FragmentWindow getFragmentWindow() {
+    return fragmentWindow;
+  }
+
   /** Finishes and sends a frame. */
   void send(ByteBuf frame) {
     channel.writeAndFlush(Frames.finish(frame), channel.voidPromise());
@@ -79,7 +85,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       return;
     }
     if (link != null) {
-      transport.onFrameReceived(link.getPeerNodeId(), frame);
+      onFrameReceived(link, transport.readBody(frame));
       return;
     }
     if (hasRevokedCertificate()) {
@@ -87,7 +93,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       context.close();
       return;
     }
-    peerHandshake = transport.readHandshake(frame);
+    peerHandshake = Handshake.decode(transport.readBody(frame));
     transport
         .getAdmission()
         .onHandshake(peerHandshake, transport.isConnected(peerHandshake.senderNodeId()));
@@ -100,6 +106,18 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
       link.addConnection(this);
     } else {
       context.close();
+    }
+  }
+
+  private void onFrameReceived(PeerLink source, ByteReader body) {
+    if (FragmentWindow.isAcknowledgement(body)) {
+      fragmentWindow.onAcknowledgement(body);
+      source.scheduleFragments();
+      return;
+    }
+    int fragmentBytes = transport.dispatchBatch(source.getPeerNodeId(), body);
+    if (fragmentBytes > 0) {
+      send(FragmentWindow.createAcknowledgement(fragmentBytes));
     }
   }
 

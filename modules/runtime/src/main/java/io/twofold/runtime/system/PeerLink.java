@@ -23,6 +23,9 @@ final class PeerLink implements FlushScheduler.Link {
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_INITIAL_FRAME_SIZE = 1 << 20;
 
+  /** The fragmented bytes that may wait. Later messages are dropped, whatever their size. */
+  private static final int MAX_QUEUED_FRAGMENT_BYTES = 72 << 20;
+
   private final PeerTransport transport;
   private final int localNodeId;
   private final int peerNodeId;
@@ -31,7 +34,7 @@ final class PeerLink implements FlushScheduler.Link {
   private @Nullable ByteBuf frame;
   private int expectedFrameSize;
 
-  /** While there is any, {@link #frame} is not null. */
+  /** While there is any, {@link #frame} is not null or a {@link FragmentWindow} is closed. */
   private final ArrayDeque<Fragments> largeMessages = new ArrayDeque<>();
 
   /** The established connections, best first. */
@@ -72,14 +75,19 @@ final class PeerLink implements FlushScheduler.Link {
   /** Queues a large message, or returns false if too many wait. */
   synchronized boolean enqueue(Fragments message) {
     if (largeMessages.stream().mapToLong(Fragments::getRemainingBytes).sum()
-        > Outbox.MAX_MESSAGE_BYTES) {
+        > MAX_QUEUED_FRAGMENT_BYTES) {
       return false;
     }
     largeMessages.add(message);
-    if (frame == null) {
+    scheduleFragments();
+    return true;
+  }
+
+  /** Begins a frame for the next fragments, if there are any. */
+  synchronized void scheduleFragments() {
+    if (frame == null && !largeMessages.isEmpty()) {
       beginFrame(Fragments.FRAGMENT_BYTES + expectedFrameSize);
     }
-    return true;
   }
 
   private void beginFrame(int expectedSize) {
@@ -100,7 +108,8 @@ final class PeerLink implements FlushScheduler.Link {
       dial();
       return false;
     }
-    ByteBuf taken = connection.isWritable() ? takeFrame() : null;
+    ByteBuf taken =
+        connection.isWritable() ? takeFrameWithFragments(connection.getFragmentWindow()) : null;
     if (taken == null) {
       return false;
     }
@@ -120,14 +129,16 @@ final class PeerLink implements FlushScheduler.Link {
       connections.addLast(connection);
     }
     backoffNs = 0;
+    scheduleFragments();
     transport.markPending(this);
   }
 
-  void removeConnection(PeerConnection connection) {
+  synchronized void removeConnection(PeerConnection connection) {
     connections.remove(connection);
-    if (queuedBytes > 0) {
+    if (frame != null) {
       transport.markPending(this);
     }
+    scheduleFragments();
   }
 
   /** Called when a dialed connection has failed or, however much later, closed. */
@@ -154,14 +165,19 @@ final class PeerLink implements FlushScheduler.Link {
     expectedFrameSize =
         Math.min(Math.max(queuedBytes * 5 / 4, expectedFrameSize * 7 / 8), MAX_INITIAL_FRAME_SIZE);
     queuedBytes = 0;
-    if (!largeMessages.isEmpty()) {
-      largeMessages.getFirst().writeNext(requireNonNull(taken));
+    return taken;
+  }
+
+  private synchronized @Nullable ByteBuf takeFrameWithFragments(FragmentWindow window) {
+    ByteBuf taken = takeFrame();
+    if (taken != null && !largeMessages.isEmpty() && window.isOpen()) {
+      window.writeFragments(largeMessages.getFirst(), taken);
       if (largeMessages.getFirst().getRemainingBytes() == 0) {
         largeMessages.removeFirst();
       }
     }
-    if (!largeMessages.isEmpty()) {
-      beginFrame(Fragments.FRAGMENT_BYTES + expectedFrameSize);
+    if (window.isOpen()) {
+      scheduleFragments();
     }
     return taken;
   }

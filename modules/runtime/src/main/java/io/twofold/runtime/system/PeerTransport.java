@@ -21,6 +21,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -210,12 +211,14 @@ final class PeerTransport {
         channel -> channel.pipeline().fireUserEventTriggered(PeerConnection.ADMISSION_CHANGED));
   }
 
-  Handshake readHandshake(ByteBuf frame) {
-    return Handshake.decode(Frames.readBody(frame, scratch));
+  /** Returns the body of a received frame, which is valid until the next call. */
+  ByteReader readBody(ByteBuf frame) {
+    return Frames.readBody(frame, scratch);
   }
 
-  void onFrameReceived(int senderNodeId, ByteBuf frame) {
-    addresses.dispatch(senderNodeId, Frames.readBody(frame, scratch));
+  /** Delivers a batch, and returns the size of its fragment runs. */
+  int dispatchBatch(int senderNodeId, ByteReader batch) {
+    return addresses.dispatch(senderNodeId, batch);
   }
 
   void countSentFrame(int size) {

@@ -85,10 +85,10 @@ class SystemRuntimeTest {
   }
 
   @Test
-  void carriesA64MibMessage() throws Exception {
+  void carriesAMessageLargerThanTheQueueOfItsLink() throws Exception {
     SystemRuntime sender = startNode(1);
     connect(sender, 2, startNode(2));
-    byte[] payload = new byte[64 << 20];
+    byte[] payload = new byte[73 << 20];
     new SplittableRandom(1).nextBytes(payload);
 
     send(sender, 2, payload);

@@ -312,6 +312,11 @@ final class LeaderStore implements ReplicatedStore {
         || isLogCongested.getAsBoolean();
   }
 
+  @Override
+  public boolean hasWriteBacklog() {
+    return unappliedBytes + state.getOpenBatchBytes() > loop.getLimit(MAX_UNAPPLIED_BYTES) / 2;
+  }
+
   /** Signals that the local store has applied this term's next batch. */
   void onBatchApplied(int byteCount) {
     unappliedBytes -= byteCount;

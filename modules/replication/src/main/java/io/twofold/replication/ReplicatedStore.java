@@ -166,4 +166,10 @@ public interface ReplicatedStore {
    * Returns whether new work should be refused: the log or checkpoints lag, or the disk is full.
    */
   boolean isCongested();
+
+  /**
+   * Returns whether so many written bytes are not durable yet that writes which cannot be refused
+   * should wait for {@link #whenDurable}.
+   */
+  boolean hasWriteBacklog();
 }

@@ -184,6 +184,18 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void writeBacklogLastsFromTheOpenBatchUntilItIsApplied() {
+    replica.run(
+        () -> {
+          store.put(KEY, new byte[9 << 20]);
+          assertThat(store.hasWriteBacklog()).isTrue();
+        });
+    assertThat(store.hasWriteBacklog()).isTrue();
+    replica.applyAll();
+    assertThat(store.hasWriteBacklog()).isFalse();
+  }
+
+  @Test
   void growingMemtableAsksForACheckpointThenRefusesWorkThenPausesApplying() {
     StateMachine stateMachine = replica.getStateMachine();
     Set<String> stages = new LinkedHashSet<>();

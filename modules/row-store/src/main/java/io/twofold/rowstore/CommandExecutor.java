@@ -267,7 +267,7 @@ final class CommandExecutor {
       throw new Rejection(ErrorCode.TYPE_MISMATCH, defect);
     }
     branch.writtenBytes +=
-        afterImage.length + (hold.afterImage == null ? key.length : -hold.afterImage.length);
+        afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);
     hold.discardWrite();
     hold.afterImage = afterImage;
     participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
@@ -293,6 +293,7 @@ final class CommandExecutor {
       return isUpgraded ? applyCommand(branch, layout, hold) : null;
     }
     if (escrowAdd.reserve(layout, hold)) {
+      branch.writtenBytes += isFirstAdd ? row.getKey().length + hold.measureOwnRow() : 0;
       return NO_RESULT;
     }
     // A first add waits without the lock, so that such waiters do not wait for each other.

@@ -21,7 +21,7 @@ final class RowBranch extends Branch implements Runnable {
   /** The token of its prepare record. */
   long voteToken = LockToken.NONE;
 
-  /** The bytes of its after-images, which bound its prepare record. */
+  /** The bytes of the rows that it writes or adds to, which bound its prepare and its commit. */
   int writtenBytes;
 
   /** The bytes of the rows that it has loaded. */

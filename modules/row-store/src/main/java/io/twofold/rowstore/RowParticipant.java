@@ -46,6 +46,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final WrittenCatalogVersion writtenCatalogVersion;
   private final CommandExecutor executor;
   private final WriteApplier applier;
+  private final CommitQueue commitQueue;
   private long commitCount;
   private boolean isRecovered;
 
@@ -66,6 +67,7 @@ final class RowParticipant implements Participant<RowBranch> {
         new ScannedRanges(store.loop(), server.getLockTable(), server.getBranches());
     this.executor = new CommandExecutor(this, restrictions);
     this.applier = new WriteApplier(store);
+    this.commitQueue = new CommitQueue(store, this::applyCommit);
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -230,6 +232,10 @@ final class RowParticipant implements Participant<RowBranch> {
       store.confirmLeadership(branch::acknowledgeCommit);
       return;
     }
+    commitQueue.submitCommit(branch);
+  }
+
+  private void applyCommit(RowBranch branch) {
     commitCount++;
     applier.applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
@@ -273,7 +279,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public boolean isCongested() {
-    return store.isCongested();
+    return commitQueue.isCongested() || store.isCongested();
   }
 
   @Override

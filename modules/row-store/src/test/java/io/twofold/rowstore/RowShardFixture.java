@@ -118,9 +118,13 @@ final class RowShardFixture implements ShardRouter {
     return rejection;
   }
 
+  void sendWithoutWaiting(ParticipantRequest request) {
+    coordinatorLoop.send(SHARD_NODE, Endpoint.PARTICIPANT.getAddress(SHARD), request);
+  }
+
   /** Sends a request and leaves time for any reply that needs no other transaction. */
   void send(ParticipantRequest request) {
-    coordinatorLoop.send(SHARD_NODE, Endpoint.PARTICIPANT.getAddress(SHARD), request);
+    sendWithoutWaiting(request);
     world.runFor(
         request instanceof ParticipantRequest.Commit ? 10 + CommitAcknowledger.DELAY_MS : 10);
   }

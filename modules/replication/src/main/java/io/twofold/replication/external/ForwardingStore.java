@@ -136,6 +136,11 @@ public abstract class ForwardingStore implements ReplicatedStore {
   }
 
   @Override
+  public boolean hasWriteBacklog() {
+    return delegate.hasWriteBacklog();
+  }
+
+  @Override
   public boolean isCongested() {
     return delegate.isCongested();
   }

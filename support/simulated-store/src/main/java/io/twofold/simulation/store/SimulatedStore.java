@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * once or after a random delay, and a successor starts from the durable writes alone.
  */
 public final class SimulatedStore implements ReplicatedStore {
+  /** More bytes that are not durable are a write backlog. */
+  public static final int MAX_PENDING_BYTES = 8 << 20;
+
   private static final int REPLICATION_DELAY_MS = 2;
 
   private final ShardId shard;
@@ -38,6 +41,7 @@ public final class SimulatedStore implements ReplicatedStore {
   private boolean isCongested;
   private boolean isFlushScheduled;
   private long writtenBytes;
+  private long durableBytes;
 
   /** {@code durable} holds the shard's committed data, and is shared with the other terms. */
   public SimulatedStore(
@@ -237,10 +241,19 @@ public final class SimulatedStore implements ReplicatedStore {
     return isCongested;
   }
 
+  @Override
+  public boolean hasWriteBacklog() {
+    return writtenBytes - durableBytes > MAX_PENDING_BYTES;
+  }
+
   private void write(int byteCount, Consumer<NavigableMap<ByteKey, byte[]>> change) {
     writtenBytes += byteCount;
     change.accept(visible);
-    appendToLog(() -> change.accept(durable));
+    appendToLog(
+        () -> {
+          change.accept(durable);
+          durableBytes += byteCount;
+        });
   }
 
   private void appendToLog(Runnable entry) {

@@ -1,0 +1,125 @@
+package io.twofold.rowstore;
+
+import static io.twofold.rowstore.TestTables.addStock;
+import static io.twofold.rowstore.TestTables.getDepot;
+import static io.twofold.rowstore.TestTables.toColumns;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
+import io.twofold.model.Result;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
+import io.twofold.rowstore.RowShardFixture.Transaction;
+import io.twofold.runtime.Settings;
+import io.twofold.simulation.store.SimulatedStore;
+import io.twofold.transaction.ParticipantRequest.Commit;
+import io.twofold.transaction.ParticipantResponse.Committed;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Adds to large rows, whose prepares are a few bytes and whose commits log whole rows. */
+class LargeCommitTest {
+  private static final int NOTE_BYTES = 1_000_000;
+  private static final int ADD_COUNT = 40;
+  private static final TableSchema DEPOTS =
+      new TableSchema(
+          "depots",
+          List.of("id"),
+          List.of(),
+          List.of(
+              Column.of("id", ColumnType.INT64),
+              Column.of("stock", ColumnType.INT64),
+              Column.of("note", ColumnType.STRING)));
+
+  private final RowShardFixture shard = new RowShardFixture(Settings.DEFAULTS, DEPOTS);
+
+  @Test
+  void commitsPastTheWriteBacklogWaitAndApplyOnceAfterAFailover() {
+    List<Transaction> adds = prepareAdds();
+    long initialBytes = shard.store.getWrittenBytes();
+    shard.store.loseQuorum();
+
+    sendCommits(adds);
+    shard.world.runFor(100);
+
+    assertThat(shard.store.getWrittenBytes() - initialBytes)
+        .isLessThan(SimulatedStore.MAX_PENDING_BYTES + NOTE_BYTES);
+    shard.failOver();
+    sendCommits(adds);
+    shard.world.runFor(100);
+    assertThat(adds).allMatch(add -> !add.listResponses(Committed.class).isEmpty());
+    assertThat(readStock()).isEqualTo(ADD_COUNT);
+  }
+
+  @Test
+  void commitsThatAreResentWhileDeferredApplyOnce() {
+    List<Transaction> adds = prepareAdds();
+
+    sendCommits(adds);
+    sendCommits(adds);
+    shard.world.runFor(100);
+
+    assertThat(shard.listPrepareRecords()).isEmpty();
+    assertThat(readStock()).isEqualTo(ADD_COUNT);
+  }
+
+  @Test
+  void addsCountTheirRowsAsWritten() {
+    IntStream.range(0, 34).forEach(id -> shard.commit(putLargeDepot(id)));
+
+    Transaction transaction = shard.begin().prepare(createOperations(34, id -> addStock(id, 1)));
+    shard.world.runFor(100);
+
+    assertThat(transaction.getReply().rejection())
+        .isNotNull()
+        .extracting(TransactionError::code)
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  @Test
+  void rowCountsOnceHoweverOftenItIsAddedToOrReplaced() {
+    IntStream.range(0, 20).forEach(id -> shard.commit(putLargeDepot(id)));
+    Operation.RowOperation[] adds = createOperations(20, id -> addStock(id, 1));
+
+    Transaction transaction = shard.begin();
+    for (var operations :
+        List.of(adds, adds, createOperations(20, LargeCommitTest::putLargeDepot))) {
+      transaction.execute(operations);
+      shard.world.runFor(100);
+      assertThat(transaction.getReply().rejection()).isNull();
+    }
+  }
+
+  private long readStock() {
+    Result result = shard.begin().execute(getDepot(0)).getResults().getFirst();
+    return ((Result.Row) result).columns().get("stock").asLong();
+  }
+
+  private List<Transaction> prepareAdds() {
+    shard.commit(putLargeDepot(0));
+    return Stream.generate(() -> shard.begin().prepare(addStock(0, 1))).limit(ADD_COUNT).toList();
+  }
+
+  private void sendCommits(List<Transaction> transactions) {
+    for (Transaction transaction : transactions) {
+      shard.sendWithoutWaiting(
+          Commit.create(transaction.id, transaction.getReply().voteToken(), 0, 0));
+    }
+  }
+
+  private static Operation.RowOperation[] createOperations(
+      int rowCount, IntFunction<Operation.RowOperation> factory) {
+    return IntStream.range(0, rowCount).mapToObj(factory).toArray(Operation.RowOperation[]::new);
+  }
+
+  private static Operation.RowPut putLargeDepot(int id) {
+    return new Operation.RowPut(
+        "depots", toColumns("id", id), toColumns("stock", 0, "note", "x".repeat(NOTE_BYTES)));
+  }
+}

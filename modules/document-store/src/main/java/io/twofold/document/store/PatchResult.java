@@ -126,19 +126,24 @@ final class PatchResult {
   /** Encodes the edits to follow the body record, and adds what they cost a reader to the head. */
   private void encodeEdits() {
     String lastAppendPath = head.getLastAppendPath();
+    // The bytes of the record that patchCost does not count. Those beyond the body are superseded.
+    int unchargedBytes = draft.dependsOnOriginal() ? head.size : 0;
     for (draft.viewEdits(cursor); cursor.advance(); ) {
       String appendPath = cursor.getAppendPath();
+      boolean isValueUncharged = appendPath != null || cursor.discardsBody();
+      unchargedBytes += isValueUncharged ? cursor.getValueSize() : 0;
       if (appendPath != null && appendPath.equals(lastAppendPath)) {
         cursor.encodeValue(bodyBytes.writeByte(DocumentFormat.REPEATED_APPEND));
       } else {
         cursor.encodeEdit(bodyBytes);
         head.patchCost +=
-            appendPath != null || cursor.discardsBody()
+            isValueUncharged
                 ? cursor.getPath().length()
                 : EDIT_REPLAY_COST + cursor.getPath().length() + cursor.getValueSize();
       }
       lastAppendPath = appendPath;
     }
+    head.patchCost += Math.max(0, unchargedBytes - draft.getSize());
     head.endsWithAppend = lastAppendPath != null;
   }
 }

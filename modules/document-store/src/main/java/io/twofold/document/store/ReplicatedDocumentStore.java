@@ -43,6 +43,11 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final BodyRecords bodies;
   private final Attachments attachments;
   private final StagedWrites stagedWrites;
+  private final RewriteWindow smallRewrites;
+
+  /** Separate, so that an edit of a small body never waits for the pacing of large ones. */
+  private final RewriteWindow largeRewrites;
+
   private final DurableVersions durableVersions;
   private final long firstVersion;
   private final AbsentVersions absentVersions;
@@ -55,7 +60,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   /** Serves the next call. Only an update that never waited is reused, so no callback names it. */
   private @Nullable Update idleUpdate;
 
-  /** The calls of {@link #compareAndSet} that wait for the disk, a worker or their staging. */
+  /** The calls of {@link #compareAndSet} that wait for memory, the disk, a worker or staging. */
   private int unwrittenUpdateCount;
 
   /** One call of {@link #compareAndSet}. */
@@ -69,6 +74,9 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     LongConsumer callback = _ -> {};
     StagedWrites.@Nullable Write staged;
     long handledBytes;
+
+    /** Its share of a {@link RewriteWindow}, or 0 if it has not needed the body. */
+    long reservedBytes;
 
     Update(int maxUnstagedBytes) {
       result = new PatchResult(maxUnstagedBytes);
@@ -84,6 +92,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     this.attachments = new Attachments(records);
     this.stagedWrites =
         new StagedWrites(records, bodies, attachments, pacer, worker.maxInlineBytes());
+    this.smallRewrites = new RewriteWindow(records.loop());
+    this.largeRewrites = new RewriteWindow(records.loop());
     this.durableVersions = new DurableVersions(records);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
@@ -195,10 +205,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       return true;
     }
     if (result.kind == Kind.NEEDS_BODY) {
-      reader.<PatchResult>processBody(
-          update.key,
-          bodyHead -> body -> result.compute(bodyHead, body, update.patch, update.version),
-          _ -> compareAndApply(update));
+      computeFromBody(update, head);
       return false;
     }
     if (update.staged == null
@@ -217,8 +224,41 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     return true;
   }
 
+  /** Reserves memory for the body at the first call, and applies the patch to it at the second. */
+  private void computeFromBody(Update update, Head head) {
+    if (update.reservedBytes == 0) {
+      update.reservedBytes = (long) head.size + update.patch.size();
+      getRewriteWindow(update.reservedBytes)
+          .reserveBytes(update.reservedBytes, () -> compareAndApply(update));
+      return;
+    }
+    reader.<PatchResult>processBody(
+        update.key,
+        bodyHead -> body -> update.result.compute(bodyHead, body, update.patch, update.version),
+        _ -> compareAndApply(update));
+  }
+
+  /** A rewritten body occupies memory until it is replicated, and any other is garbage at once. */
+  private void releaseReservation(Update update, boolean isRewritten) {
+    long byteCount = update.reservedBytes;
+    if (byteCount == 0) {
+      return;
+    }
+    RewriteWindow window = getRewriteWindow(byteCount);
+    if (isRewritten) {
+      records.whenDurable(() -> window.releaseBytes(byteCount));
+    } else {
+      window.releaseBytes(byteCount);
+    }
+  }
+
+  private RewriteWindow getRewriteWindow(long byteCount) {
+    return worker.isInline(byteCount) ? smallRewrites : largeRewrites;
+  }
+
   private void failUpdate(Update update, Head head, long failure) {
     unwrittenUpdateCount--;
+    releaseReservation(update, false);
     if (update.staged != null) {
       update.staged.finish(head, false);
     }
@@ -249,6 +289,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       update.staged.finish(newHead, true);
     }
     stagedWrites.onVersionChanged(update.key);
+    releaseReservation(update, update.result.kind != Kind.SUFFIX);
     LongConsumer callback = update.callback;
     long version = update.version;
     if (oldAttached != null || isAttached || oldHead.exists() || newHead.exists()) {

@@ -277,7 +277,7 @@ class SecurityTest {
     NodeCertificate member = own.loadNodeCertificate(HOST);
     // This one trusts the receiver, so that only the receiver's check can stop it.
     NodeCertificate foreignCertificate =
-        new NodeCertificate(own.getCaFile(), foreign.loadNodeCertificate(HOST).nodeFile());
+        new NodeCertificate(own.getCaFile(), foreign.loadNodeCertificate(HOST).nodeFile(), _ -> {});
     BlockingQueue<Integer> senderIds = new LinkedBlockingQueue<>();
     try (SystemRuntime receiver = startRuntime(10, member);
         SystemRuntime plainSender = startRuntime(11, null);

@@ -115,8 +115,9 @@ public record CredentialDirectory(Path directory) {
   }
 
   public NodeCertificate loadNodeCertificate(String nodeName) throws IOException {
-    return new NodeCertificate(
-        SecretFiles.requirePresent(getCaFile()), SecretFiles.requirePrivate(getNodeFile(nodeName)));
+    Path caFile = SecretFiles.requirePresent(getCaFile());
+    Path nodeFile = SecretFiles.requirePrivate(getNodeFile(nodeName));
+    return new NodeCertificate(caFile, nodeFile, new NodeFileValidator(nodeFile, nodeName));
   }
 
   Map<String, Right> readRightsByTokenHash() throws IOException {

@@ -26,10 +26,11 @@ public final class SecretFiles {
     return Files.readString(requirePrivate(file)).strip();
   }
 
-  /** Group access is allowed, because container platforms mount secrets that way. */
+  /** The group may read, because container platforms mount secrets that way. */
   static Path requirePrivate(Path file) throws IOException {
     Set<PosixFilePermission> permissions = Files.getPosixFilePermissions(requirePresent(file));
     if (permissions.contains(PosixFilePermission.OTHERS_READ)
+        || permissions.contains(PosixFilePermission.GROUP_WRITE)
         || permissions.contains(PosixFilePermission.OTHERS_WRITE)) {
       throw new CommandException(file + " is open to other users; run chmod 600 on it");
     }

@@ -1,12 +1,14 @@
 package io.twofold.cli.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.cli.TestClusters;
 import io.twofold.server.access.Right;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -59,6 +61,48 @@ class NodeCredentialsTest {
 
     Files.writeString(file, Files.readString(createDirectory("foreign").getNodeFile(NODE_NAME)));
     assertThat(pollTwice()).singleElement().asString().contains("is not a valid certificate from");
+  }
+
+  @Test
+  void refusesAnotherNodesCertificate() throws Exception {
+    Path otherFile = directory.issueNodeCertificate("other", List.of("127.0.0.1"));
+
+    assertRefused(Files.readString(otherFile), "was issued to node other");
+  }
+
+  @Test
+  void refusesACertificateWithAnotherKey() throws Exception {
+    String keyHeader = "-----BEGIN PRIVATE KEY-----";
+    String oldText = Files.readString(directory.getNodeFile(NODE_NAME));
+    String newText =
+        Files.readString(directory.issueNodeCertificate(NODE_NAME, List.of("127.0.0.1")));
+
+    assertRefused(
+        newText.substring(0, newText.indexOf(keyHeader))
+            + oldText.substring(oldText.indexOf(keyHeader)),
+        "does not match its certificate");
+  }
+
+  @Test
+  void groupMayReadASecretButNotWriteIt() throws IOException {
+    Path file = directory.getTokenHashFile();
+
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r-----"));
+    assertThat(pollTwice()).isEmpty();
+
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw----"));
+    assertThat(pollTwice()).singleElement().asString().contains("chmod 600");
+  }
+
+  /** Asserts that neither a running node nor a starting one uses a node file with this text. */
+  private void assertRefused(String nodeFileText, String expectedMessage) throws IOException {
+    Object context = credentials.getCertificate().getHttpContext();
+    Files.writeString(directory.getNodeFile(NODE_NAME), nodeFileText);
+
+    assertThat(pollTwice()).singleElement().asString().contains(expectedMessage);
+    assertThat(credentials.getCertificate().getHttpContext()).isSameAs(context);
+    assertThatThrownBy(() -> new NodeCredentials(directory, NODE_NAME))
+        .hasMessageContaining(expectedMessage);
   }
 
   private List<String> pollTwice() {

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.security.Principal;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
@@ -29,6 +30,11 @@ public final class NodeCertificate {
     void onLoaded(X509Certificate certificate) throws IOException;
   }
 
+  /** Throws for a certificate that the node must not use. */
+  public interface Validator {
+    void validateCertificate(X509Certificate certificate) throws IOException;
+  }
+
   private record Contents(
       SslContext httpServer,
       SslContext peerServer,
@@ -37,6 +43,7 @@ public final class NodeCertificate {
 
   private final Path caFile;
   private final Path nodeFile;
+  private final Validator validator;
   private final List<Listener> listeners = new CopyOnWriteArrayList<>();
   private volatile Contents contents;
 
@@ -45,8 +52,10 @@ public final class NodeCertificate {
    *
    * @param caFile the PEM certificate of the cluster's authority, the only one that nodes trust
    * @param nodeFile the node's PEM certificate and private key
+   * @param validator runs now and at each reload
    */
-  public NodeCertificate(Path caFile, Path nodeFile) throws IOException {
+  public NodeCertificate(Path caFile, Path nodeFile, Validator validator) throws IOException {
+    this.validator = validator;
     this.caFile = caFile;
     this.nodeFile = nodeFile;
     this.contents = readFiles();
@@ -102,14 +111,23 @@ public final class NodeCertificate {
   /** Returns the name of the node to which the peer's certificate was issued. */
   static String getPeerName(SSLSession session) {
     try {
-      return new LdapName(session.getPeerPrincipal().getName())
+      return getNodeName(session.getPeerPrincipal());
+    } catch (SSLPeerUnverifiedException e) {
+      throw new IllegalStateException("the peer has no verified certificate", e);
+    }
+  }
+
+  /** Returns the name of the node that a certificate's {@code subject} names. */
+  public static String getNodeName(Principal subject) {
+    try {
+      return new LdapName(subject.getName())
           .getRdns().stream()
               .filter(part -> part.getType().equals("CN"))
               .map(part -> part.getValue().toString())
               .findFirst()
               .orElse("");
-    } catch (SSLPeerUnverifiedException | InvalidNameException e) {
-      throw new IllegalStateException("the peer's certificate has no valid subject", e);
+    } catch (InvalidNameException e) {
+      throw new IllegalStateException("the certificate has no valid subject", e);
     }
   }
 
@@ -118,6 +136,7 @@ public final class NodeCertificate {
     try (InputStream input = Files.newInputStream(nodeFile)) {
       X509Certificate certificate =
           (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
+      validator.validateCertificate(certificate);
       return new Contents(
           build(SslContextBuilder.forServer(pem, pem)),
           build(SslContextBuilder.forServer(pem, pem).clientAuth(ClientAuth.REQUIRE)),

@@ -4,13 +4,16 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
-import java.sql.ResultSet;
+import io.twofold.postgres.RecordedCatalog.StoredTable;
+import io.twofold.postgres.RecordedCatalog.TableChange;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * One cluster's tables, within a transaction that excludes every other schema change of Twofold in
@@ -22,27 +25,14 @@ final class ClusterTables {
       "UPDATE twofold_internal.tables SET column_signature = %s, guard_version = %s WHERE founding_id = ? AND table_id = ?"
           .formatted(TableGuard.COLUMN_SIGNATURE, TableGuard.VERSION);
 
-  /**
-   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
-   * the table stays unreadable until a catalog alters it, which ends all use of its cached rows.
-   */
-  private static final String PENDING_PREFIX = "pending ";
-
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
-  private final int formatVersion;
-  private long catalogVersion;
 
-  /** {@code columnNames} is the result of {@link TableDefinition#listColumnNames}. */
-  private record StoredTable(int id, String name, List<String> columnNames) {}
-
-  private ClusterTables(SqlSession session, ResultSet row) throws SQLException {
+  private ClusterTables(SqlSession session, String foundingId) throws SQLException {
     this.session = session;
-    this.foundingId = row.getString("founding_id");
-    this.schemaName = row.getString("schema_name");
-    this.formatVersion = row.getInt("format_version");
-    this.catalogVersion = row.getLong("catalog_version");
+    this.foundingId = foundingId;
+    this.schemaName = RecordedCatalog.query(session, foundingId).schemaName();
   }
 
   /**
@@ -55,12 +45,7 @@ final class ClusterTables {
         "INSERT INTO twofold_internal.clusters VALUES (?, ?, current_schema(), 0) ON CONFLICT DO NOTHING",
         foundingId,
         clusterId);
-    ClusterTables cluster = queryClusters(session, "founding_id = ?", foundingId).getFirst();
-    if (cluster.formatVersion > InternalSchema.FORMAT_VERSION) {
-      throw new SQLException(
-          "its records have format version %d, and this release reads versions 1 to %d"
-              .formatted(cluster.formatVersion, InternalSchema.FORMAT_VERSION));
-    }
+    ClusterTables cluster = new ClusterTables(session, foundingId);
     if (!InternalSchema.hasGuardVersions(session, foundingId)) {
       cluster.recordGuardVersions();
     }
@@ -70,9 +55,12 @@ final class ClusterTables {
   /** Begins the transaction, and drops all that clusters with such an id have stored. */
   static void dropClusters(SqlSession session, String clusterIdPrefix) throws SQLException {
     InternalSchema.beginTransaction(session);
-    for (ClusterTables cluster :
-        queryClusters(session, "starts_with(cluster_id, ?)", clusterIdPrefix)) {
-      for (StoredTable table : cluster.queryTables()) {
+    for (String foundingId :
+        session.queryStrings(
+            "SELECT founding_id FROM twofold_internal.clusters WHERE starts_with(cluster_id, ?)",
+            clusterIdPrefix)) {
+      ClusterTables cluster = new ClusterTables(session, foundingId);
+      for (StoredTable table : cluster.queryRecords().tables()) {
         cluster.dropTable(table);
       }
       session.update(
@@ -82,53 +70,40 @@ final class ClusterTables {
     }
   }
 
-  String getSchemaName() {
-    return schemaName;
-  }
-
-  long getCatalogVersion() {
-    return catalogVersion;
-  }
-
-  /** Creates, alters and drops tables to match {@code catalog}, unless they are as new already. */
-  void applyCatalog(Catalog catalog) throws SQLException {
-    if (catalog.version() <= catalogVersion) {
-      return;
+  /**
+   * Implements {@link io.twofold.rowstore.external.RowDatabase#applyCatalog}, after its fence
+   * check.
+   */
+  Map<Integer, String> applyCatalog(Catalog catalog) throws SQLException {
+    RecordedCatalog recorded = queryRecords();
+    Map<Integer, String> failures = new TreeMap<>();
+    if (catalog.version() < recorded.version()) {
+      return failures;
     }
-    Map<Integer, Catalog.Table> newTables = new TreeMap<>();
-    catalog.tables().values().forEach(table -> newTables.put(table.id(), table));
-    for (StoredTable stored : queryTables()) {
-      Catalog.Table table = newTables.remove(stored.id());
-      if (table == null) {
-        dropTable(stored);
-        continue;
-      }
-      if (table.alteredVersion() > catalogVersion) {
-        session.update(
-            "UPDATE twofold_internal.tables SET guard_version = replace(guard_version, ?, '') WHERE founding_id = ? AND table_id = ?",
-            PENDING_PREFIX,
-            foundingId,
-            table.id());
-      }
-      if (!define(table).listColumnNames().equals(stored.columnNames())) {
-        alterTable(stored, table);
+    recorded.requireAncestorOf(catalog);
+    recordVersion(recorded, catalog);
+    for (TableChange change : queryRecords().listChanges(catalog)) {
+      try {
+        session.runInSavepoint(() -> applyChange(change));
+      } catch (SQLException | TwofoldException e) {
+        String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+        failures.put(
+            change.tableId(),
+            "a change of table %s is pending: %s".formatted(change.name(), cause));
       }
     }
-    for (Catalog.Table table : newTables.values()) {
-      createOrAdoptTable(table);
-      recordTable(table);
-      installGuard(table.id(), table.schema().name());
-    }
-    catalogVersion = catalog.version();
-    session.update(
-        "UPDATE twofold_internal.clusters SET catalog_version = ? WHERE founding_id = ?",
-        catalogVersion,
-        foundingId);
+    return failures;
   }
 
-  /** Rehearses a change, which the caller rolls back. */
+  /**
+   * Rehearses a change, which the caller rolls back. It skips the pending changes of other tables,
+   * and those of a table that it drops.
+   */
   void checkCatalog(Catalog current, Catalog next) throws SQLException {
-    requireCatalog(current);
+    recordVersion(requireNoNewerCatalog(current), current);
+    Predicate<String> isAffected =
+        name -> !Objects.equals(current.tables().get(name), next.tables().get(name));
+    applyChanges(current, isAffected.and(next.tables()::containsKey));
     Set<String> knownObstacles = new HashSet<>();
     for (Catalog.Table table : current.tables().values()) {
       String name = table.schema().name();
@@ -143,7 +118,7 @@ final class ClusterTables {
         knownObstacles.addAll(inspect(name).listFlushObstacles(table.schema()));
       }
     }
-    applyCatalog(next);
+    applyChanges(next, isAffected);
     for (Catalog.Table table : next.tables().values()) {
       String name = table.schema().name();
       if (!table.equals(current.tables().get(name))) {
@@ -158,8 +133,12 @@ final class ClusterTables {
 
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
   boolean reattachTable(Catalog catalog, String name) throws SQLException {
-    requireCatalog(catalog);
+    RecordedCatalog recorded = requireNoNewerCatalog(catalog);
     Catalog.Table table = catalog.getTable(name);
+    if (table.alteredVersion() > recorded.version()
+        || recorded.listChanges(catalog).stream().anyMatch(change -> change.name().equals(name))) {
+      throw createPendingError(name);
+    }
     requireOrdinaryTable(name);
     if (isOwner(name) && isUnchanged(table.id(), name)) {
       return false;
@@ -175,7 +154,7 @@ final class ClusterTables {
     session.update(RECORD_VERSIONS, foundingId, table.id());
     session.update(
         "UPDATE twofold_internal.tables SET guard_version = ? || guard_version WHERE founding_id = ? AND table_id = ?",
-        PENDING_PREFIX,
+        TableGuard.PENDING_PREFIX,
         foundingId,
         table.id());
     return true;
@@ -183,6 +162,10 @@ final class ClusterTables {
 
   /** Guards an existing table, which the catalog that lists its schema then adopts. */
   TableSchema attachTable(String name) throws SQLException {
+    // A pending drop would find the new guard, and so drop a table that was released.
+    if (isRecorded(name)) {
+      throw createPendingError(name);
+    }
     TableInspector inspector = inspect(name);
     requireOrdinaryTable(name);
     if (isOwner(name)) {
@@ -195,11 +178,61 @@ final class ClusterTables {
     return schema;
   }
 
-  private void requireCatalog(Catalog catalog) throws SQLException {
-    applyCatalog(catalog);
-    if (catalogVersion != catalog.version()) {
+  private RecordedCatalog requireNoNewerCatalog(Catalog catalog) throws SQLException {
+    RecordedCatalog recorded = queryRecords();
+    if (recorded.version() > catalog.version()) {
       throw new SQLException("another schema change is in progress");
     }
+    recorded.requireAncestorOf(catalog);
+    return recorded;
+  }
+
+  /** Also makes the reattached tables readable that {@code catalog} has altered since. */
+  private void recordVersion(RecordedCatalog recorded, Catalog catalog) throws SQLException {
+    for (Catalog.Table table : catalog.tables().values()) {
+      if (table.alteredVersion() > recorded.version()) {
+        session.update(
+            "UPDATE twofold_internal.tables SET guard_version = replace(guard_version, ?, '') WHERE founding_id = ? AND table_id = ?",
+            TableGuard.PENDING_PREFIX,
+            foundingId,
+            table.id());
+      }
+    }
+    session.update(
+        "UPDATE twofold_internal.clusters SET catalog_version = ? WHERE founding_id = ?",
+        catalog.version(),
+        foundingId);
+  }
+
+  private void applyChanges(Catalog catalog, Predicate<String> nameFilter) throws SQLException {
+    for (TableChange change : queryRecords().listChanges(catalog)) {
+      if (nameFilter.test(change.name())) {
+        applyChange(change);
+      }
+    }
+  }
+
+  private void applyChange(TableChange change) throws SQLException {
+    StoredTable stored = change.stored();
+    Catalog.Table target = change.target();
+    if (target == null) {
+      dropTable(Objects.requireNonNull(stored));
+    } else if (stored != null) {
+      alterTable(stored, target);
+    } else {
+      createOrAdoptTable(target);
+      recordTable(target);
+      installGuard(target.id(), change.name());
+    }
+  }
+
+  private boolean isRecorded(String name) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM twofold_internal.tables WHERE founding_id = ? AND name = ?", foundingId, name);
+  }
+
+  private static SQLException createPendingError(String name) {
+    return new SQLException("an earlier change of table %s is pending".formatted(name));
   }
 
   private void requireOrdinaryTable(String name) throws SQLException {
@@ -268,7 +301,7 @@ final class ClusterTables {
             .formatted(TableGuard.COLUMN_SIGNATURE),
         foundingId);
     String isGuarded = TableGuard.HAS_RECORDED_COLUMNS + " AND " + TableGuard.VERSION + " NOTNULL";
-    for (StoredTable table : queryTables()) {
+    for (StoredTable table : queryRecords().tables()) {
       if (hasRecord(table.id(), table.name(), isGuarded)
           && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
         installGuard(table.id(), table.name());
@@ -287,6 +320,10 @@ final class ClusterTables {
 
   private void createOrAdoptTable(Catalog.Table table) throws SQLException {
     String name = table.schema().name();
+    if (isRecorded(name)) {
+      // The rows of a table whose drop is pending must not be adopted.
+      throw createPendingError(name);
+    }
     if (!hasRelation(name)) {
       define(table).createTable();
     } else if (!isOwner(name) || !inspect(name).readSchema().equals(table.schema())) {
@@ -329,17 +366,12 @@ final class ClusterTables {
         foundingId,
         table.id(),
         table.schema().name(),
-        session.createArray("text", define(table).listColumnNames().toArray(String[]::new)),
+        session.createArray("text", TableDefinition.listColumnNames(table).toArray(String[]::new)),
         qualifyName(table.schema().name()));
   }
 
-  private List<StoredTable> queryTables() throws SQLException {
-    return session.query(
-        "SELECT table_id, name, column_names FROM twofold_internal.tables WHERE founding_id = ? ORDER BY table_id",
-        row ->
-            new StoredTable(
-                row.getInt(1), row.getString(2), List.of((String[]) row.getArray(3).getArray())),
-        foundingId);
+  private RecordedCatalog queryRecords() throws SQLException {
+    return RecordedCatalog.query(session, foundingId);
   }
 
   private boolean hasRelation(String name) throws SQLException {
@@ -355,13 +387,5 @@ final class ClusterTables {
 
   private String qualifyName(String name) {
     return SqlSession.quoteName(schemaName) + "." + SqlSession.quoteName(name);
-  }
-
-  private static List<ClusterTables> queryClusters(
-      SqlSession session, String condition, String parameter) throws SQLException {
-    return session.query(
-        "SELECT * FROM twofold_internal.clusters WHERE " + condition,
-        row -> new ClusterTables(session, row),
-        parameter);
   }
 }

@@ -36,38 +36,54 @@ final class InternalSchema {
       ALTER TABLE twofold_internal.tables ADD column_signature text, ADD guard_version text
       """;
 
+  private static final String LOCK_KEY = "x'74776f666f6c64'::int8";
+
   /** A waiting schema change blocks later readers of its table, so it gives up soon. */
-  private static final String BEGIN =
-      """
-      SELECT pg_advisory_xact_lock(x'74776f666f6c64'::int8);
-      SET LOCAL lock_timeout = '1500ms'; SET LOCAL synchronous_commit = on
-      """;
+  private static final String SETTINGS =
+      "SET LOCAL lock_timeout = '1500ms'; SET LOCAL synchronous_commit = on";
 
   private InternalSchema() {}
+
+  /** Takes the lock of {@link #beginTransaction}, or throws instead of queueing for it. */
+  static void lockWithoutWaiting(SqlSession session) throws SQLException {
+    session.begin();
+    if (!session.hasResult("SELECT WHERE pg_try_advisory_xact_lock(" + LOCK_KEY + ")")) {
+      throw new SQLException("another schema change is in progress");
+    }
+  }
 
   /** Begins a transaction that excludes every other one begun here, with the schema up to date. */
   static void beginTransaction(SqlSession session) throws SQLException {
     session.begin();
-    session.execute(BEGIN);
+    session.execute("SELECT pg_advisory_xact_lock(" + LOCK_KEY + "); " + SETTINGS);
     if (!session.hasResult("SELECT WHERE current_schema() IS NOT NULL")) {
       throw new SQLException(
           "no schema of the search path or of currentSchema exists for this role");
     }
-    if (!session.hasResult("SELECT FROM pg_namespace WHERE nspname = 'twofold_internal'")) {
+    if (!isCreated(session)) {
       session.execute(VERSION_1);
     }
-    if (!session.hasResult(
-        "SELECT FROM pg_attribute WHERE attrelid = 'twofold_internal.clusters'::regclass AND attname = 'format_version'")) {
+    if (!hasVersion2(session)) {
       session.execute(VERSION_2);
       session.execute(TableGuard.FUNCTION);
     }
   }
 
+  static boolean isCreated(SqlSession session) throws SQLException {
+    return session.hasResult("SELECT FROM pg_namespace WHERE nspname = 'twofold_internal'");
+  }
+
+  private static boolean hasVersion2(SqlSession session) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM pg_attribute WHERE attrelid = to_regclass('twofold_internal.clusters') AND attname = 'format_version'");
+  }
+
   /** Returns whether a cluster's guard versions were recorded in these system catalogs. */
   static boolean hasGuardVersions(SqlSession session, String foundingId) throws SQLException {
-    return session.hasResult(
-        "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND creation_xid = "
-            + CREATION_XID,
-        foundingId);
+    return hasVersion2(session)
+        && session.hasResult(
+            "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND creation_xid = "
+                + CREATION_XID,
+            foundingId);
   }
 }

@@ -13,6 +13,7 @@ import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.rowstore.format.RowKeys;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +55,7 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   private interface SchemaCall<T> {
-    T run(SqlSession session) throws SQLException;
+    T run(SqlSession session) throws SQLException, DatabaseException;
   }
 
   /**
@@ -81,6 +82,7 @@ public final class PostgresDatabase implements RowDatabase {
   public Rows read(Caller caller, List<byte[]> keys) throws DatabaseException {
     return callWithSession(
         caller,
+        tables -> groupByTable(tables, keys, key -> key).keySet(),
         (session, tables) -> {
           List<Entry> rows = new ArrayList<>();
           List<ShardFence> fences = new ArrayList<>();
@@ -103,27 +105,39 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public Map<Integer, TableProblem> inspectTables(Caller caller) throws DatabaseException {
+  public Inspection inspectTables(Caller caller) throws DatabaseException {
     return callWithSession(
         caller,
+        _ -> List.of(),
         (session, _) -> {
-          if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
-            commitCatalog(session, caller.foundingId(), caller.catalog());
-          }
+          RecordedCatalog recorded = queryRecords(session, caller);
+          Set<Integer> pendingTableIds =
+              recorded.listChanges(caller.catalog()).stream()
+                  .map(RecordedCatalog.TableChange::tableId)
+                  .collect(Collectors.toSet());
+          List<Catalog.Table> readyTables =
+              caller.catalog().tables().values().stream()
+                  .filter(table -> !pendingTableIds.contains(table.id()))
+                  .toList();
           Map<Integer, TableProblem> problems =
-              monitor.findProblems(
-                  session, caller.foundingId(), caller.catalog().tables().values());
+              monitor.findProblems(session, caller.foundingId(), readyTables);
           requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
           pool.release(session);
-          return problems;
+          return new Inspection(recorded.version(), pendingTableIds, problems);
         });
   }
 
   @Override
   public Snapshot openSnapshot(Caller caller, List<Catalog.Table> readTables)
       throws DatabaseException {
+    Function<KnownTables, Collection<SqlTable>> selectTables =
+        tables ->
+            readTables.stream()
+                .map(table -> requireNonNull(tables.byId().get(table.id())))
+                .toList();
     return callWithSession(
         caller,
+        selectTables,
         (session, tables) -> {
           // The locks precede the snapshot, since a snapshot does not hide later changes of
           // columns.
@@ -131,10 +145,7 @@ public final class PostgresDatabase implements RowDatabase {
               new StringBuilder(
                   "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;"
                       + " SET LOCAL idle_in_transaction_session_timeout = 0");
-          List<SqlTable> lockedTables =
-              readTables.stream()
-                  .map(table -> requireNonNull(tables.byId().get(table.id())))
-                  .toList();
+          Collection<SqlTable> lockedTables = selectTables.apply(tables);
           lockedTables.forEach(
               table ->
                   sql.append("; LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName())));
@@ -153,6 +164,7 @@ public final class PostgresDatabase implements RowDatabase {
   public void write(Caller caller, Batch batch) throws DatabaseException {
     callWithSession(
         caller,
+        tables -> groupByTable(tables, batch.rows(), Entry::key).keySet(),
         (session, tables) -> {
           session.begin();
           ShardFence.advance(session, caller, batch);
@@ -162,7 +174,7 @@ public final class PostgresDatabase implements RowDatabase {
           }
           // Only now do the locks on the tables keep their definitions from changing.
           List<Catalog.Table> written = groups.keySet().stream().map(SqlTable::getTable).toList();
-          requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
+          requireCallerCatalog(ShardFence.query(session, caller, groups.keySet()), caller);
           for (TableProblem problem :
               monitor.findProblems(session, caller.foundingId(), written).values()) {
             if (!problem.isFlushable()) {
@@ -187,8 +199,23 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException {
-    changeSchema(session -> commitCatalog(session, foundingId, catalog));
+  public Map<Integer, String> applyCatalog(Caller caller, FenceCheck fenceCheck)
+      throws DatabaseException {
+    return runOnPooledSession(
+        session -> {
+          InternalSchema.lockWithoutWaiting(session);
+          fenceCheck.requireIntact(ShardFence.queryBatchNumber(session, caller));
+          Map<Integer, String> failures =
+              ClusterTables.open(session, clusterId, caller.foundingId())
+                  .applyCatalog(caller.catalog());
+          session.commit();
+          return failures;
+        });
+  }
+
+  @Override
+  public long readCatalogVersion(String foundingId) throws DatabaseException {
+    return runOnPooledSession(session -> RecordedCatalog.queryVersion(session, foundingId));
   }
 
   @Override
@@ -231,16 +258,41 @@ public final class PostgresDatabase implements RowDatabase {
     pool.closeIdleSessions();
   }
 
-  /** Runs a call that owns the session if it succeeds. */
-  private <T> T callWithSession(Caller caller, Call<T> call) throws DatabaseException {
+  private <T> T runOnPooledSession(SchemaCall<T> call) throws DatabaseException {
     try {
       SqlSession session = pool.acquire();
       try {
-        return call.run(session, loadTables(session, caller));
+        T result = call.run(session);
+        pool.release(session);
+        return result;
+      } catch (SQLException | DatabaseException | TwofoldException e) {
+        pool.rollBackAndRelease(session);
+        throw e;
+      }
+    } catch (SQLException e) {
+      throw convertFailure(e);
+    } catch (TwofoldException e) {
+      throw new DatabaseException(e.getError().message(), e);
+    }
+  }
+
+  /**
+   * Runs a call that uses the tables of {@code selectTables}, and owns the session if it succeeds.
+   */
+  private <T> T callWithSession(
+      Caller caller, Function<KnownTables, Collection<SqlTable>> selectTables, Call<T> call)
+      throws DatabaseException {
+    try {
+      SqlSession session = pool.acquire();
+      KnownTables tables = null;
+      try {
+        tables = loadTables(session, caller);
+        return call.run(session, tables);
       } catch (SQLException e) {
-        throw diagnoseFailure(session, caller, e);
+        throw diagnoseFailure(
+            session, caller, tables == null ? List.of() : selectTables.apply(tables), e);
       } catch (DatabaseException | TwofoldException e) {
-        session.close();
+        pool.rollBackAndRelease(session);
         throw e;
       }
     } catch (SQLException e) {
@@ -253,7 +305,8 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   /** Keeps the session for the retry, or closes it and throws if a new one might succeed. */
-  private DatabaseException diagnoseFailure(SqlSession session, Caller caller, SQLException failure)
+  private DatabaseException diagnoseFailure(
+      SqlSession session, Caller caller, Collection<SqlTable> usedTables, SQLException failure)
       throws SQLException, DatabaseException {
     ShardFence fence;
     try {
@@ -261,7 +314,7 @@ public final class PostgresDatabase implements RowDatabase {
         throw failure;
       }
       session.rollBack();
-      fence = ShardFence.query(session, caller, List.of());
+      fence = ShardFence.query(session, caller, usedTables);
     } catch (SQLException e) {
       session.close();
       if (isPermanent(e)) {
@@ -270,8 +323,9 @@ public final class PostgresDatabase implements RowDatabase {
       throw e;
     }
     pool.release(session);
-    // A missing table or column is no fault if a schema change has overtaken the caller.
-    requireOwnTables(fence, caller);
+    // A missing table or column is no fault if a schema change has overtaken the caller, or is
+    // pending.
+    requireCallerCatalog(fence, caller);
     return convertFailure(failure);
   }
 
@@ -282,36 +336,47 @@ public final class PostgresDatabase implements RowDatabase {
     if (known != null && known.catalogVersion() == version) {
       return known;
     }
-    ClusterTables cluster = commitCatalog(session, caller.foundingId(), caller.catalog());
-    if (cluster.getCatalogVersion() != version) {
-      throw DatabaseException.ofCatalogMismatch(cluster.getCatalogVersion(), version);
-    }
+    String schemaName = queryRecords(session, caller).schemaName();
     Map<Integer, SqlTable> byId = new HashMap<>();
     caller
         .catalog()
         .tables()
         .values()
-        .forEach(table -> byId.put(table.id(), new SqlTable(cluster.getSchemaName(), table)));
+        .forEach(table -> byId.put(table.id(), new SqlTable(schemaName, table)));
     KnownTables loaded = new KnownTables(version, byId);
     knownTables = loaded;
     monitor.forgetDroppedTables(caller.catalog());
     return loaded;
   }
 
-  private ClusterTables commitCatalog(SqlSession session, String foundingId, Catalog catalog)
-      throws SQLException {
-    ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-    cluster.applyCatalog(catalog);
-    session.commit();
-    return cluster;
+  /** Reports a mismatch until {@link #applyCatalog} has registered or migrated the cluster. */
+  private RecordedCatalog queryRecords(SqlSession session, Caller caller)
+      throws SQLException, DatabaseException {
+    if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
+      knownTables = null;
+      throw DatabaseException.ofCatalogMismatch(
+          -1, caller.catalog().version(), ShardFence.queryBatchNumber(session, caller));
+    }
+    return RecordedCatalog.query(session, caller.foundingId());
+  }
+
+  /** Throws unless the tables that {@code fence} was read with follow the caller's catalog. */
+  private static void requireCallerCatalog(ShardFence fence, Caller caller)
+      throws DatabaseException {
+    long version = caller.catalog().version();
+    if (fence.catalogVersion() < 0 || fence.catalogVersion() > version) {
+      throw DatabaseException.ofCatalogMismatch(
+          fence.catalogVersion(), version, fence.batchNumber());
+    }
+    if (fence.pendingTable() != null) {
+      throw DatabaseException.ofPendingChange(fence.pendingTable(), fence.batchNumber());
+    }
   }
 
   /** Returns {@code fence}, or throws if its tables are not those of the caller. */
-  private ShardFence requireOwnTables(ShardFence fence, Caller caller) throws DatabaseException {
-    if (fence.catalogVersion() != caller.catalog().version()) {
-      knownTables = null;
-      throw DatabaseException.ofCatalogMismatch(fence.catalogVersion(), caller.catalog().version());
-    }
+  private static ShardFence requireOwnTables(ShardFence fence, Caller caller)
+      throws DatabaseException {
+    requireCallerCatalog(fence, caller);
     if (fence.changedTable() != null) {
       throw new DatabaseException(TableMonitor.describeForeignChange(fence.changedTable()), null);
     }
@@ -332,13 +397,8 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   private <T> T runOnNewSession(SchemaCall<T> call) throws DatabaseException {
-    try {
-      SqlSession session = SqlSession.open(url);
-      try {
-        return call.run(session);
-      } finally {
-        session.close();
-      }
+    try (SqlSession session = SqlSession.open(url)) {
+      return call.run(session);
     } catch (SQLException e) {
       knownTables = null;
       throw convertFailure(e);

@@ -32,6 +32,16 @@ final class SessionPool {
     }
   }
 
+  /** Takes back a session in any state, or closes it if it is broken. */
+  void rollBackAndRelease(SqlSession session) {
+    try {
+      session.rollBack();
+      release(session);
+    } catch (SQLException _) {
+      session.close();
+    }
+  }
+
   void closeIdleSessions() {
     for (SqlSession idle = idleSessions.poll(); idle != null; idle = idleSessions.poll()) {
       idle.close();

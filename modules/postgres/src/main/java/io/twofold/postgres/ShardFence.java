@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A shard's fence and the state of its cluster's tables, as one statement sees them.
  *
  * @param changedTable one of the caller's tables whose rows someone else may have changed
+ * @param pendingTable one of the caller's tables that is not recorded with its id and its columns
  */
-record ShardFence(long batchNumber, long catalogVersion, @Nullable String changedTable) {
+record ShardFence(
+    long batchNumber,
+    long catalogVersion,
+    @Nullable String changedTable,
+    @Nullable String pendingTable) {
   /** Returns one row of {@link #COLUMN_COUNT} columns. */
   static final String QUERY =
       """
@@ -21,13 +26,17 @@ record ShardFence(long batchNumber, long catalogVersion, @Nullable String change
         coalesce(catalog_version, -1),
         (SELECT min(used) FROM unnest(own.table_names) used WHERE (
           SELECT %s AND %s FROM twofold_internal.tables
-          WHERE relation = to_regclass(used) AND founding_id = own.id LIMIT 1) IS NOT TRUE)
-      FROM (VALUES (?::text, ?::int4, ?::text[])) own(id, shard_index, table_names)
+          WHERE relation = to_regclass(used) AND founding_id = own.id LIMIT 1) IS NOT TRUE),
+        (SELECT min(used) FROM unnest(own.table_names, own.table_ids, own.column_lists) expected(used, used_id, column_list)
+          WHERE column_list IS DISTINCT FROM (
+            SELECT array_to_string(column_names, ',') FROM twofold_internal.tables
+            WHERE founding_id = own.id AND table_id = used_id))
+      FROM (VALUES (?::text, ?::int4, ?::text[], ?::int4[], ?::text[])) own(id, shard_index, table_names, table_ids, column_lists)
         LEFT JOIN twofold_internal.clusters ON founding_id = own.id
       """
           .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
 
-  static final int COLUMN_COUNT = 3;
+  static final int COLUMN_COUNT = 4;
 
   /** Also opens the guards of the cluster's tables to this transaction, and makes it durable. */
   private static final String ADVANCE =
@@ -47,11 +56,13 @@ record ShardFence(long batchNumber, long catalogVersion, @Nullable String change
 
   static List<Object> listParameters(RowDatabase.Caller caller, Collection<SqlTable> tables) {
     String[] tableNames = tables.stream().map(SqlTable::getQualifiedName).toArray(String[]::new);
-    return List.of(caller.foundingId(), caller.shardIndex(), tableNames);
+    int[] tableIds = tables.stream().mapToInt(table -> table.getTable().id()).toArray();
+    String[] columnLists = tables.stream().map(SqlTable::getColumnList).toArray(String[]::new);
+    return List.of(caller.foundingId(), caller.shardIndex(), tableNames, tableIds, columnLists);
   }
 
   static ShardFence readFrom(ResultSet row) throws SQLException {
-    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3));
+    return new ShardFence(row.getLong(1), row.getLong(2), row.getString(3), row.getString(4));
   }
 
   static ShardFence query(
@@ -60,6 +71,19 @@ record ShardFence(long batchNumber, long catalogVersion, @Nullable String change
     return session
         .query(QUERY, ShardFence::readFrom, listParameters(caller, tables).toArray())
         .getFirst();
+  }
+
+  /** Returns only the fence. Works with any format of the internal schema, and without one. */
+  static long queryBatchNumber(SqlSession session, RowDatabase.Caller caller) throws SQLException {
+    return InternalSchema.isCreated(session)
+        ? session
+            .query(
+                "SELECT coalesce(max(batch_number), 0) FROM twofold_internal.fences WHERE founding_id = ? AND shard = ?",
+                row -> row.getLong(1),
+                caller.foundingId(),
+                caller.shardIndex())
+            .getFirst()
+        : 0;
   }
 
   /** Sets the fence to the batch's number, and so locks it until the open transaction ends. */

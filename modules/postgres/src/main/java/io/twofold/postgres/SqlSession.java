@@ -5,13 +5,14 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
+import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection. For one thread at a time. */
-final class SqlSession {
+final class SqlSession implements AutoCloseable {
   /**
    * Every statement of a shard is a loop of index lookups, so it is planned once, and as that even
    * if its table is still empty then. The idle timeout frees the locks of a paused node.
@@ -34,6 +35,10 @@ final class SqlSession {
   /** Converts the current row of a result. */
   interface RowMapper<T> {
     T map(ResultSet row) throws SQLException;
+  }
+
+  interface Task {
+    void run() throws SQLException;
   }
 
   private SqlSession(Connection connection) {
@@ -122,12 +127,25 @@ final class SqlSession {
     }
   }
 
+  /** Runs {@code task} within the open transaction, and undoes only it if it throws. */
+  void runInSavepoint(Task task) throws SQLException {
+    Savepoint savepoint = connection.setSavepoint();
+    try {
+      task.run();
+    } catch (SQLException | RuntimeException e) {
+      connection.rollback(savepoint);
+      throw e;
+    }
+    connection.releaseSavepoint(savepoint);
+  }
+
   /** Allows statements that read a whole table. */
   void disableTimeout() throws SQLException {
     connection.setNetworkTimeout(Runnable::run, 0);
   }
 
-  void close() {
+  @Override
+  public void close() {
     try {
       connection.close();
     } catch (SQLException _) {

@@ -38,11 +38,6 @@ record SqlSnapshot(
 
   @Override
   public void close() {
-    try {
-      session.rollBack();
-      pool.release(session);
-    } catch (SQLException _) {
-      session.close();
-    }
+    pool.rollBackAndRelease(session);
   }
 }

@@ -42,6 +42,7 @@ final class SqlTable {
   /** The key columns, then the value columns. */
   private final List<Column> columns;
 
+  private final String columnList;
   private final String readSql;
   private final String writeSql;
 
@@ -58,6 +59,7 @@ final class SqlTable {
             .filter(column -> layout.findKeyIndex(column.name()) < 0)
             .toList();
     this.columns = Stream.concat(keyColumns.stream(), valueColumns.stream()).toList();
+    this.columnList = String.join(",", TableDefinition.listColumnNames(table));
     this.readSql = formatRead();
     this.writeSql = formatWrite();
   }
@@ -73,6 +75,11 @@ final class SqlTable {
 
   String getQualifiedName() {
     return name;
+  }
+
+  /** Returns {@link TableDefinition#listColumnNames}, joined with commas. */
+  String getColumnList() {
+    return columnList;
   }
 
   /** Returns the rows that exist, in the order of {@code keys}. */

@@ -33,12 +33,14 @@ final class TableDefinition {
 
   private final SqlSession session;
   private final String qualifiedName;
+  private final Catalog.Table table;
   private final TableSchema schema;
   private final TableLayout layout;
 
   TableDefinition(SqlSession session, String qualifiedName, Catalog.Table table) {
     this.session = session;
     this.qualifiedName = qualifiedName;
+    this.table = table;
     this.schema = table.schema();
     this.layout = new TableLayout(table);
   }
@@ -57,11 +59,12 @@ final class TableDefinition {
    * Returns the names of the key columns, and then of the others by value index, with an empty one
    * for a dropped column. A column keeps its index in this list when it is renamed.
    */
-  List<String> listColumnNames() {
+  static List<String> listColumnNames(Catalog.Table table) {
+    TableLayout layout = new TableLayout(table);
     int keyCount = layout.getKeyColumns().size();
     List<String> names =
         new ArrayList<>(Collections.nCopies(keyCount + layout.createDefaultValues().length, ""));
-    for (Column column : schema.columns()) {
+    for (Column column : table.schema().columns()) {
       int keyIndex = layout.findKeyIndex(column.name());
       names.set(
           keyIndex >= 0 ? keyIndex : keyCount + layout.findValueIndex(column.name()),
@@ -110,7 +113,7 @@ final class TableDefinition {
   /** {@code oldNames} is {@link #listColumnNames} of any earlier version of the table. */
   void alterColumns(List<String> oldNames) throws SQLException {
     requireRowsFitPage();
-    List<String> newNames = listColumnNames();
+    List<String> newNames = listColumnNames(table);
     newNames.forEach(TableDefinition::requireShortName);
     // Columns may have swapped names, so each goes through a name that no column can have.
     Map<String, String> newNamesByTemporaryName = new TreeMap<>();

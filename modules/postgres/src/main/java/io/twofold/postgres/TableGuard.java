@@ -47,6 +47,12 @@ final class TableGuard {
 
   static final String HAS_RECORDED_GUARD = "(guard_version = " + VERSION + ")";
 
+  /**
+   * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
+   * the table stays unreadable until a catalog alters it, which ends all use of its cached rows.
+   */
+  static final String PENDING_PREFIX = "pending ";
+
   private TableGuard() {}
 
   /**

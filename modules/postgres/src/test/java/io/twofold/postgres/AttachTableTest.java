@@ -160,10 +160,12 @@ class AttachTableTest extends TestServer {
     runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY); CREATE TABLE u (id int8 PRIMARY KEY)");
     try (PostgresDatabase first = new PostgresDatabase(url, "permanent");
         PostgresDatabase second = new PostgresDatabase(url, "temporary-1")) {
-      first.applyCatalog(
+      applyCatalog(
+          first,
           "first",
           Catalog.EMPTY.apply(new SchemaChange.CreateTable(first.attachTable("first", "t"))));
-      second.applyCatalog(
+      applyCatalog(
+          second,
           "second",
           Catalog.EMPTY.apply(new SchemaChange.CreateTable(second.attachTable("second", "u"))));
 

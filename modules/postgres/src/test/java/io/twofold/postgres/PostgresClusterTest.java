@@ -3,12 +3,14 @@ package io.twofold.postgres;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
@@ -212,17 +214,129 @@ class PostgresClusterTest extends TestServer {
 
   @Test
   void olderCopyOfTheClusterDoesNotServeTheNewerDatabase() {
-    List<Host> hosts = cluster.cluster.hosts();
-    List<Host.Image> images = hosts.stream().map(Host::takeImage).toList();
+    List<Host.Image> images = takeImages();
     cluster.commit(ADD_ONE);
     cluster.waitUntilFlushed();
-
-    hosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
-    cluster.restartNodes(() -> hosts.forEach(host -> host.restoreImage(images.get(host.id()))));
-    cluster.world.runFor(5_000);
+    restoreImages(images);
 
     assertThat(cluster.execute(List.of(ADD_ONE)).error().message())
         .contains("newer copy of this cluster");
+  }
+
+  @Test
+  void olderCopyOfTheClusterDropsNoNewerTable() {
+    List<Host.Image> images = takeImages();
+    cluster.changeSchema(defineTable("invoices", 1));
+    cluster.commit(putKey("invoices"));
+    cluster.waitUntilFlushed();
+    restoreImages(images);
+
+    for (String name : List.of("first", "second")) {
+      cluster.waitForChange(new SchemaChange.CreateCollection(name));
+    }
+    // The catalog now looks as if it had created and dropped the table.
+    cluster.waitForChange(new SchemaChange.DropCollection("first"));
+    cluster.world.runFor(2_000);
+
+    assertThat(listTableNames()).containsExactly("depots", "invoices");
+    assertThat(runSql(url, "SELECT c0 FROM invoices")).containsExactly("key");
+  }
+
+  @Test
+  void olderCopyOfTheClusterStopsAlthoughTheDatabaseHasANewerCatalog() {
+    cluster.commit(new Operation.RowPut("depots", KEY, Map.of("stock", Value.of(1))));
+    List<Host.Image> images = takeImages();
+    cluster.waitUntilFlushed();
+    cluster.changeSchema(defineTable("other", 1));
+    cluster.commit(ADD_ONE);
+    cluster.waitUntilFlushed();
+    restoreImages(images);
+
+    for (Operation operation :
+        List.of(
+            new Operation.RowPut("depots", KEY, Map.of()),
+            new Operation.RowGet("depots", KEY, false))) {
+      assertRefused(operation, "newer copy of this cluster");
+    }
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("newer copy");
+  }
+
+  @Test
+  void dropIsNotRepeatedOnAnOlderDatabase() {
+    AtomicReference<String> olderUrl = new AtomicReference<>();
+    cluster.restartNodes(() -> olderUrl.set(copyDatabase(url)));
+    cluster.changeSchema(new SchemaChange.DropTable("depots"));
+    cluster.waitUntilFlushed();
+
+    cluster.restartNodes(() -> swapDatabases(url, olderUrl.get()));
+    cluster.world.runFor(5_000);
+
+    assertThat(listTableNames()).containsExactly("depots");
+  }
+
+  @Test
+  void creationThatFailsAfterItsRehearsalBlocksOnlyItsTableAndCanBeDropped() {
+    cluster.afterNextRehearsal = () -> runSql(url, "CREATE TABLE taken (id int8)");
+    cluster.changeSchema(defineTable("taken", 1));
+
+    cluster.commit(ADD_ONE);
+    assertRefused(putKey("taken"), "already has a relation");
+    cluster.restartNodes();
+    cluster.commit(ADD_ONE);
+    assertThat(readFlushedStock()).isEqualTo("2");
+    cluster.changeSchema(defineTable("later", 1));
+    cluster.commit(putKey("later"));
+    cluster.world.runFor(3_000);
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("table taken is pending");
+    String snapshot = cluster.submit(new Request.OpenSnapshot(0)).handle();
+    Reply read =
+        cluster.submit(
+            new Request.ReadSnapshot(
+                snapshot, List.of(new Operation.RowGet("depots", KEY, false)), 0));
+    assertThat(read.results()).as("%s", read).hasSize(1);
+
+    cluster.changeSchema(new SchemaChange.DropTable("taken"));
+    cluster.waitUntilFlushed();
+    assertThat(cluster.listDatabases().getFirst().problem()).isNull();
+    assertThat(listTableNames()).containsExactly("depots", "later", "taken");
+  }
+
+  @Test
+  void readerThatStartsAfterTheRehearsalBlocksOnlyTheAlteredTable() throws SQLException {
+    cluster.changeSchema(defineTable("other", 1));
+    try (SqlSession reader = SqlSession.open(new PostgresUrl(url))) {
+      reader.execute("SET idle_in_transaction_session_timeout = 0");
+      reader.begin();
+      cluster.afterNextRehearsal = () -> assertDoesNotThrow(() -> reader.execute("TABLE depots"));
+      cluster.commit(ADD_ONE);
+      cluster.waitForChange(new SchemaChange.RenameColumn("depots", "stock", "amount"));
+
+      cluster.commit(new Operation.RowInsert("other", Map.of("c0", Value.of("key")), Map.of()));
+      cluster.cluster.waitUntil(
+          "the row is flushed",
+          1_000,
+          () -> !assertDoesNotThrow(() -> reader.queryStrings("TABLE other")).isEmpty());
+    }
+
+    cluster.world.runFor(2_000);
+    cluster.waitUntilFlushed();
+    assertThat(runSql(url, "SELECT amount FROM depots")).containsExactly("1");
+    assertThat(cluster.scanTable("depots")).hasSize(1);
+  }
+
+  @Test
+  void tableWhoseDropIsPendingIsNeitherAdoptedNorAttached() {
+    cluster.afterNextRehearsal = () -> runSql(url, "CREATE VIEW report AS TABLE depots");
+    cluster.changeSchema(new SchemaChange.DropTable("depots"));
+
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS)))
+        .hasMessageContaining("other objects depend on it");
+    assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("depots")))
+        .hasMessageContaining("is pending");
+
+    runSql(url, "DROP VIEW report");
+    cluster.changeSchema(new SchemaChange.CreateTable(DEPOTS));
+    assertThat(cluster.scanTable("depots")).isEmpty();
   }
 
   /** As {@code pg_restore --clean --table} does, this leaves the fences and recreates the guard. */
@@ -289,6 +403,31 @@ class PostgresClusterTest extends TestServer {
       assertThat(readFlushedStock()).isEqualTo("1");
       assertThatThrownBy(paused::commit).isInstanceOf(SQLException.class);
     }
+  }
+
+  private List<Host.Image> takeImages() {
+    return cluster.cluster.hosts().stream().map(Host::takeImage).toList();
+  }
+
+  private void restoreImages(List<Host.Image> images) {
+    List<Host> hosts = cluster.cluster.hosts();
+    hosts.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    cluster.restartNodes(() -> hosts.forEach(host -> host.restoreImage(images.get(host.id()))));
+    cluster.world.runFor(5_000);
+  }
+
+  private void assertRefused(Operation operation, String cause) {
+    Reply reply = cluster.execute(List.of(operation));
+    assertThat(reply.status()).as("%s", reply).isEqualTo(Status.RETRY);
+    assertThat(reply.error().message()).contains(cause);
+  }
+
+  private List<String> listTableNames() {
+    return runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public' ORDER BY 1");
+  }
+
+  private static Operation putKey(String table) {
+    return new Operation.RowPut(table, Map.of("c0", Value.of("key")), Map.of());
   }
 
   private String readFlushedStock() {

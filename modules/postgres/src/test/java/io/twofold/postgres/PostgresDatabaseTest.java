@@ -38,6 +38,7 @@ class PostgresDatabaseTest extends TestServer {
   void fenceAdmitsOnlyALaterBatchOnAnIntactDatabase() throws DatabaseException {
     String url = createDatabase();
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      applyCatalog(database, "founding", CATALOG);
       database.write(CALLER, createBatch(2, 0));
       for (RowDatabase.Batch batch :
           List.of(createBatch(1, 0), createBatch(2, 0), createBatch(4, 3))) {
@@ -61,9 +62,10 @@ class PostgresDatabaseTest extends TestServer {
     List<byte[]> keys = List.of(createBatch(1, 0).rows().getFirst().key());
     try (PostgresDatabase writer = new PostgresDatabase(url, "test");
         PostgresDatabase reader = new PostgresDatabase(url, "test")) {
+      applyCatalog(writer, "founding", CATALOG);
       writer.write(CALLER, createBatch(1, 0));
       assertThat(reader.read(CALLER, keys).entries()).hasSize(1);
-      writer.applyCatalog("founding", swapped);
+      applyCatalog(writer, "founding", swapped);
 
       assertThatThrownBy(() -> writer.write(CALLER, createBatch(2, 1)))
           .hasMessageContaining("catalog version 4");
@@ -86,6 +88,7 @@ class PostgresDatabaseTest extends TestServer {
               }
             });
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      applyCatalog(database, "founding", CATALOG);
       database.write(CALLER, createBatch(1, 0));
       setStandbyNames(url, "absent");
       canceller.start();
@@ -117,6 +120,7 @@ class PostgresDatabaseTest extends TestServer {
     String ownerUrl = "postgres://a%20b:se+c:r%40e%2Ft%25@" + location;
     try (PostgresDatabase database = new PostgresDatabase(ownerUrl + "?connect_timeout=9", "test");
         PostgresDatabase encrypted = new PostgresDatabase(ownerUrl + "?sslmode=require", "test")) {
+      applyCatalog(database, "founding", CATALOG);
       database.write(CALLER, createBatch(2, 0));
 
       assertThat(database.getName()).isEqualTo("postgresql://" + location);

@@ -29,6 +29,9 @@ import io.twofold.simulator.SimulatedCluster;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.LineageFile;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -43,9 +46,12 @@ final class RowCluster implements AutoCloseable {
   private final List<RowDatabase> databases;
   private int transactionCount;
 
+  /** Runs once, between a schema change's rehearsal and the commit of its catalog. */
+  Runnable afterNextRehearsal = () -> {};
+
   private RowCluster(long seed, int serverCount, List<String> urls) {
     world = new SimulatedWorld(seed);
-    databases = urls.stream().<RowDatabase>map(url -> new PostgresDatabase(url, "test")).toList();
+    databases = urls.stream().map(this::openDatabase).toList();
     ClusterConfig config =
         SimulatedCluster.createConfig(
             Collections.nCopies(3, List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)),
@@ -59,6 +65,26 @@ final class RowCluster implements AutoCloseable {
         urls.isEmpty()
             ? new SimulatedCluster(world, config, 1)
             : new SimulatedCluster(world, config, 1, new ExternalDatabases(databases, null));
+  }
+
+  private RowDatabase openDatabase(String url) {
+    RowDatabase database = new PostgresDatabase(url, "test");
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            Object result = method.invoke(database, arguments);
+            if (method.getName().equals("checkCatalog")) {
+              afterNextRehearsal.run();
+              afterNextRehearsal = () -> {};
+            }
+            return result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return (RowDatabase)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {RowDatabase.class}, handler);
   }
 
   /** Creates a cluster on PostgreSQL databases. It runs once its world does. */

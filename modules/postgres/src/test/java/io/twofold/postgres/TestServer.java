@@ -1,8 +1,12 @@
 package io.twofold.postgres;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.twofold.databases.PostgresServer;
+import io.twofold.model.Catalog;
+import io.twofold.rowstore.external.DatabaseException;
+import io.twofold.rowstore.external.RowDatabase;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -42,6 +46,13 @@ abstract class TestServer {
     runSql(
         server.getUrl(), "CREATE DATABASE " + name + " TEMPLATE " + getDatabaseName(templateUrl));
     return server.getUrl().replaceFirst("[^/]+$", name);
+  }
+
+  /** Applies {@code catalog} as the leader of a shard whose fence is intact would. */
+  static void applyCatalog(RowDatabase database, String foundingId, Catalog catalog)
+      throws DatabaseException {
+    assertThat(database.applyCatalog(new RowDatabase.Caller(foundingId, 0, catalog), _ -> {}))
+        .isEmpty();
   }
 
   static String getDatabaseName(String url) {

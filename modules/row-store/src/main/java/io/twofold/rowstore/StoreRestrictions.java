@@ -15,6 +15,11 @@ public interface StoreRestrictions {
     return null;
   }
 
+  /** Returns true if a command on a table must wait, and then runs {@code onReady} later. */
+  default boolean deferUntilTableIsReady(int tableId, Runnable onReady) {
+    return false;
+  }
+
   /** Returns the error for a read or a write that a table cannot serve, or null. */
   default @Nullable TransactionError findTableOutage(int tableId, boolean isWrite) {
     return null;

@@ -21,8 +21,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link RowDatabase} in memory, whose calls fail in every way that its contract allows. */
@@ -35,7 +37,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   /** Each shard's latest states, the current one last. */
   private final Map<Integer, List<State>> histories = new TreeMap<>();
 
-  private long catalogVersion;
+  private Catalog catalog = Catalog.EMPTY;
   private int failurePercent;
 
   private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
@@ -90,8 +92,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public Map<Integer, TableProblem> inspectTables(Caller caller) {
-    return Map.of();
+  public Inspection inspectTables(Caller caller) {
+    return new Inspection(catalog.version(), listPendingTableIds(caller), Map.of());
   }
 
   @Override
@@ -144,9 +146,20 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
-  public void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException {
+  public Map<Integer, String> applyCatalog(Caller caller, FenceCheck fenceCheck)
+      throws DatabaseException {
     failAtRandom(() -> {});
-    catalogVersion = Math.max(catalogVersion, catalog.version());
+    fenceCheck.requireIntact(getHistory(caller).getLast().fence());
+    if (caller.catalog().version() > catalog.version()) {
+      catalog = caller.catalog();
+    }
+    return Map.of();
+  }
+
+  @Override
+  public long readCatalogVersion(String foundingId) throws DatabaseException {
+    failAtRandom(() -> {});
+    return catalog.version();
   }
 
   @Override
@@ -163,11 +176,20 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public void close() {}
 
   private State beginCall(Caller caller) throws DatabaseException {
-    applyCatalog(caller.foundingId(), caller.catalog());
-    if (catalogVersion != caller.catalog().version()) {
-      throw DatabaseException.ofCatalogMismatch(catalogVersion, caller.catalog().version());
+    failAtRandom(() -> {});
+    State state = getHistory(caller).getLast();
+    if (catalog.version() > caller.catalog().version()) {
+      throw DatabaseException.ofCatalogMismatch(
+          catalog.version(), caller.catalog().version(), state.fence());
     }
-    return getHistory(caller).getLast();
+    return state;
+  }
+
+  private Set<Integer> listPendingTableIds(Caller caller) {
+    return caller.catalog().tables().values().stream()
+        .filter(table -> !table.equals(catalog.tables().get(table.schema().name())))
+        .map(Catalog.Table::id)
+        .collect(Collectors.toSet());
   }
 
   private void failAtRandom(Runnable beforeFailure) throws DatabaseException {
@@ -182,7 +204,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
     long fence = history.getLast().fence();
     if (fence < batch.minFence()
         || fence >= batch.number()
-        || catalogVersion != caller.catalog().version()) {
+        || catalog.version() > caller.catalog().version()) {
       return false;
     }
     NavigableMap<ByteKey, byte[]> rows = new TreeMap<>(history.getLast().rows());

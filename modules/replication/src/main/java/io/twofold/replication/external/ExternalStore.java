@@ -14,8 +14,8 @@ public interface ExternalStore extends AutoCloseable {
   CompletableFuture<?> checkCatalog(Catalog current, Catalog next);
 
   /**
-   * Brings every server to a committed catalog, unless it has a newer one. The caller may die
-   * first, so shard leaders must do the same before they use a server.
+   * Completes once every server has the version of a committed catalog, or a newer one. Shard
+   * leaders apply it, each after a check of its fence (R33).
    */
   CompletableFuture<?> applyCatalog(Catalog catalog);
 

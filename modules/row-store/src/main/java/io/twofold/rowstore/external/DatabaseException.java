@@ -13,26 +13,41 @@ public final class DatabaseException extends Exception {
   }
 
   private final Kind kind;
+  private final @Nullable Long fence;
 
   public DatabaseException(String message, @Nullable Throwable cause) {
-    this(message, cause, Kind.TRANSIENT);
+    this(message, cause, Kind.TRANSIENT, null);
   }
 
-  private DatabaseException(String message, @Nullable Throwable cause, Kind kind) {
+  private DatabaseException(
+      String message, @Nullable Throwable cause, Kind kind, @Nullable Long fence) {
     super(message, cause);
     this.kind = kind;
+    this.fence = fence;
   }
 
   public static DatabaseException ofRejection(String message, Throwable cause) {
-    return new DatabaseException(message, cause, Kind.REJECTION);
+    return new DatabaseException(message, cause, Kind.REJECTION, null);
   }
 
-  public static DatabaseException ofCatalogMismatch(long storedVersion, long callerVersion) {
+  public static DatabaseException ofCatalogMismatch(
+      long storedVersion, long callerVersion, long fence) {
     return new DatabaseException(
         "its tables have catalog version %d, and this node has version %d"
             .formatted(storedVersion, callerVersion),
         null,
-        Kind.STALE_CATALOG);
+        Kind.STALE_CATALOG,
+        fence);
+  }
+
+  public static DatabaseException ofPendingChange(String tableName, long fence) {
+    return new DatabaseException(
+        "a change of table %s is pending".formatted(tableName), null, Kind.STALE_CATALOG, fence);
+  }
+
+  /** Returns the caller's fence if {@link #isCatalogStale}, and otherwise null. */
+  @Nullable Long findFence() {
+    return fence;
   }
 
   /** Returns whether the call only met a schema change, which reaches every node in a moment. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,8 @@ final class DatabaseReads {
   private final Flusher flusher;
   private final DirtySet dirtySet;
   private final RowCache cache;
+  private final PendingTables pendingTables;
+  private final long startTimeMs;
   private final Map<ByteKey, PendingRead> pendingReads = new LinkedHashMap<>();
   private int pendingScanCount;
   private @Nullable Consumer<TransactionError> failureHandler;
@@ -43,9 +47,17 @@ final class DatabaseReads {
   private long readStartMs;
   private long nextInspectionMs = Long.MIN_VALUE;
   private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
+  private SchemaState schemaState = new SchemaState(0, 0, Set.of());
+  private boolean isInspectionScheduled;
 
-  private record Answer(
-      RowDatabase.Rows rows, @Nullable Map<Integer, RowDatabase.TableProblem> tableProblems) {}
+  /** Whether a call has met a schema change. No key is read until an inspection has followed. */
+  private boolean isCatalogSuspect;
+
+  private record Answer(RowDatabase.Rows rows, RowDatabase.@Nullable Inspection inspection) {}
+
+  /** The catalog of the latest inspection, and how far the database had applied it. */
+  private record SchemaState(
+      long callerVersion, long storedVersion, Set<Integer> pendingTableIds) {}
 
   private static final class PendingRead {
     final List<Consumer<byte @Nullable []>> callbacks = new ArrayList<>(1);
@@ -54,12 +66,19 @@ final class DatabaseReads {
     byte @Nullable [] writtenValue;
   }
 
-  DatabaseReads(DatabaseLink link, Flusher flusher, DirtySet dirtySet, RowCache cache) {
+  DatabaseReads(
+      DatabaseLink link,
+      Flusher flusher,
+      DirtySet dirtySet,
+      RowCache cache,
+      PendingTables pendingTables) {
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
     this.dirtySet = dirtySet;
     this.cache = cache;
+    this.pendingTables = pendingTables;
+    this.startTimeMs = loop.nowMs();
   }
 
   /** Returns whether the latest read found the database intact. */
@@ -93,7 +112,13 @@ final class DatabaseReads {
     long elapsedMs = loop.nowMs() - readStartMs;
     if (isReading && elapsedMs >= ANSWER_TIMEOUT_MS && problem == null) {
       failReads("it has not answered for " + ANSWER_TIMEOUT_MS + " ms");
-    } else if (loop.nowMs() >= nextInspectionMs || !isAvailable()) {
+    } else {
+      inspectIfDue();
+    }
+  }
+
+  void inspectIfDue() {
+    if (isInspectionDue()) {
       scheduleBatch();
     }
   }
@@ -118,29 +143,38 @@ final class DatabaseReads {
       loop.execute(() -> callback.accept(List.of()));
       return;
     }
-    List<Entry> dirtyRows = dirtySet.listRows(range);
-    long minFence = flusher.getMinFence();
     Runnable retry = () -> scan(range, maxCount, maxBytes, callback);
+    if (tables.stream().anyMatch(table -> pendingTables.isPending(table.id()))) {
+      loop.schedule(RETRY_DELAY_MS, retry);
+      return;
+    }
+    List<Entry> dirtyRows = dirtySet.listRows(range);
+    RowDatabase.FenceCheck fenceCheck = flusher.createFenceCheck();
     pendingScanCount++;
     link.submit(
         link.workers().scanners(),
         () -> {
           try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
-            MergedScan scan = new MergedScan(range, maxCount, maxBytes);
-            return new RowDatabase.Rows(
-                snapshot.getFence(), scan.readPage(link, snapshot, tables, dirtyRows).entries());
+            fenceCheck.requireIntact(snapshot.getFence());
+            return new MergedScan(range, maxCount, maxBytes)
+                .readPage(link, snapshot, tables, dirtyRows);
           }
         },
-        rows -> {
+        page -> {
           pendingScanCount--;
-          if (checkFence(rows, minFence, retry)) {
-            callback.accept(rows.entries());
-          }
+          callback.accept(page.entries());
         },
         failure -> {
           pendingScanCount--;
-          onFailure(failure, retry);
+          onFailure(failure, fenceCheck, retry);
         });
+  }
+
+  private boolean isInspectionDue() {
+    return loop.nowMs() >= nextInspectionMs
+        || !isAvailable()
+        || isCatalogSuspect
+        || link.getCatalog().version() != schemaState.callerVersion();
   }
 
   private void scheduleBatch() {
@@ -154,38 +188,77 @@ final class DatabaseReads {
   private void sendBatch() {
     Map<ByteKey, PendingRead> batch = new LinkedHashMap<>();
     pendingReads.entrySet().stream()
+        .filter(read -> isReadable(read.getKey()))
         .limit(MAX_BATCH_KEY_COUNT)
         .forEach(read -> batch.put(read.getKey(), read.getValue()));
     List<byte[]> keys = batch.keySet().stream().map(ByteKey::bytes).toList();
     int invalidationCount = cache.getInvalidationCount();
     RowDatabase.Caller caller = link.createCaller();
-    long minFence = flusher.getMinFence();
+    RowDatabase.FenceCheck fenceCheck = flusher.createFenceCheck();
     long nowMs = loop.nowMs();
-    boolean isInspectionDue = nowMs >= nextInspectionMs || !isAvailable();
+    boolean isInspectionDue = isInspectionDue();
     link.submit(
         link.workers().readers(),
-        () ->
-            new Answer(
-                link.getDatabase().read(caller, keys),
-                isInspectionDue ? link.workers().inspections().findProblems(caller, nowMs) : null),
+        () -> {
+          RowDatabase.Rows rows = link.getDatabase().read(caller, keys);
+          fenceCheck.requireIntact(rows.fence());
+          return new Answer(
+              rows,
+              isInspectionDue ? link.workers().inspections().inspectTables(caller, nowMs) : null);
+        },
         answer -> {
           isReading = false;
-          RowDatabase.Rows rows = answer.rows();
-          if (answer.tableProblems() != null) {
+          if (answer.inspection() != null) {
             nextInspectionMs = nowMs + PROBE_INTERVAL_MS;
-            setTableProblems(answer.tableProblems());
+            onInspection(caller.catalog(), answer.inspection());
           }
           if (invalidationCount != cache.getInvalidationCount()) {
             // The rows may be older than a change that has been accepted since.
             scheduleBatch();
-          } else if (checkFence(rows, minFence, this::scheduleBatch)) {
-            completeBatch(batch, rows.entries(), invalidationCount);
+          } else {
+            completeBatch(batch, answer.rows().entries(), invalidationCount);
           }
         },
         failure -> {
           isReading = false;
-          onFailure(failure, this::scheduleBatch);
+          onFailure(failure, fenceCheck, this::scheduleBatch);
         });
+  }
+
+  private boolean isReadable(ByteKey key) {
+    return !isCatalogSuspect && !pendingTables.isPending(RowKeys.decodeTableId(key.bytes()));
+  }
+
+  private void onInspection(Catalog catalog, RowDatabase.Inspection inspection) {
+    isCatalogSuspect = false;
+    SchemaState state =
+        new SchemaState(
+            catalog.version(), inspection.catalogVersion(), inspection.pendingTableIds());
+    if (!state.equals(schemaState)) {
+      schemaState = state;
+      flusher.requestFenceAdvance();
+    }
+    setTableProblems(inspection.problems());
+    pendingTables.onInspection(catalog.version(), inspection.pendingTableIds());
+    if (!inspection.hasApplied(catalog)) {
+      requestCatalogApplication();
+    }
+    if (pendingTables.hasUnexpiredWait() && !isInspectionScheduled) {
+      isInspectionScheduled = true;
+      loop.schedule(
+          TableInspections.PENDING_MAX_AGE_MS,
+          () -> {
+            isInspectionScheduled = false;
+            nextInspectionMs = Long.MIN_VALUE;
+            scheduleBatch();
+          });
+    }
+  }
+
+  private void requestCatalogApplication() {
+    link.workers()
+        .applier()
+        .requestApplication(link.createCaller(), flusher.createFenceCheck(), loop::readClockMs);
   }
 
   private void setTableProblems(Map<Integer, RowDatabase.TableProblem> problems) {
@@ -216,7 +289,7 @@ final class DatabaseReads {
                 key, read, storedValues.getOrDefault(key, DirtySet.ABSENT), invalidationCount);
           }
         });
-    if (!pendingReads.isEmpty()) {
+    if (pendingReads.keySet().stream().anyMatch(this::isReadable)) {
       scheduleBatch();
     }
   }
@@ -232,21 +305,31 @@ final class DatabaseReads {
     }
   }
 
-  /** Returns whether {@code rows} may be served, and otherwise handles the read as a failed one. */
-  private boolean checkFence(RowDatabase.Rows rows, long minFence, Runnable retry) {
-    String defect = FlushState.findFenceDefect(rows.fence(), minFence, flusher.getMaxFence());
-    if (defect != null) {
-      onFailure(new DatabaseException(defect, null), retry);
+  private void onFailure(
+      DatabaseException failure, RowDatabase.FenceCheck fenceCheck, Runnable retry) {
+    Long fence = failure.findFence();
+    if (fence == null) {
+      failReads(failure.getMessage());
+      if (failureHandler == null) {
+        loop.schedule(RETRY_DELAY_MS, retry);
+      }
+      return;
     }
-    return defect == null;
+    try {
+      fenceCheck.requireIntact(fence);
+      onCatalogMismatch(failure.getMessage());
+      loop.schedule(RETRY_DELAY_MS, retry);
+    } catch (DatabaseException fenceDefect) {
+      onFailure(fenceDefect, fenceCheck, retry);
+    }
   }
 
-  private void onFailure(DatabaseException failure, Runnable retry) {
-    if (!failure.isCatalogStale()) {
-      failReads(failure.getMessage());
-    }
-    if (failure.isCatalogStale() || failureHandler == null) {
-      loop.schedule(RETRY_DELAY_MS, retry);
+  /** A mismatch is the shard's problem only if it keeps the shard from becoming available. */
+  private void onCatalogMismatch(String message) {
+    isCatalogSuspect = true;
+    requestCatalogApplication();
+    if (!isAvailable() && loop.nowMs() - startTimeMs >= ANSWER_TIMEOUT_MS) {
+      failReads(Objects.requireNonNullElse(link.workers().applier().getCallFailure(), message));
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.Executor;
 record DatabaseWorkers(
     RowDatabase database,
     TableInspections inspections,
+    CatalogApplier applier,
     Executor readers,
     Executor scanners,
     Executor viewReaders,
@@ -20,6 +21,7 @@ record DatabaseWorkers(
     return new DatabaseWorkers(
         database,
         new TableInspections(database),
+        new CatalogApplier(database, runtime.createWorker("row-database-ddl", 1)),
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),

@@ -35,6 +35,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final DatabaseMonitor monitor;
   private final RowCache cache;
   private final DirtySet dirtySet;
+  private final PendingTables pendingTables;
   private final Flusher flusher;
   private final DatabaseReads reads;
   private BooleanSupplier outdatedAddCheck = () -> false;
@@ -53,8 +54,9 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.monitor = monitor;
     this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords);
-    this.flusher = new Flusher(store, link, dirtySet, state);
-    this.reads = new DatabaseReads(link, flusher, dirtySet, cache);
+    this.pendingTables = new PendingTables(link);
+    this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);
+    this.reads = new DatabaseReads(link, flusher, dirtySet, cache, pendingTables);
   }
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
@@ -145,7 +147,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
           "an add that was prepared before its table was altered or attached is still pending";
     }
     if (problem == null) {
-      view.open(flusher);
+      view.open(flusher, pendingTables);
     } else {
       view.fail(problem);
     }
@@ -165,7 +167,19 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
+  public boolean deferUntilTableIsReady(int tableId, Runnable onReady) {
+    if (!pendingTables.isPending(tableId) || !pendingTables.addWaiter(tableId, onReady)) {
+      return false;
+    }
+    reads.inspectIfDue();
+    return true;
+  }
+
+  @Override
   public @Nullable TransactionError findTableOutage(int tableId, boolean isWrite) {
+    if (pendingTables.isPending(tableId)) {
+      return link.createError(pendingTables.describeProblem(tableId));
+    }
     Map<Integer, RowDatabase.TableProblem> problems = reads.getTableProblems();
     RowDatabase.TableProblem problem = problems.isEmpty() ? null : problems.get(tableId);
     if (problem != null && (isWrite || !problem.isReadable())) {
@@ -214,6 +228,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   private void onFlushInterval() {
     reads.checkAvailability();
+    pendingTables.resumeExpiredWaiters();
     // Issuing batches to a database that is ahead would in the end make its fence look right.
     if (reads.isAvailable()) {
       flusher.startFlush();
@@ -236,6 +251,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return reads.getTableProblems().values().stream()
         .map(RowDatabase.TableProblem::message)
         .findFirst()
+        .or(pendingTables::findProblem)
         .orElse(flusher.getProblem());
   }
 

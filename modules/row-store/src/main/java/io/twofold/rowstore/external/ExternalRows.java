@@ -23,12 +23,14 @@ import java.util.function.Supplier;
  */
 public final class ExternalRows implements ExternalStore {
   private static final int CATALOG_POLL_INTERVAL_MS = 20;
+  private static final int CATALOG_WAIT_TIMEOUT_MS = 3_000;
 
   private final ClusterContext context;
   private final Supplier<String> foundingId;
   private final DatabaseMonitor monitor;
   private final List<DatabaseWorkers> servers;
   private final Executor schemaWorker;
+  private final EventLoop timerLoop;
 
   private interface SchemaCall {
     void run(RowDatabase database) throws DatabaseException;
@@ -47,6 +49,7 @@ public final class ExternalRows implements ExternalStore {
     this.servers =
         databases.stream().map(database -> DatabaseWorkers.create(runtime, database)).toList();
     this.schemaWorker = runtime.createWorker("row-database-schema", 1);
+    this.timerLoop = runtime.loops().getFirst();
   }
 
   /**
@@ -66,9 +69,13 @@ public final class ExternalRows implements ExternalStore {
         : callServers(database -> database.checkCatalog(foundingId.get(), current, next));
   }
 
+  /** Only waits for the shard leaders, since a coordinator cannot check a fence (R33). */
   @Override
   public CompletableFuture<?> applyCatalog(Catalog catalog) {
-    return callServers(database -> database.applyCatalog(foundingId.get(), catalog));
+    return CompletableFuture.allOf(
+        servers.stream()
+            .map(server -> waitForCatalog(server, catalog.version()))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
   @Override
@@ -127,6 +134,43 @@ public final class ExternalRows implements ExternalStore {
                 views.start(rows);
               });
         });
+  }
+
+  private CompletableFuture<?> waitForCatalog(DatabaseWorkers server, long version) {
+    CompletableFuture<Long> result = new CompletableFuture<>();
+    Runnable onTimeout =
+        () ->
+            result.completeExceptionally(
+                TwofoldException.unavailable(
+                    "%s has not reached catalog version %d"
+                        .formatted(server.database().getName(), version)));
+    timerLoop.execute(() -> timerLoop.schedule(CATALOG_WAIT_TIMEOUT_MS, onTimeout));
+    pollCatalogVersion(server, version, result);
+    return result;
+  }
+
+  private void pollCatalogVersion(
+      DatabaseWorkers server, long version, CompletableFuture<Long> result) {
+    Runnable retry = () -> pollCatalogVersion(server, version, result);
+    server
+        .scanners()
+        .execute(
+            () -> {
+              if (result.isDone() || hasCatalogVersion(server.database(), version)) {
+                result.complete(version);
+              } else {
+                timerLoop.execute(() -> timerLoop.schedule(CATALOG_POLL_INTERVAL_MS, retry));
+              }
+            });
+  }
+
+  private boolean hasCatalogVersion(RowDatabase database, long version) {
+    try {
+      return database.readCatalogVersion(foundingId.get()) >= version;
+    } catch (DatabaseException _) {
+      // The shard leaders report the failure.
+      return false;
+    }
   }
 
   private CompletableFuture<?> callServers(SchemaCall call) {

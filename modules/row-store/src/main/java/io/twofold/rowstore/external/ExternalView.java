@@ -2,11 +2,15 @@ package io.twofold.rowstore.external;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,12 +20,17 @@ import org.jspecify.annotations.Nullable;
  * row that is newer than the view.
  */
 final class ExternalView implements ShardView {
+  private static final int POLL_INTERVAL_MS = 10;
+
   private final DatabaseLink link;
   private final ShardView localView;
   private final RowDatabase.Caller caller;
 
   /** The scans and the closing that wait for the snapshot, which serves one call at a time. */
   private final ArrayDeque<Runnable> waitingTasks = new ArrayDeque<>();
+
+  /** By table id, why the snapshot lacks a table. */
+  private final Map<Integer, String> tableProblems = new HashMap<>();
 
   private boolean isBusy = true;
   private RowDatabase.@Nullable Snapshot snapshot;
@@ -35,15 +44,32 @@ final class ExternalView implements ShardView {
     this.caller = link.createCaller();
   }
 
-  void open(Flusher flusher) {
-    long minFence = flusher.getMinFence();
-    long maxFence = flusher.getMaxFence();
+  void open(Flusher flusher, PendingTables pendingTables) {
     flusher.pause();
+    openSnapshot(flusher, pendingTables, flusher.getMinFence(), flusher.getMaxFence());
+  }
+
+  private void openSnapshot(
+      Flusher flusher, PendingTables pendingTables, long minFence, long maxFence) {
+    boolean isCatalogCurrent = link.getCatalog().version() == caller.catalog().version();
+    if (isCatalogCurrent && pendingTables.hasUnexpiredWait()) {
+      link.loop()
+          .schedule(
+              POLL_INTERVAL_MS, () -> openSnapshot(flusher, pendingTables, minFence, maxFence));
+      return;
+    }
+    List<Catalog.Table> tables = new ArrayList<>();
+    for (Catalog.Table table : caller.catalog().tables().values()) {
+      if (pendingTables.isPending(table.id())) {
+        tableProblems.put(
+            table.id(), link.describeProblem(pendingTables.describeProblem(table.id())));
+      } else {
+        tables.add(table);
+      }
+    }
     link.submit(
         link.workers().viewReaders(),
-        () ->
-            link.getDatabase()
-                .openSnapshot(caller, List.copyOf(caller.catalog().tables().values())),
+        () -> link.getDatabase().openSnapshot(caller, tables),
         opened -> {
           flusher.resume();
           snapshot = opened;
@@ -104,18 +130,23 @@ final class ExternalView implements ShardView {
   }
 
   private void scanRows(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
-    if (problem != null) {
-      onFailure.accept(problem);
+    RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
+    List<Catalog.Table> tables = range.listTables(caller.catalog());
+    String cause = problem;
+    for (Catalog.Table table : tables) {
+      cause = tableProblems.getOrDefault(table.id(), cause);
+    }
+    if (cause != null) {
+      onFailure.accept(cause);
       finishTask();
       return;
     }
-    RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
     RowDatabase.Snapshot source = requireNonNull(snapshot);
     link.submit(
         link.workers().viewReaders(),
         () ->
             new MergedScan(range, query.maxCount(), query.maxBytes())
-                .readPage(link, source, range.listTables(caller.catalog()), dirtyRows),
+                .readPage(link, source, tables, dirtyRows),
         page -> {
           onPage.accept(page);
           finishTask();

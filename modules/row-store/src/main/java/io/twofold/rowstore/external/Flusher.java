@@ -12,15 +12,14 @@ final class Flusher {
   private final ReplicatedStore store;
   private final DatabaseLink link;
   private final DirtySet dirtySet;
+  private final PendingTables pendingTables;
   private FlushState state;
 
   /** The last issued number that is durable. A higher one may also be given out by a successor. */
-  private long durableNumber;
+  private volatile long durableNumber;
 
-  /**
-   * The catalog of this term's last flush. A schema change moves the fence like any other write.
-   */
-  private long flushedCatalogVersion;
+  /** Whether the next flush is due even without rows. */
+  private boolean isFenceAdvanceDue;
 
   private boolean isFlushing;
   private int pauseCount;
@@ -31,10 +30,16 @@ final class Flusher {
   /** The tables whose rows stay dirty, so that they do not fail the flushes of the others. */
   private Set<Integer> blockedTableIds = Set.of();
 
-  Flusher(ReplicatedStore store, DatabaseLink link, DirtySet dirtySet, FlushState state) {
+  Flusher(
+      ReplicatedStore store,
+      DatabaseLink link,
+      DirtySet dirtySet,
+      PendingTables pendingTables,
+      FlushState state) {
     this.store = store;
     this.link = link;
     this.dirtySet = dirtySet;
+    this.pendingTables = pendingTables;
     this.state = state;
     this.durableNumber = state.issuedNumber();
   }
@@ -47,6 +52,22 @@ final class Flusher {
   /** Returns the highest fence that this leader and its predecessors can have written so far. */
   long getMaxFence() {
     return durableNumber;
+  }
+
+  /** Returns the check for a fence that is read after this call. */
+  RowDatabase.FenceCheck createFenceCheck() {
+    long minFence = getMinFence();
+    return fence -> {
+      String defect = FlushState.findFenceDefect(fence, minFence, durableNumber);
+      if (defect != null) {
+        throw new DatabaseException(defect, null);
+      }
+    };
+  }
+
+  /** Makes the fence tell the present schema from any earlier state of the database or the log. */
+  void requestFenceAdvance() {
+    isFenceAdvanceDue = true;
   }
 
   /** Returns why the last flush failed, or null. */
@@ -86,13 +107,11 @@ final class Flusher {
     if (isFlushing) {
       return;
     }
-    List<Entry> rows =
-        dirtySet.takeBatch(
-            key ->
-                blockedTableIds.isEmpty() || !blockedTableIds.contains(RowKeys.decodeTableId(key)));
-    if (rows.isEmpty() && problem == null && flushedCatalogVersion == link.getCatalog().version()) {
+    List<Entry> rows = dirtySet.takeBatch(this::isFlushable);
+    if (rows.isEmpty() && !isFenceAdvanceDue) {
       return;
     }
+    isFenceAdvanceDue = false;
     isFlushing = true;
     RowDatabase.Batch batch =
         new RowDatabase.Batch(state.issuedNumber() + 1, state.clearedNumber(), rows);
@@ -103,6 +122,12 @@ final class Flusher {
           unsentBatch = batch;
           sendUnlessPaused();
         });
+  }
+
+  private boolean isFlushable(byte[] key) {
+    int tableId = RowKeys.decodeTableId(key);
+    return !pendingTables.isPending(tableId)
+        && (blockedTableIds.isEmpty() || !blockedTableIds.contains(tableId));
   }
 
   private void sendUnlessPaused() {
@@ -116,16 +141,15 @@ final class Flusher {
         link.workers().writers(),
         () -> {
           link.getDatabase().write(caller, batch);
-          return caller.catalog().version();
+          return batch;
         },
-        this::onFlushed,
+        _ -> onFlushed(),
         this::onFailure);
   }
 
-  private void onFlushed(long catalogVersion) {
+  private void onFlushed() {
     isFlushing = false;
     problem = null;
-    flushedCatalogVersion = catalogVersion;
     dirtySet.clearBatch();
     logState(new FlushState(state.issuedNumber(), state.issuedNumber(), state.catalogVersion()));
     if (dirtySet.hasFullBatch()) {
@@ -136,6 +160,7 @@ final class Flusher {
   private void onFailure(DatabaseException failure) {
     isFlushing = false;
     problem = failure.isCatalogStale() ? null : "a flush failed: " + failure.getMessage();
+    isFenceAdvanceDue = true;
     isRejected = failure.isRejection();
     dirtySet.requeueBatch();
   }

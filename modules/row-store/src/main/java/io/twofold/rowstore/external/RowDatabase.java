@@ -6,6 +6,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 public interface RowDatabase extends AutoCloseable {
   /**
-   * Who calls. The server first brings its tables to {@code catalog}, and fails the call if they
-   * are newer. Keys of tables outside the catalog are ignored.
+   * Who calls. A call fails if the server has a newer catalog, or if a table that the call uses has
+   * a pending change. Keys of tables outside {@code catalog} are ignored.
    */
   record Caller(String foundingId, int shardIndex, Catalog catalog) {}
 
@@ -32,6 +33,26 @@ public interface RowDatabase extends AutoCloseable {
    * @param isFlushable whether the table can still take the rows that are committed already
    */
   record TableProblem(String message, boolean isReadable, boolean isFlushable) {}
+
+  /**
+   * The state of a caller's tables.
+   *
+   * @param catalogVersion the last version that {@link #applyCatalog} was called with
+   * @param pendingTableIds the tables that have yet to be created, altered or dropped
+   * @param problems by table id, for the other tables
+   */
+  record Inspection(
+      long catalogVersion, Set<Integer> pendingTableIds, Map<Integer, TableProblem> problems) {
+    boolean hasApplied(Catalog catalog) {
+      return catalogVersion == catalog.version() && pendingTableIds.isEmpty();
+    }
+  }
+
+  /** Compares a fence with what its shard has logged. Thread-safe. */
+  interface FenceCheck {
+    /** Throws if a database at {@code fence} is older or newer than the shard. */
+    void requireIntact(long fence) throws DatabaseException;
+  }
 
   /**
    * Rows with distinct keys. An empty value deletes its row.
@@ -64,8 +85,8 @@ public interface RowDatabase extends AutoCloseable {
 
   Rows read(Caller caller, List<byte[]> keys) throws DatabaseException;
 
-  /** Returns the problems by table id. Reads and writes check their own tables regardless. */
-  Map<Integer, TableProblem> inspectTables(Caller caller) throws DatabaseException;
+  /** Call only after a fence check. Reads and writes check their own tables regardless. */
+  Inspection inspectTables(Caller caller) throws DatabaseException;
 
   Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException;
 
@@ -78,8 +99,16 @@ public interface RowDatabase extends AutoCloseable {
   /** See {@link io.twofold.replication.external.ExternalStore#checkCatalog}. */
   void checkCatalog(String foundingId, Catalog current, Catalog next) throws DatabaseException;
 
-  /** See {@link io.twofold.replication.external.ExternalStore#applyCatalog}. */
-  void applyCatalog(String foundingId, Catalog catalog) throws DatabaseException;
+  /**
+   * Creates, alters and drops tables to match the caller's catalog, unless the server has a newer
+   * one. Changes nothing unless {@code fenceCheck} accepts the caller's fence.
+   *
+   * @return by table id, why a table's change failed and so stays pending
+   */
+  Map<Integer, String> applyCatalog(Caller caller, FenceCheck fenceCheck) throws DatabaseException;
+
+  /** Returns the last version that {@link #applyCatalog} was called with, or -1. */
+  long readCatalogVersion(String foundingId) throws DatabaseException;
 
   /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
   TableSchema attachTable(String foundingId, String name) throws DatabaseException;

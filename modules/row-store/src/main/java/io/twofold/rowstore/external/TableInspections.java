@@ -1,32 +1,34 @@
 package io.twofold.rowstore.external;
 
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Lets a node's shards share the results of {@link RowDatabase#inspectTables}. Thread-safe. */
 final class TableInspections {
   private static final int MAX_AGE_MS = 250;
 
-  private final RowDatabase database;
-  private volatile @Nullable Inspection latest;
+  /** Applies while the catalog is not applied, which requests may be waiting for. */
+  static final int PENDING_MAX_AGE_MS = 20;
 
-  private record Inspection(
-      long timeMs, long catalogVersion, Map<Integer, RowDatabase.TableProblem> problems) {}
+  private final RowDatabase database;
+  private volatile @Nullable CachedResult latest;
+
+  private record CachedResult(
+      long expiryMs, long catalogVersion, RowDatabase.Inspection inspection) {}
 
   TableInspections(RowDatabase database) {
     this.database = database;
   }
 
-  Map<Integer, RowDatabase.TableProblem> findProblems(RowDatabase.Caller caller, long nowMs)
+  RowDatabase.Inspection inspectTables(RowDatabase.Caller caller, long nowMs)
       throws DatabaseException {
-    Inspection inspection = latest;
+    CachedResult cached = latest;
     long catalogVersion = caller.catalog().version();
-    if (inspection == null
-        || inspection.catalogVersion() != catalogVersion
-        || nowMs - inspection.timeMs() >= MAX_AGE_MS) {
-      inspection = new Inspection(nowMs, catalogVersion, database.inspectTables(caller));
-      latest = inspection;
+    if (cached != null && cached.catalogVersion() == catalogVersion && nowMs < cached.expiryMs()) {
+      return cached.inspection();
     }
-    return inspection.problems();
+    RowDatabase.Inspection inspection = database.inspectTables(caller);
+    int maxAgeMs = inspection.hasApplied(caller.catalog()) ? MAX_AGE_MS : PENDING_MAX_AGE_MS;
+    latest = new CachedResult(nowMs + maxAgeMs, catalogVersion, inspection);
+    return inspection;
   }
 }

@@ -61,6 +61,7 @@ class ExternalRowStoreTest {
         new DatabaseWorkers(
             database,
             new TableInspections(database),
+            new CatalogApplier(database, Runnable::run),
             Runnable::run,
             Runnable::run,
             Runnable::run,

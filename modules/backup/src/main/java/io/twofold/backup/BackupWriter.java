@@ -10,13 +10,11 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.rowstore.format.RowKeys;
-import io.twofold.storage.Directories;
 import io.twofold.storage.KeyValue;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +33,7 @@ public final class BackupWriter {
 
   private final AtomicInteger copiedShardCount = new AtomicInteger();
   private volatile boolean hasFailed;
-  private Retention.State retention = new Retention.State(0, 0, 0);
+  private Retention.State retention = new Retention.State(0, 0, 0, 0);
 
   /** Learns how far a backup is. It is called from several threads. */
   public interface Progress {
@@ -59,19 +57,9 @@ public final class BackupWriter {
   public static Manifest takeBackup(
       UnaryOperator<byte[]> transport, Path directory, Executor executor, Progress progress)
       throws IOException {
-    createEmptyDirectory(directory);
-    try (CutReader reader = new CutReader(transport)) {
+    try (var _ = OutputDirectory.claim(directory);
+        CutReader reader = new CutReader(transport)) {
       return new BackupWriter(reader, directory, progress).writeFiles(executor);
-    }
-  }
-
-  /** Creates an output directory that only its owner can read, or accepts an empty one. */
-  public static void createEmptyDirectory(Path directory) throws IOException {
-    if (!Files.exists(directory)) {
-      Directories.createDurably(directory);
-      Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-    } else if (!Files.isDirectory(directory) || !Directories.list(directory).isEmpty()) {
-      throw new BackupException(directory + " exists and is not an empty directory");
     }
   }
 
@@ -105,9 +93,11 @@ public final class BackupWriter {
   /** Keeps the highest watermark, since below it some shard may have dropped outcomes (R17). */
   private void addRetention(KeyValue entry) {
     Retention.State state = Retention.State.decode(entry.value());
-    if (state.watermarkMs() >= retention.watermarkMs()) {
-      retention = state;
-    }
+    long importedWatermarkMs =
+        Math.max(state.importedWatermarkMs(), retention.importedWatermarkMs());
+    retention =
+        (state.watermarkMs() >= retention.watermarkMs() ? state : retention)
+            .withImportedWatermarkMs(importedWatermarkMs);
   }
 
   private Optional<DataFile> copyUnlessFailed(ViewAddress view) {

@@ -2,6 +2,7 @@ package io.twofold.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Retention;
@@ -25,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -91,7 +93,7 @@ class BackupTest {
       cluster.put(
           shard,
           new byte[] {CoordinatorKeys.RETENTION},
-          new Retention.State(9, 5 - index, 0).toBytes());
+          new Retention.State(9, 5 - index, 0, 7L * index).toBytes());
       cluster.put(
           shard,
           new byte[] {CoordinatorKeys.PERMANENT_OUTCOME, (byte) ('a' + index)},
@@ -103,6 +105,7 @@ class BackupTest {
 
     assertThat(outcomes).containsExactly("a0", "b1");
     assertThat(backup.getManifest().retention().watermarkMs()).isEqualTo(5);
+    assertThat(backup.getManifest().retention().importedWatermarkMs()).isEqualTo(7);
   }
 
   @Test
@@ -113,6 +116,25 @@ class BackupTest {
         .hasMessage("no snapshot of shard row-1: the view is closed");
     assertThat(directory).isEmptyDirectory();
     assertThat(cluster.openViews).isEmpty();
+  }
+
+  @Test
+  void secondBackupIsRefusedWhileTheFirstAwaitsItsCut() throws IOException {
+    List<Throwable> secondFailures = new ArrayList<>();
+    UnaryOperator<byte[]> transport =
+        message -> {
+          if (secondFailures.isEmpty()) {
+            secondFailures.add(catchThrowable(this::takeBackup));
+            assertThat(secondFailures.getFirst())
+                .hasMessageContaining("another command is writing");
+          }
+          return cluster.apply(message);
+        };
+
+    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> {});
+
+    assertThat(secondFailures).hasSize(1);
+    assertThat(readRows(Backup.open(directory))).hasSize(100);
   }
 
   @Test

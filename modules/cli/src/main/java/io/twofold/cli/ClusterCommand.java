@@ -11,12 +11,9 @@ import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
 import java.io.PrintWriter;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -30,7 +27,6 @@ import picocli.CommandLine.Spec;
     description = "Found a cluster, and change its nodes and settings while it serves.")
 @SuppressWarnings("NullAway.Init")
 final class ClusterCommand {
-  private static final long POLL_INTERVAL_MS = 250;
   private static final String NODES_HELP = "The names of the nodes.";
 
   @Spec private CommandSpec spec;
@@ -91,11 +87,10 @@ final class ClusterCommand {
     ClusterConfig config = configOption.readConfig();
     List<ClusterChange.NewNode> nodes =
         names.stream().map(name -> ConfigFile.getNode(config, name).toNewNode()).toList();
-    apply(
-        cluster,
-        new ClusterChange.AddNodes(nodes),
-        "In service: " + String.join(", ", names),
-        wait.enabled);
+    try (TwofoldClient client = cluster.connect()) {
+      apply(client, new ClusterChange.AddNodes(nodes), "In service: " + String.join(", ", names));
+      awaitMoves(wait, () -> fetchStatus(client), ClusterWaiter.requireActiveNodes(names));
+    }
   }
 
   @Command(name = "drain", description = "Move all replicas off nodes, which stay members.")
@@ -104,11 +99,10 @@ final class ClusterCommand {
       @Mixin WaitOption wait,
       @Parameters(arity = "1..*", paramLabel = "NODE", description = NODES_HELP)
           List<String> names) {
-    apply(
-        cluster,
-        new ClusterChange.DrainNodes(names),
-        "Draining " + String.join(", ", names),
-        wait.enabled);
+    try (TwofoldClient client = cluster.connect()) {
+      apply(client, new ClusterChange.DrainNodes(names), "Draining " + String.join(", ", names));
+      awaitMoves(wait, () -> fetchStatus(client), ClusterWaiter.requireEmptyNodes(names));
+    }
   }
 
   @Command(name = "remove", description = "Drain nodes, running or not, and remove them for good.")
@@ -117,11 +111,12 @@ final class ClusterCommand {
       @Mixin WaitOption wait,
       @Parameters(arity = "1..*", paramLabel = "NODE", description = NODES_HELP)
           List<String> names) {
-    apply(
-        cluster,
-        new ClusterChange.RemoveNodes(names),
-        "Removing " + String.join(", ", names),
-        wait.enabled);
+    try (TwofoldClient client = cluster.connect();
+        RemovalObserver observer =
+            new RemovalObserver(client, names, cluster::connectToAddresses)) {
+      apply(client, new ClusterChange.RemoveNodes(names), "Removing " + String.join(", ", names));
+      awaitMoves(wait, observer::fetchStatus, ClusterWaiter.requireEmptyNodes(names));
+    }
   }
 
   @Command(
@@ -164,83 +159,36 @@ final class ClusterCommand {
               description = "When to give up. Default: ${DEFAULT-VALUE}.")
           int timeoutSeconds) {
     try (TwofoldClient client = cluster.connect()) {
-      awaitSettled(client, getErr(), Duration.ofSeconds(timeoutSeconds));
+      ClusterWaiter.awaitSettled(
+          () -> fetchStatus(client),
+          ClusterWaiter.requireServingShards(),
+          getErr(),
+          Duration.ofSeconds(timeoutSeconds));
     }
   }
 
-  private void apply(ClusterOption cluster, ClusterChange change, String summary, boolean wait) {
-    try (TwofoldClient client = cluster.connect()) {
-      ClusterStatus status = client.await(client.changeCluster(change));
-      long movingCount = countMovingShards(status);
-      getErr()
-          .printf(
-              "%s. %s%n",
-              summary,
-              movingCount == 0 ? "No replica has to move." : movingCount + " shard(s) will move.");
-      if (wait) {
-        awaitSettled(client, getErr(), Duration.ofDays(1));
-      }
+  private void apply(TwofoldClient client, ClusterChange change, String summary) {
+    long movingCount = countMovingShards(client.await(client.changeCluster(change)));
+    getErr()
+        .printf(
+            "%s. %s%n",
+            summary,
+            movingCount == 0 ? "No replica has to move." : movingCount + " shard(s) will move.");
+  }
+
+  private void awaitMoves(
+      WaitOption wait, Supplier<ClusterStatus> statusSource, ClusterWaiter.Condition condition) {
+    if (wait.enabled) {
+      ClusterWaiter.awaitSettled(statusSource, condition, getErr(), Duration.ofDays(1));
     }
+  }
+
+  private static ClusterStatus fetchStatus(TwofoldClient client) {
+    return client.await(client.getStatus());
   }
 
   private PrintWriter getErr() {
     return spec.commandLine().getErr();
-  }
-
-  /** Waits for two settled views in a row, because a node's view can trail by a heartbeat. */
-  static void awaitSettled(TwofoldClient client, PrintWriter progress, Duration timeout) {
-    Instant deadline = Instant.now().plus(timeout);
-    String reportedText = "";
-    int settledCount = 0;
-    while (settledCount < 2) {
-      LockSupport.parkNanos(Duration.ofMillis(POLL_INTERVAL_MS).toNanos());
-      ClusterStatus status = client.await(client.getStatus());
-      settledCount = status.isSettled() ? settledCount + 1 : 0;
-      String text = describeRemainingWork(status);
-      if (!status.isSettled() && !text.equals(reportedText)) {
-        reportedText = text;
-        progress.println("Waiting for " + text + ".");
-      }
-      if (settledCount == 0 && Instant.now().isAfter(deadline)) {
-        throw new CommandException(
-            "after %d s, still waiting for %s; see `twofold status`"
-                .formatted(timeout.toSeconds(), text));
-      }
-    }
-    progress.println("Every replica is current and in place.");
-  }
-
-  static String describeRemainingWork(ClusterStatus status) {
-    Map<String, Long> shardCounts =
-        status.shards().stream()
-            .filter(shard -> !shard.isSettled())
-            .collect(
-                Collectors.groupingBy(
-                    ClusterCommand::describeNextStep, TreeMap::new, Collectors.counting()));
-    String steps =
-        shardCounts.entrySet().stream()
-            .map(entry -> entry.getValue() + " shard(s) to " + entry.getKey())
-            .collect(Collectors.joining(", "));
-    List<String> unreachable =
-        status.nodes().stream()
-            .filter(node -> !node.reachable())
-            .map(ClusterStatus.NodeStatus::name)
-            .toList();
-    return unreachable.isEmpty()
-        ? steps
-        : steps + " (unreachable: " + String.join(", ", unreachable) + ")";
-  }
-
-  private static String describeNextStep(ClusterStatus.ShardStatus shard) {
-    if (shard.leader() == null) {
-      return "elect a leader";
-    }
-    if (!shard.movingTo().isEmpty()) {
-      return "move";
-    }
-    return shard.warnings().isEmpty()
-        ? "return to the preferred leader"
-        : "bring a replica up to date";
   }
 
   private static long countMovingShards(ClusterStatus status) {

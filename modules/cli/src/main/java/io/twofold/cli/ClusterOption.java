@@ -53,11 +53,17 @@ public final class ClusterOption {
     if ((directory == null) == addresses.isEmpty()) {
       throw new CommandException("name the cluster with either --dir or --connect");
     }
-    return findLocalCluster().map(LocalCluster::connect).orElseGet(this::connectToAddresses);
+    return findLocalCluster()
+        .map(LocalCluster::connect)
+        .orElseGet(() -> connectToAddresses(addresses));
   }
 
-  private TwofoldClient connectToAddresses() {
-    ClientBuilder builder = TwofoldClient.builder(addresses);
+  /** Connects to {@code grpcAddresses} with the credentials that {@link #connect} uses. */
+  TwofoldClient connectToAddresses(List<String> grpcAddresses) {
+    ClientBuilder builder = TwofoldClient.builder(grpcAddresses);
+    if (directory != null) {
+      return builder.connect();
+    }
     if (caFile != null) {
       builder.caFile(caFile);
     }

@@ -108,8 +108,14 @@ final class LocalCommand {
     }
     cluster.awaitReady();
     try (TwofoldClient client = cluster.connect()) {
-      ClusterCommand.awaitSettled(
-          client, new PrintWriter(System.err, true, UTF_8), Duration.ofDays(1));
+      List<String> names = cluster.listNodeNames();
+      List<String> addedNames =
+          names.subList(names.size() - coordinatorNodes - rowNodes - documentNodes, names.size());
+      ClusterWaiter.awaitSettled(
+          () -> client.await(client.getStatus()),
+          ClusterWaiter.requireActiveNodes(addedNames),
+          new PrintWriter(System.err, true, UTF_8),
+          Duration.ofDays(1));
     }
     System.err.printf("%d nodes are serving.%n", cluster.getConfig().nodes().size());
   }

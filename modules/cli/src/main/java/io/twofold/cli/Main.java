@@ -20,6 +20,7 @@ import io.twofold.topology.ProductVersions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +28,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IParameterExceptionHandler;
 import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of {@code bin/twofold}. */
@@ -69,7 +71,15 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine(arguments).execute(arguments));
+    StandardOutput output = StandardOutput.install();
+    CommandLine commandLine = createCommandLine(arguments);
+    int exitCode = commandLine.execute(arguments);
+    commandLine.getOut().flush();
+    Optional<IOException> failure = output.findFailure();
+    failure.ifPresent(
+        cause ->
+            System.err.println("twofold: cannot write to standard output: " + cause.getMessage()));
+    System.exit(failure.isPresent() ? Math.max(exitCode, 1) : exitCode);
   }
 
   /** Adds only the subcommand that {@code words} name, since reading all takes 300 ms. */
@@ -85,10 +95,25 @@ public final class Main {
     IParameterExceptionHandler usageHandler = root.getParameterExceptionHandler();
     return root.setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
+        .setExecutionStrategy(Main::executeCommand)
         .setParameterExceptionHandler(
             (failure, arguments) ->
                 usageHandler.handleParseException(redactUrls(failure), arguments))
         .setExecutionExceptionHandler((failure, commandLine, _) -> report(failure, commandLine));
+  }
+
+  /** The JVM decodes arguments by the locale, and replaces each invalid byte with U+FFFD. */
+  private static int executeCommand(ParseResult parsed) {
+    List<String> arguments = parsed.originalArgs();
+    for (int index = 0; index < arguments.size(); index++) {
+      if (arguments.get(index).contains("\uFFFD")) {
+        throw new ParameterException(
+            parsed.commandSpec().commandLine(),
+            "Argument %d is not valid in the locale's encoding, %s. Pass it as UTF-8, and set LC_ALL to an installed UTF-8 locale."
+                .formatted(index + 1, System.getProperty("native.encoding")));
+      }
+    }
+    return new CommandLine.RunLast().execute(parsed);
   }
 
   /** A usage error quotes the offending arguments, and a database's URL may hold a password. */

@@ -60,6 +60,16 @@ class BackupCommandsTest {
   }
 
   @Test
+  void restoreAcceptsTheDataDirectoryThatInitLeavesOnce() {
+    run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
+    Path configFile = directory.resolve("cluster.yaml");
+
+    run("restore", "--backup", backup, "--config", configFile, "--name", "db1").assertSuccess();
+    run("restore", "--backup", backup, "--config", configFile, "--name", "db1")
+        .assertFailure("not an empty directory");
+  }
+
+  @Test
   void importReadsAnExportBackUnchanged() throws IOException {
     Path export = directory.resolve("export");
     Path secondBackup = directory.resolve("second-backup");

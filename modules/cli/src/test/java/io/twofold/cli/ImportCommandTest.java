@@ -97,6 +97,30 @@ class ImportCommandTest {
     assertThat(readRow(1)).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"a.csv|,", "a.copy|;"})
+  void byteOrderMarkOfAConcatenatedFileIsRefused(String fileName, String delimiter)
+      throws IOException {
+    String text = "\uFEFFa,1\n\uFEFFb,2\n".replace(",", delimiter);
+
+    importText(fileName, text, "--columns", "name,id", "--delimiter", delimiter)
+        .assertFailure("line 2: the line starts with a byte order mark");
+    assertThat(readRow(1)).isEmpty();
+  }
+
+  @Test
+  void copyFieldThatMayBeInEscapeFormatNeedsAnExplicitEncoding() throws IOException {
+    Column column = Column.of("data", ColumnType.BYTES).withNullable();
+    cluster.getService().changeSchema(new SchemaChange.AddColumn(table, column)).join();
+
+    importText("a.copy", "1\ttest\n", "--columns", "id,data")
+        .assertFailure("line 1:", "bytea_output");
+    assertThat(readRow(1)).isEmpty();
+    importText("a.copy", "1\ttest\n", "--columns", "id,data", "--bytes", "base64").assertSuccess();
+  }
+
   @Test
   void repeatedImportResumesAndOverwritesNoLaterChange() throws IOException {
     String text =
@@ -114,6 +138,20 @@ class ImportCommandTest {
 
     assertThat(readRow(1)).containsEntry("stock", Value.of(6));
     assertThat(readRow(599)).isNotEmpty();
+  }
+
+  @Test
+  void arrayOnOneLineIsImportedInSeveralBatchesAndResumes() throws IOException {
+    String text =
+        IntStream.range(0, 600)
+            .mapToObj(id -> "{\"_id\":" + id + "}")
+            .collect(Collectors.joining(",", "[", "]"));
+
+    assertThat(importText("a.json", text, "--json").assertSuccess())
+        .isEqualTo("{\"imported\":600,\"skipped\":0}");
+    assertThat(readRow(599)).isNotEmpty();
+    assertThat(importText("a.json", text, "--json").assertSuccess())
+        .isEqualTo("{\"imported\":0,\"skipped\":600}");
   }
 
   @Test

@@ -110,6 +110,9 @@ class ImportedOutcomeTest {
       assertAddIsUnknown(cluster);
       halfExport = exportCluster(cluster, directory);
     }
+    assertThat(halfExport.resolve("outcomes/ids.jsonl"))
+        .content()
+        .contains("\"id\":\"add\",\"status\":\"UNKNOWN\"");
     try (EmbeddedCluster cluster = startCluster(directory.resolve("second"))) {
       run("import", "--connect", cluster.getGrpcAddress(), halfExport).assertSuccess();
       assertAddIsUnknown(cluster);
@@ -179,6 +182,69 @@ class ImportedOutcomeTest {
         assertThat(client.getOutcome("add").status()).isEqualTo(Status.UNDECIDED);
       }
     }
+  }
+
+  @Test
+  void exportWithoutItsLineCountsIsRefused() throws IOException {
+    Path copy = directory.resolve("copy");
+    Directories.copyRecursively(export, copy);
+    Files.writeString(copy.resolve("tables/wide.jsonl"), "");
+    Path countsFile = Files.writeString(copy.resolve("outcomes/line-counts.txt"), "");
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      run("import", "--connect", cluster.getGrpcAddress(), copy)
+          .assertFailure("line-counts.txt has no count of", "wide.jsonl");
+      Files.delete(countsFile);
+      run("import", "--connect", cluster.getGrpcAddress(), copy)
+          .assertFailure("line-counts.txt is missing");
+      assertThat(getStatus(cluster, "add")).isEqualTo(Status.UNDECIDED);
+    }
+  }
+
+  @Test
+  void fileThatAnEarlierExportAlsoHadIsImportedAgain() throws IOException {
+    Operation get = new Operation.RowGet("stock", KEY, false);
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(directory.resolve("target"))) {
+      createTable(source, "stock", "amount");
+      for (int index = 0; index < 3; index++) {
+        source.commit(
+            "put-" + index,
+            new Operation.RowPut("stock", KEY, Map.of("amount", Value.of(index % 2))));
+        Path latest = exportCluster(source, directory.resolve("copy-" + index));
+        run("import", "--connect", target.getGrpcAddress(), latest, "--replace").assertSuccess();
+        assertThat(target.commit(null, get).results())
+            .isEqualTo(source.commit(null, get).results());
+      }
+    }
+  }
+
+  @Test
+  void importedWatermarkExpiresOnlyIdsWithoutAnOutcome() throws IOException {
+    long idTimeMs = System.currentTimeMillis() - TimeUnit.DAYS.toMillis(2);
+    Path secondExport;
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("first"));
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      createTable(cluster, "stock", "amount");
+      cluster.commit("own@" + idTimeMs, createPut("stock"));
+      sendBatch(client, new OutcomeBatch(null, idTimeMs + TimeUnit.DAYS.toMillis(1), List.of()));
+      assertOnlyUnseenIdIsExpired(cluster, idTimeMs);
+      secondExport = exportCluster(cluster, directory);
+    }
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("second"))) {
+      run("import", "--connect", cluster.getGrpcAddress(), secondExport).assertSuccess();
+      assertOnlyUnseenIdIsExpired(cluster, idTimeMs);
+    }
+  }
+
+  private static void assertOnlyUnseenIdIsExpired(EmbeddedCluster cluster, long idTimeMs) {
+    assertThat(cluster.submit("unseen@" + (idTimeMs + 1), createPut("stock")).join().status())
+        .isEqualTo(Status.EXPIRED);
+    assertThat(getStatus(cluster, "own@" + idTimeMs)).isEqualTo(Status.COMMITTED);
+    assertThat(cluster.commit("own@" + idTimeMs, createPut("stock")).duplicate()).isTrue();
+  }
+
+  private static Status getStatus(EmbeddedCluster cluster, String id) {
+    return submit(cluster, new Request.GetOutcome(id)).status();
   }
 
   /** Sends outcomes as the command line of release 0.2.0 does. */

@@ -227,7 +227,9 @@ public final class Coordinator {
   }
 
   private void handleWithOutcome(Call call, byte[] key, @Nullable Outcome outcome) {
-    if (decisionLog.isExpired(key)) {
+    boolean hasOutcome =
+        outcome != null || call.getRequest() instanceof CoordinatorRequest.ImportOutcome;
+    if (hasOutcome ? !decisionLog.isRetained(key) : decisionLog.isExpired(key)) {
       replyExpired(key, call::reply);
     } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
       store.whenDurable(() -> call.reply(outcome.replyTo(call.getRequest())));
@@ -238,7 +240,11 @@ public final class Coordinator {
 
   void replyExpired(byte[] key, Consumer<CoordinatorReply> responder) {
     String message =
-        "the time in id " + CoordinatorKeys.decodeId(key) + " is older than outcome_retention";
+        "the time in id "
+            + CoordinatorKeys.decodeId(key)
+            + (decisionLog.isRetained(key)
+                ? " had expired in the cluster of an imported export"
+                : " is older than outcome_retention");
     decisionLog.logExpiry(
         CoordinatorKeys.decodeTimeMs(key),
         () ->
@@ -287,7 +293,8 @@ public final class Coordinator {
       case CoordinatorRequest.ImportOutcome imported ->
           importOutcome(call, imported.outcome(), running);
       case CoordinatorRequest.ImportWatermark(long watermarkMs) ->
-          decisionLog.logExpiry(watermarkMs - 1, () -> call.reply(CoordinatorReply.COMMITTED));
+          decisionLog.logImportedWatermark(
+              watermarkMs, () -> call.reply(CoordinatorReply.COMMITTED));
       case CoordinatorRequest.CheckId check -> checkId(call, check, running);
       case CoordinatorRequest.Feed request ->
           feed.handleCall(

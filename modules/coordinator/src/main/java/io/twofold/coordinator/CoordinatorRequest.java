@@ -178,7 +178,7 @@ public sealed interface CoordinatorRequest extends Message {
     }
   }
 
-  /** Raises the expiry watermark to another cluster's. */
+  /** Expires the ids below another cluster's watermark that have no outcome in this one. */
   record ImportWatermark(long watermarkMs) implements CoordinatorRequest {
     @Override
     public void encode(ByteWriter writer) {

@@ -56,6 +56,15 @@ final class DecisionLog {
     return retention.isExpired(CoordinatorKeys.decodeTimeMs(key));
   }
 
+  boolean isRetained(byte[] key) {
+    return retention.isRetained(CoordinatorKeys.decodeTimeMs(key));
+  }
+
+  void logImportedWatermark(long watermarkMs, Runnable onDurable) {
+    retention.raiseImportedWatermark(watermarkMs);
+    store.whenDurable(onDurable);
+  }
+
   /** Makes the expiry of all ids with a time up to {@code idTimeMs} final. */
   void logExpiry(long idTimeMs, Runnable onDurable) {
     retention.expire(idTimeMs);
@@ -92,7 +101,7 @@ final class DecisionLog {
 
   private void writeOutcome(byte[] key) {
     long idTimeMs = CoordinatorKeys.decodeTimeMs(key);
-    Invariants.check(!retention.isExpired(idTimeMs), "an expired id gets no outcome");
+    Invariants.check(retention.isRetained(idTimeMs), "an expired id gets no outcome");
     retention.onOutcomeLogged(idTimeMs);
     store.put(ByteSlice.of(key), valueView.wrap(outcomeBytes));
   }

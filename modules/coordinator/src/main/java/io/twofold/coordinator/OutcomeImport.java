@@ -49,6 +49,17 @@ public final class OutcomeImport {
     return Outcome.decode(new ByteReader(storedOutcome)).getStatus();
   }
 
+  /** Returns whether a stored outcome is a commit whose import has not finished. */
+  public static boolean isPending(byte[] storedOutcome) {
+    Outcome.Origin origin = Outcome.decode(new ByteReader(storedOutcome)).origin();
+    return origin != null && origin.isPending();
+  }
+
+  /** Returns whether {@code id} carries a time below {@code watermarkMs}. */
+  public static boolean isExpired(String id, long watermarkMs) {
+    return CoordinatorKeys.parseTimeMs(id) < watermarkMs;
+  }
+
   /** The command line of release 0.2.0 sends a {@code storedOutcome} without an origin. */
   public static CoordinatorRequest createOutcomeRequest(String id, byte[] storedOutcome) {
     Outcome outcome = Outcome.decode(new ByteReader(storedOutcome));

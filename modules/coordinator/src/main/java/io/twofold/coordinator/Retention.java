@@ -29,27 +29,45 @@ public final class Retention {
    *
    * @param clockMs the replicated clock, or 0 until it starts
    * @param watermarkMs ids with a lower time are expired
+   * @param importedWatermarkMs ids with a lower time had expired in the cluster of an imported
+   *     export, so they never run here. Those with an outcome keep it. 0 without such an import.
    */
-  public record State(long clockMs, long watermarkMs, long deletedBelowMs) implements Message {
-    private static final int FORMAT_VERSION = 1;
+  public record State(long clockMs, long watermarkMs, long deletedBelowMs, long importedWatermarkMs)
+      implements Message {
+    /** Ends before {@code importedWatermarkMs}, and is written while that is 0. */
+    private static final int MIN_FORMAT_VERSION = 1;
+
+    private static final int FORMAT_VERSION = 2;
 
     public static State decode(byte[] value) {
       ByteReader reader = new ByteReader(value);
       int version = reader.readByte();
-      if (version != FORMAT_VERSION) {
+      if (version < MIN_FORMAT_VERSION || version > FORMAT_VERSION) {
         throw new DecodingException(
-            "coordinator shard has format version " + version + ", expected " + FORMAT_VERSION);
+            "coordinator shard has format version %d, expected %d to %d"
+                .formatted(version, MIN_FORMAT_VERSION, FORMAT_VERSION));
       }
-      return new State(reader.readLong(), reader.readLong(), reader.readLong());
+      return new State(
+          reader.readLong(),
+          reader.readLong(),
+          reader.readLong(),
+          version == FORMAT_VERSION ? reader.readLong() : 0);
+    }
+
+    public State withImportedWatermarkMs(long timeMs) {
+      return new State(clockMs, watermarkMs, deletedBelowMs, timeMs);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       writer
-          .writeByte(FORMAT_VERSION)
+          .writeByte(importedWatermarkMs == 0 ? MIN_FORMAT_VERSION : FORMAT_VERSION)
           .writeLong(clockMs)
           .writeLong(watermarkMs)
           .writeLong(deletedBelowMs);
+      if (importedWatermarkMs != 0) {
+        writer.writeLong(importedWatermarkMs);
+      }
     }
   }
 
@@ -63,7 +81,7 @@ public final class Retention {
 
   private final ReplicatedStore store;
   private final Policy policy;
-  private State state = new State(NOT_STARTED, 0, 0);
+  private State state = new State(NOT_STARTED, 0, 0, 0);
   private long advancedAtMs;
 
   /** Until the clock starts, the lowest id time that is accepted. It is not replicated. */
@@ -89,15 +107,26 @@ public final class Retention {
         });
   }
 
-  /** Returns whether an id's time is expired. That is a fact once {@link #expire} is durable. */
+  /** Returns whether an id is too old to run. That is a fact once {@link #expire} is durable. */
   boolean isExpired(long idTimeMs) {
-    return idTimeMs < state.watermarkMs || idTimeMs < provisionalWatermarkMs;
+    return !isRetained(idTimeMs) || idTimeMs < state.importedWatermarkMs;
   }
 
-  /** Raises the watermark past an id that {@link #isExpired}. */
+  /** Returns whether this cluster keeps the outcome of an id, if it has one. */
+  boolean isRetained(long idTimeMs) {
+    return idTimeMs >= state.watermarkMs && idTimeMs >= provisionalWatermarkMs;
+  }
+
+  /** Raises the watermark past an id that only the provisional watermark has expired. */
   void expire(long idTimeMs) {
-    if (idTimeMs >= state.watermarkMs) {
-      save(new State(state.clockMs, idTimeMs + 1, state.deletedBelowMs));
+    if (idTimeMs >= state.watermarkMs && !isRetained(idTimeMs)) {
+      save(new State(state.clockMs, idTimeMs + 1, state.deletedBelowMs, state.importedWatermarkMs));
+    }
+  }
+
+  void raiseImportedWatermark(long watermarkMs) {
+    if (watermarkMs > state.importedWatermarkMs) {
+      save(state.withImportedWatermarkMs(watermarkMs));
     }
   }
 
@@ -151,7 +180,7 @@ public final class Retention {
           CoordinatorKeys.encodeTimePrefix(0), CoordinatorKeys.encodeTimePrefix(watermarkMs));
       deletedBelowMs = watermarkMs;
     }
-    save(new State(clockMs, watermarkMs, deletedBelowMs));
+    save(new State(clockMs, watermarkMs, deletedBelowMs, state.importedWatermarkMs));
   }
 
   private void save(State newState) {

@@ -264,6 +264,23 @@ class SelfHealingTest {
   }
 
   @Test
+  void shardIsUnsettledWhileNoActiveNodeCanReplaceALeavingOne() {
+    start(3);
+    Host substitute = cluster.startJoiningHost(ALL_ROLES);
+    substitute.machine().crash(POWER_LOSS);
+    change(0, new ClusterChange.AddNodes(List.of(substitute.config().toNewNode())));
+    change(0, new ClusterChange.RemoveNodes(List.of("node-2")));
+    world.runFor(20_000);
+    assertThat(getStatus(0).shards()).noneMatch(ClusterStatus.ShardStatus::isSettled);
+    assertThat(getStatus(0).shards().getLast().warnings())
+        .containsExactly("no active node can take the replica of node-2");
+
+    substitute.machine().start();
+    cluster.waitUntil("node-2 has left", 30_000, () -> getStatus(0).isSettled());
+    assertThat(countReplicas(0, "node-2")).isZero();
+  }
+
+  @Test
   void statusNamesTheNodesToStart() {
     start(3);
     getMachine(2).crash(POWER_LOSS);

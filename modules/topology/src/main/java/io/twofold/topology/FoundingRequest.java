@@ -12,11 +12,12 @@ import java.io.IOException;
 public final class FoundingRequest {
 
   public static final long NO_DEADLINE = Long.MAX_VALUE;
+  public static final String FILE_NAME = "founding-request";
 
   private final ChecksummedFile file;
 
   public FoundingRequest(Disk disk) {
-    file = new ChecksummedFile(disk, "", "founding-request");
+    file = new ChecksummedFile(disk, "", FILE_NAME);
   }
 
   /** Permits a founding until the Unix time {@code deadlineMs}. */

@@ -83,6 +83,14 @@ final class StatusBuilder {
             && metadata.state().createdShards().contains(shard))) {
       warnings.add("waiting for the metadata shard");
     }
+    for (Member member : metadata.members()) {
+      // The planner leaves a replica on such a node while it finds no substitute.
+      boolean isEvacuating =
+          member.state() == NodeState.DRAINED || member.state() == NodeState.LEAVING;
+      if (isEvacuating && placement.desired().contains(member.id())) {
+        warnings.add("no active node can take the replica of " + member.node().name());
+      }
+    }
     return new ClusterStatus.ShardStatus(
         shard,
         namesById.get(leaders.getLiveLeaderNodeId(shard)),

@@ -1,5 +1,6 @@
 package io.twofold.cli.config;
 
+import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.CommandException;
 import io.twofold.node.Node;
 import io.twofold.runtime.system.SystemDisk;
@@ -37,6 +38,11 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     } catch (IOException e) {
       throw new UncheckedIOException("cannot request a founding in " + path, e);
     }
+  }
+
+  /** Claims the directory, which may hold only the files of {@link #requestFounding}. */
+  public OutputDirectory claimForRestore() throws IOException {
+    return OutputDirectory.claim(path, FoundingRequest.FILE_NAME, SystemDisk.LOCK_FILE_NAME);
   }
 
   public void recordRestore(String backupId) throws IOException {

@@ -33,9 +33,15 @@ final class BytesFields {
   }
 
   private final @Nullable Encoding encoding;
+  private final boolean mayBeEscapeFormat;
   private final Map<String, Evidence> evidenceByColumn = new LinkedHashMap<>();
 
-  BytesFields(@Nullable Encoding encoding) {
+  /**
+   * With {@code mayBeEscapeFormat}, no field is evidence of base64: under {@code bytea_output =
+   * escape}, COPY writes printable bytes as themselves.
+   */
+  BytesFields(@Nullable Encoding encoding, boolean mayBeEscapeFormat) {
+    this.mayBeEscapeFormat = mayBeEscapeFormat;
     this.encoding = encoding;
   }
 
@@ -53,13 +59,13 @@ final class BytesFields {
     }
     if (encoding == null && !text.isEmpty() && !text.startsWith("\\x")) {
       Evidence evidence = evidenceByColumn.computeIfAbsent(column.name(), _ -> new Evidence());
-      if (!isHex && !text.equalsIgnoreCase("null")) {
+      if (!mayBeEscapeFormat && !isHex && !text.equalsIgnoreCase("null")) {
         evidence.base64Count++;
       } else if (evidence.ambiguousCount++ == 0) {
         evidence.firstAmbiguous =
             new AmbiguousField(
                 lineNumber,
-                "column %s has '%.80s', which may not be base64. Use --bytes hex or --bytes base64, and --null for a field that means null"
+                "column %s has '%.80s', which may not be base64. Use --bytes hex or --bytes base64, and --null for a field that means null. PostgreSQL must write the file with bytea_output = hex"
                     .formatted(column.name(), text));
       }
     }

@@ -39,7 +39,7 @@ final class CsvRowParser implements RecordParser {
   CsvRowParser(ImportTarget.Table table, Dialect dialect) {
     this.table = table;
     this.dialect = dialect;
-    this.bytesFields = new BytesFields(dialect.bytesEncoding());
+    this.bytesFields = new BytesFields(dialect.bytesEncoding(), false);
     this.format =
         CSVFormat.RFC4180
             .builder()
@@ -55,6 +55,7 @@ final class CsvRowParser implements RecordParser {
     List<Column> header = dialect.columns() == null ? null : table.resolveHeader(dialect.columns());
     CSVParser parser = format.parse(reader);
     for (CSVRecord row : parser) {
+      InputFile.requireNoByteOrderMark(row.get(0));
       if (!isEmptyRow(row, header)) {
         if (header == null) {
           header = parseHeader(row);

@@ -9,7 +9,7 @@ import static io.twofold.cli.transfer.ExportLayout.TABLES;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
-import io.twofold.backup.BackupWriter;
+import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.OutputOption;
 import io.twofold.model.Catalog;
 import io.twofold.server.json.JsonOutput;
@@ -46,12 +46,19 @@ public final class ExportCommand implements Callable<Integer> {
 
   @Mixin private OutputOption output;
 
-  /** Writes into a subdirectory first, so that no reader takes a partial file for a whole one. */
   @Override
   public Integer call() throws IOException {
     Backup backup = Backup.open(backupDirectory);
+    try (var _ = OutputDirectory.claim(directory)) {
+      writeFiles(backup);
+    }
+    output.print(BackupCommand.describeBackup(backup.getManifest()));
+    return 0;
+  }
+
+  /** Writes into a subdirectory first, so that no reader takes a partial file for a whole one. */
+  private void writeFiles(Backup backup) throws IOException {
     Catalog catalog = backup.getManifest().catalog();
-    BackupWriter.createEmptyDirectory(directory);
     Path staging = directory.resolve("export-in-progress");
     Path schemas = Files.createDirectories(staging.resolve(SCHEMAS));
     for (Catalog.Table table : catalog.tables().values()) {
@@ -77,8 +84,6 @@ public final class ExportCommand implements Callable<Integer> {
     }
     Files.delete(staging);
     Directories.sync(directory);
-    output.print(BackupCommand.describeBackup(backup.getManifest()));
-    return 0;
   }
 
   private static JsonOutput encodeDocument(String key, String value) {

@@ -33,7 +33,8 @@ final class FileImport {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int BATCH_TIMEOUT_MS = 60_000;
   private static final int ID_DIGEST_BYTES = 16;
-  private static final Pattern BATCH_ID = Pattern.compile("import/[0-9a-f]{32}/[0-9]+#[0-9]+");
+  private static final Pattern BATCH_ID =
+      Pattern.compile("import/[0-9a-f]{32}/[0-9]+(\\.[0-9]+)?#[0-9]+");
 
   private final TransactionService transactions;
   private final InputFile file;
@@ -44,6 +45,8 @@ final class FileImport {
   private final Set<Object> sentKeys = new HashSet<>();
   private List<InputRecord> batch = new ArrayList<>();
   private int batchCharacterCount;
+  private long lastBatchLineNumber;
+  private int batchIndexInLine;
   private long recordCount;
   private long importedCount;
   private long skippedCount;
@@ -71,7 +74,7 @@ final class FileImport {
   static FileImport prepare(
       TransactionService transactions, InputFile file, ImportTarget target, String options)
       throws IOException {
-    byte[] digest = file.computeDigest(target.getId() + "\n" + options + "\n");
+    byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
     String idPrefix = "import/" + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
     FileImport fileImport = new FileImport(transactions, file, target, idPrefix);
     KeyTypeCheck keyTypeCheck = new KeyTypeCheck();
@@ -119,7 +122,12 @@ final class FileImport {
       awaitOldestBatch();
     }
     sentKeys.addAll(keys);
-    sentBatches.add(new SentBatch(batch, submitBatch(batch, 0)));
+    // Several batches start on one line if that holds a JSON array.
+    long lineNumber = batch.getFirst().lineNumber();
+    batchIndexInLine = lineNumber == lastBatchLineNumber ? batchIndexInLine + 1 : 0;
+    lastBatchLineNumber = lineNumber;
+    String baseId = idPrefix + lineNumber + (batchIndexInLine == 0 ? "" : "." + batchIndexInLine);
+    sentBatches.add(new SentBatch(batch, submitBatch(baseId, batch, 0)));
     batch = new ArrayList<>();
     batchCharacterCount = 0;
   }
@@ -128,15 +136,16 @@ final class FileImport {
    * Looks the id up first, because a duplicate may also answer this run's own resend. An id that an
    * earlier run left aborted stays so, and the batch moves on to a derived id.
    */
-  private CompletableFuture<BatchOutcome> submitBatch(List<InputRecord> records, int abortCount) {
-    String id = idPrefix + records.getFirst().lineNumber() + "#" + abortCount;
+  private CompletableFuture<BatchOutcome> submitBatch(
+      String baseId, List<InputRecord> records, int abortCount) {
+    String id = baseId + "#" + abortCount;
     List<Operation> operations = records.stream().map(InputRecord::operation).toList();
     return transactions
         .submit(new Request.GetOutcome(id))
         .thenCompose(
             earlier ->
                 earlier.status() == Status.ABORTED
-                    ? submitBatch(records, abortCount + 1)
+                    ? submitBatch(baseId, records, abortCount + 1)
                     : transactions
                         .submit(new Request.OneShot(id, operations, BATCH_TIMEOUT_MS))
                         .thenApply(reply -> new BatchOutcome(reply, earlier.isCommitted())));

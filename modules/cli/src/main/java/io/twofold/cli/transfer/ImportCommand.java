@@ -17,7 +17,6 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.Settings;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.SchemaJson;
-import io.twofold.storage.Directories;
 import io.twofold.topology.TopologySettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -116,18 +114,16 @@ public final class ImportCommand implements Callable<Integer> {
         input,
         table != null
             ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser(false))
-            : createCollectionTarget(client, catalog, requireNonNull(collection)));
+            : createCollectionTarget(client, catalog, requireNonNull(collection)),
+        "");
   }
 
   /** Validates an export, and creates its tables and collections, which may exist unchanged. */
   private List<FileImport> prepareExport(TwofoldClient client) throws IOException {
-    if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(input::resolve).allMatch(Files::isDirectory)) {
-      throw new CommandException(
-          "%s is not a complete export: it needs the directories %s, %s and %s"
-              .formatted(input, SCHEMAS, TABLES, COLLECTIONS));
-    }
-    validateOutcomes();
-    for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
+    ExportDirectory export = new ExportDirectory(input);
+    export.validate();
+    String exportDigest = export.computeDigest();
+    for (Path file : export.listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
       try {
         client.createTable(
             SchemaJson.readExportedTable(JsonInput.parse("schema", Files.readAllBytes(file))));
@@ -135,38 +131,20 @@ public final class ImportCommand implements Callable<Integer> {
         throw new CommandException(file + ": " + e.getMessage(), e);
       }
     }
-    Map<String, Path> collectionFiles = listFiles(COLLECTIONS, DATA_SUFFIX);
+    Map<String, Path> collectionFiles = export.listFiles(COLLECTIONS, DATA_SUFFIX);
     collectionFiles.keySet().forEach(client::createCollection);
     Catalog catalog = client.await(client.getCatalog());
     List<FileImport> imports = new ArrayList<>();
-    for (Map.Entry<String, Path> file : listFiles(TABLES, DATA_SUFFIX).entrySet()) {
+    for (Map.Entry<String, Path> file : export.listFiles(TABLES, DATA_SUFFIX).entrySet()) {
       ImportTarget target =
           new ImportTarget.Table(catalog, file.getKey(), replaces, format.createFieldParser(true));
-      imports.add(prepareFile(client, file.getValue(), target));
+      imports.add(prepareFile(client, file.getValue(), target, exportDigest));
     }
     for (Map.Entry<String, Path> file : collectionFiles.entrySet()) {
       ImportTarget target = createCollectionTarget(client, catalog, file.getKey());
-      imports.add(prepareFile(client, file.getValue(), target));
+      imports.add(prepareFile(client, file.getValue(), target, exportDigest));
     }
     return imports;
-  }
-
-  private void validateOutcomes() throws IOException {
-    if (!Files.exists(input.resolve(OUTCOMES))) {
-      System.err.println(
-          "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
-      return;
-    }
-    for (String name : listFiles(SCHEMAS, SCHEMA_SUFFIX).keySet()) {
-      Path dataFile = input.resolve(TABLES).resolve(name + DATA_SUFFIX);
-      if (!Files.exists(dataFile)) {
-        throw new CommandException(
-            "%s is missing, so the export's committed ids would lack their rows. To import the other data alone, remove %s"
-                .formatted(dataFile, input.resolve(OUTCOMES)));
-      }
-    }
-    new OutcomeFiles(input.resolve(OUTCOMES)).validate();
-    new LineCounts(input).validate();
   }
 
   private void importOutcomes(TwofoldClient client, boolean isDataImported) {
@@ -175,27 +153,19 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the export's files with a suffix, by their names without it. */
-  private Map<String, Path> listFiles(String subdirectory, String suffix) throws IOException {
-    Map<String, Path> files = new TreeMap<>();
-    for (Path file : Directories.list(input.resolve(subdirectory))) {
-      String name = file.getFileName().toString();
-      if (name.endsWith(suffix)) {
-        files.put(name.substring(0, name.length() - suffix.length()), file);
-      }
-    }
-    return files;
-  }
-
   private ImportTarget createCollectionTarget(TwofoldClient client, Catalog catalog, String name) {
     Settings settings = new Settings(client.await(client.getStatus()).settings());
     return new ImportTarget.DocumentCollection(
         catalog, name, replaces, settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
   }
 
-  private FileImport prepareFile(TwofoldClient client, Path path, ImportTarget target)
+  private FileImport prepareFile(
+      TwofoldClient client, Path path, ImportTarget target, String exportDigest)
       throws IOException {
     return FileImport.prepare(
-        client, format.openFile(path, target), target, format.describe(path, replaces, runId));
+        client,
+        format.openFile(path, target),
+        target,
+        format.describe(path, replaces, runId) + exportDigest);
   }
 }

@@ -19,6 +19,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A file to import, which is read more than once. Errors name the file and the line. */
 record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactory) {
@@ -31,6 +32,14 @@ record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactor
   static void requireRegularFile(Path path) {
     if (!Files.isRegularFile(path)) {
       throw new CommandException(path + " is not a regular file");
+    }
+  }
+
+  /** Refuses a mark at the start of a record, which would become an invisible part of its field. */
+  static void requireNoByteOrderMark(@Nullable String recordStart) {
+    if (recordStart != null && recordStart.startsWith(String.valueOf(BYTE_ORDER_MARK))) {
+      throw FieldParser.createError(
+          "the line starts with a byte order mark (U+FEFF), as in concatenated files. Import each file separately, or use --format jsonl for a value that starts with that character");
     }
   }
 
@@ -52,7 +61,7 @@ record InputFile(Path path, Charset charset, Supplier<RecordParser> parserFactor
   }
 
   /** Returns the SHA-256 of {@code prefix} and the file's bytes. */
-  byte[] computeDigest(String prefix) throws IOException {
+  static byte[] computeDigest(Path path, String prefix) throws IOException {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");

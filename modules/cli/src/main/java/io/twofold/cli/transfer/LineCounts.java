@@ -13,6 +13,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -36,11 +38,15 @@ record LineCounts(Path export) {
     Files.write(getCountsFile(), entries);
   }
 
-  /** Throws {@link CommandException} if a file is missing or has lost lines. */
-  void validate() throws IOException {
+  /**
+   * Throws {@link CommandException} if a file is missing or has lost lines, or one of {@code
+   * requiredFiles} has no count.
+   */
+  void validate(List<Path> requiredFiles) throws IOException {
     if (!Files.exists(getCountsFile())) {
-      return;
+      throw new CommandException(getCountsFile() + " is missing. Copy the export again");
     }
+    Set<Path> uncountedFiles = new TreeSet<>(requiredFiles);
     for (String line : Files.readAllLines(getCountsFile())) {
       Matcher entry = ENTRY.matcher(line);
       if (!entry.matches()) {
@@ -49,6 +55,7 @@ record LineCounts(Path export) {
                 .formatted(getCountsFile(), line));
       }
       Path file = export.resolve(entry.group(2));
+      uncountedFiles.remove(file);
       if (!Files.exists(file)) {
         throw createError(file + " is missing");
       }
@@ -58,11 +65,16 @@ record LineCounts(Path export) {
             "%s has %d lines, expected %s".formatted(file, lineCount, entry.group(1)));
       }
     }
+    if (!uncountedFiles.isEmpty()) {
+      throw new CommandException(
+          "%s has no count of %s. Copy the export again"
+              .formatted(getCountsFile(), uncountedFiles));
+    }
   }
 
   private CommandException createError(String problem) {
     return new CommandException(
-        "%s. Copy the export again, or if that is intended, remove the file's line from %s"
+        "%s. Copy the export again, or if that is intended, keep the file and lower its count in %s"
             .formatted(problem, getCountsFile()));
   }
 

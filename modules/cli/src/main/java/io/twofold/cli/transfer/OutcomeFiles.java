@@ -1,7 +1,6 @@
 package io.twofold.cli.transfer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
@@ -12,6 +11,7 @@ import io.twofold.cli.CommandException;
 import io.twofold.client.TwofoldClient;
 import io.twofold.coordinator.OutcomeImport;
 import io.twofold.model.Catalog;
+import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.runtime.ByteReader;
@@ -29,6 +29,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -37,9 +38,18 @@ import java.util.function.Function;
  */
 record OutcomeFiles(Path directory) {
   private static final int MIN_FORMAT_VERSION = 2;
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
+  private static final int LINE_COUNTS_FORMAT_VERSION = 3;
+  private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
   private static final int MAX_BATCH_ENTRIES = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
+
+  /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
+  record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
+    boolean hasLineCounts() {
+      return formatVersion >= LINE_COUNTS_FORMAT_VERSION;
+    }
+  }
 
   void write(Backup backup) throws IOException {
     Manifest manifest = backup.getManifest();
@@ -50,7 +60,10 @@ record OutcomeFiles(Path directory) {
         JsonOutput.ofObject(
                 json -> {
                   json.writeNumberField("format_version", FORMAT_VERSION);
+                  json.writeStringField("backup_id", manifest.computeId());
                   json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
+                  json.writeNumberField(
+                      "imported_expired_before_ms", manifest.retention().importedWatermarkMs());
                   json.writeBinaryField("catalog", catalog.toBytes());
                 })
             .toBytes());
@@ -64,7 +77,7 @@ record OutcomeFiles(Path directory) {
             if (!FileImport.isBatchId(id)) {
               json.writeStartObject();
               json.writeStringField("id", id);
-              json.writeStringField("status", OutcomeImport.decodeStatus(outcome).name());
+              json.writeStringField("status", getReportedStatus(outcome).name());
               json.writeBinaryField("record", outcome);
               json.writeEndObject();
               json.writeRaw('\n');
@@ -73,10 +86,21 @@ record OutcomeFiles(Path directory) {
     }
   }
 
-  /** Throws {@link CommandException} naming the first damaged line. */
-  void validate() {
-    readSource();
-    readEntries(_ -> {});
+  private static Status getReportedStatus(byte[] outcome) {
+    return OutcomeImport.isPending(outcome) ? Status.UNKNOWN : OutcomeImport.decodeStatus(outcome);
+  }
+
+  /** Throws {@link CommandException} naming the first damaged line, and reports pending ids. */
+  Header validate() {
+    Header header = readSource();
+    LongAdder pendingCount = new LongAdder();
+    readEntries(entry -> pendingCount.add(OutcomeImport.isPending(entry.outcome()) ? 1 : 0));
+    if (pendingCount.sum() > 0) {
+      System.err.println(
+          pendingCount
+              + " id(s) belong to an import that had not finished in the export's cluster, so their data may be incomplete. They stay UNKNOWN until the export of that import is imported here with --replace.");
+    }
+    return header;
   }
 
   /**
@@ -84,28 +108,35 @@ record OutcomeFiles(Path directory) {
    * which also names each id that keeps a different outcome on standard error.
    */
   void importInto(TwofoldClient client, boolean isDataImported) {
-    OutcomeBatch header = readSource();
-    OutcomeImport.Source source = new OutcomeImport.Source(requireNonNull(header.source()));
+    Header header = readSource();
+    OutcomeImport.Source source = new OutcomeImport.Source(header.catalog());
     Sender sender = new Sender(client, isDataImported);
-    sender.send(header);
+    sender.send(
+        new OutcomeBatch(
+            header.catalog(),
+            Math.max(header.watermarkMs(), header.importedWatermarkMs()),
+            List.of()));
     readEntries(
-        entry ->
+        entry -> {
+          if (!OutcomeImport.isExpired(entry.id(), header.watermarkMs())) {
             sender.add(
                 new OutcomeBatch.Entry(
-                    entry.id(), source.convertOutcome(entry.outcome(), isDataImported))));
+                    entry.id(), source.convertOutcome(entry.outcome(), isDataImported)));
+          }
+        });
     sender.flush();
   }
 
-  private Path getSourceFile() {
+  Path getSourceFile() {
     return directory.resolve("source.json");
   }
 
-  private Path getIdsFile() {
+  Path getIdsFile() {
     return directory.resolve("ids.jsonl");
   }
 
-  private OutcomeBatch readSource() {
-    List<OutcomeBatch> sources = new ArrayList<>();
+  private Header readSource() {
+    List<Header> sources = new ArrayList<>();
     readLines(
         getSourceFile(),
         fields -> {
@@ -118,8 +149,13 @@ record OutcomeFiles(Path directory) {
           Catalog catalog =
               CatalogCodec.decode(
                   new ByteReader(Base64.getDecoder().decode(fields.getString("catalog"))));
-          return new OutcomeBatch(
-              catalog, Long.parseLong(fields.get("expired_before_ms").getSourceText()), List.of());
+          return new Header(
+              version,
+              catalog,
+              Long.parseLong(fields.get("expired_before_ms").getSourceText()),
+              version < IMPORTED_WATERMARK_FORMAT_VERSION
+                  ? 0
+                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()));
         },
         sources::add);
     if (sources.size() != 1) {
@@ -133,7 +169,10 @@ record OutcomeFiles(Path directory) {
         getIdsFile(),
         fields -> {
           byte[] outcome = Base64.getDecoder().decode(fields.getString("record"));
-          if (!OutcomeImport.decodeStatus(outcome).name().equals(fields.getString("status"))) {
+          String status = fields.getString("status");
+          // Format 3 lists a pending commit as COMMITTED.
+          if (!getReportedStatus(outcome).name().equals(status)
+              && !OutcomeImport.decodeStatus(outcome).name().equals(status)) {
             throw new DecodingException("status contradicts record");
           }
           return new OutcomeBatch.Entry(fields.getString("id"), outcome);

@@ -34,7 +34,7 @@ final class PostgresTextParser implements RecordParser {
   PostgresTextParser(ImportTarget.Table table, Dialect dialect, boolean isFormatInferred) {
     this.table = table;
     this.dialect = dialect;
-    this.bytesFields = new BytesFields(dialect.bytesEncoding());
+    this.bytesFields = new BytesFields(dialect.bytesEncoding(), true);
     this.isFormatInferred = isFormatInferred;
   }
 
@@ -50,6 +50,7 @@ final class PostgresTextParser implements RecordParser {
       if (line.isBlank() && (hasEnded || !canBeRow(line, columns))) {
         continue;
       }
+      InputFile.requireNoByteOrderMark(line);
       List<String> fields = splitFields(line);
       if (hasEnded) {
         throw createError("the file continues after the end mark " + END_MARK);

@@ -1,8 +1,8 @@
 package io.twofold.cli.transfer;
 
 import io.twofold.backup.Backup;
-import io.twofold.backup.BackupWriter;
 import io.twofold.backup.NodeRestorer;
+import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.LayoutOptions;
 import io.twofold.cli.OutputOption;
@@ -78,7 +78,9 @@ public final class RestoreCommand implements Callable<Integer> {
       backup = Backup.open(backupDirectory);
       DatabaseUrls urls = layout.getDatabases().getUrls();
       checkRestore(backup, urls);
-      restoreLocalCluster(backup, config, urls, directory);
+      try (var _ = OutputDirectory.claim(directory)) {
+        restoreLocalCluster(backup, config, urls, directory);
+      }
       System.err.println("Restored. Start it with `twofold local start --dir " + directory + "`.");
     } else if (directory == null && node != null) {
       ClusterConfig config = node.readConfig();
@@ -102,7 +104,6 @@ public final class RestoreCommand implements Callable<Integer> {
   /** Writes the configuration last, so that an interrupted restore leaves nothing to start. */
   private static void restoreLocalCluster(
       Backup backup, ClusterConfig config, DatabaseUrls urls, Path directory) throws IOException {
-    BackupWriter.createEmptyDirectory(directory);
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     config.nodes().parallelStream()
         .forEach(
@@ -120,14 +121,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private static void restoreNode(
       Backup backup, ClusterConfig config, NodeConfig node, Path dataDirectory) throws IOException {
-    BackupWriter.createEmptyDirectory(dataDirectory);
-    Path checkpointDirectory = getCheckpointDirectory(dataDirectory);
-    Path stagingDirectory = dataDirectory.resolve(STAGING_DIRECTORY);
-    try (StorageEngine engine = RocksStorageEngine.open(stagingDirectory, config.settings())) {
-      NodeRestorer.restoreNode(backup, config, node.id(), engine);
+    DataDirectory target = new DataDirectory(dataDirectory, config, node);
+    try (var _ = target.claimForRestore()) {
+      Path checkpointDirectory = getCheckpointDirectory(dataDirectory);
+      Path stagingDirectory = dataDirectory.resolve(STAGING_DIRECTORY);
+      try (StorageEngine engine = RocksStorageEngine.open(stagingDirectory, config.settings())) {
+        NodeRestorer.restoreNode(backup, config, node.id(), engine);
+      }
+      target.recordRestore(backup.getManifest().computeId());
+      Files.move(stagingDirectory, checkpointDirectory, StandardCopyOption.ATOMIC_MOVE);
     }
-    new DataDirectory(dataDirectory, config, node).recordRestore(backup.getManifest().computeId());
-    Files.move(stagingDirectory, checkpointDirectory, StandardCopyOption.ATOMIC_MOVE);
     Directories.sync(dataDirectory);
     System.err.println("restored " + node.name());
   }

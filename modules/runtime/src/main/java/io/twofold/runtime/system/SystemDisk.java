@@ -21,6 +21,8 @@ import java.util.stream.Stream;
 
 /** A data directory, which other processes may use too unless it is locked. */
 public final class SystemDisk implements Disk, AutoCloseable {
+  public static final String LOCK_FILE_NAME = "lock";
+
   /** Bounds the direct buffer that the JDK keeps in each thread for heap buffers. */
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
@@ -39,7 +41,7 @@ public final class SystemDisk implements Disk, AutoCloseable {
     createDirectories(root);
     fileStore = Files.getFileStore(root);
     logFileStore = fileStore;
-    lockFile = FileChannel.open(root.resolve("lock"), CREATE, WRITE);
+    lockFile = FileChannel.open(root.resolve(LOCK_FILE_NAME), CREATE, WRITE);
   }
 
   /** Excludes other nodes until this disk is closed. */

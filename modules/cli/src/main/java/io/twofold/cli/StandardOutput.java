@@ -1,0 +1,46 @@
+package io.twofold.cli;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.PrintStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The process's standard output. It records the write error that {@link PrintStream} discards. */
+final class StandardOutput extends OutputStream {
+  private final OutputStream descriptor = new FileOutputStream(FileDescriptor.out);
+  private volatile @Nullable IOException failure;
+
+  private StandardOutput() {}
+
+  /** Replaces {@link System#out}. */
+  static StandardOutput install() {
+    StandardOutput output = new StandardOutput();
+    System.setOut(new PrintStream(output, true, System.out.charset()));
+    return output;
+  }
+
+  /** Returns the error of a failed write. EPIPE is none, since the reader chose to stop. */
+  Optional<IOException> findFailure() {
+    return Optional.ofNullable(failure);
+  }
+
+  @Override
+  public void write(int value) throws IOException {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
+    try {
+      descriptor.write(bytes, offset, length);
+    } catch (IOException e) {
+      if (!"Broken pipe".equals(e.getMessage())) {
+        failure = e;
+      }
+      throw e;
+    }
+  }
+}

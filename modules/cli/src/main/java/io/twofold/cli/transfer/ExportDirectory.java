@@ -1,0 +1,88 @@
+package io.twofold.cli.transfer;
+
+import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
+import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
+import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
+import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
+import static io.twofold.cli.transfer.ExportLayout.TABLES;
+
+import io.twofold.cli.CommandException;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** The files of an export that is about to be imported. */
+record ExportDirectory(Path path) {
+  /** Throws {@link CommandException} unless the export is complete. */
+  void validate() throws IOException {
+    if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(path::resolve).allMatch(Files::isDirectory)) {
+      throw new CommandException(
+          "%s is not a complete export: it needs the directories %s, %s and %s"
+              .formatted(path, SCHEMAS, TABLES, COLLECTIONS));
+    }
+    if (!Files.exists(path.resolve(OUTCOMES))) {
+      System.err.println(
+          "The export has no outcomes, so its transaction ids can apply again. To keep them, export the backup with this release.");
+      return;
+    }
+    OutcomeFiles outcomes = new OutcomeFiles(path.resolve(OUTCOMES));
+    OutcomeFiles.Header header = outcomes.validate();
+    List<Path> requiredFiles = new ArrayList<>(List.of(outcomes.getIdsFile()));
+    for (String name : header.catalog().tables().keySet()) {
+      requiredFiles.add(path.resolve(TABLES).resolve(name + DATA_SUFFIX));
+    }
+    for (String name : header.catalog().collections().keySet()) {
+      requiredFiles.add(path.resolve(COLLECTIONS).resolve(name + DATA_SUFFIX));
+    }
+    for (Path file : requiredFiles) {
+      if (!Files.exists(file)) {
+        throw new CommandException(
+            "%s is missing, so the export's committed ids would lack their data. To import the other data alone, remove %s"
+                .formatted(file, path.resolve(OUTCOMES)));
+      }
+    }
+    if (header.hasLineCounts()) {
+      new LineCounts(path).validate(requiredFiles);
+    }
+  }
+
+  /** Returns the files of a subdirectory with a suffix, by their names without it. */
+  Map<String, Path> listFiles(String subdirectory, String suffix) throws IOException {
+    Map<String, Path> files = new TreeMap<>();
+    for (Path file : Directories.list(path.resolve(subdirectory))) {
+      String name = file.getFileName().toString();
+      if (name.endsWith(suffix)) {
+        files.put(name.substring(0, name.length() - suffix.length()), file);
+      }
+    }
+    return files;
+  }
+
+  /**
+   * Returns a digest of all data and outcomes. Batch ids include it, so that a file is not skipped
+   * because another export had the same one.
+   */
+  String computeDigest() throws IOException {
+    List<Path> files = new ArrayList<>();
+    for (String subdirectory : List.of(TABLES, COLLECTIONS, OUTCOMES)) {
+      files.addAll(listFiles(subdirectory, DATA_SUFFIX).values());
+    }
+    if (Files.exists(path.resolve(OUTCOMES))) {
+      files.add(new OutcomeFiles(path.resolve(OUTCOMES)).getSourceFile());
+    }
+    String digest = "";
+    for (Path file : files) {
+      digest =
+          HexFormat.of()
+              .formatHex(InputFile.computeDigest(file, digest + path.relativize(file) + "\n"));
+    }
+    return digest;
+  }
+}

@@ -2,6 +2,10 @@ package io.twofold.storage;
 
 import io.twofold.runtime.Settings;
 import io.twofold.storage.sst.SstBuilder;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
@@ -11,6 +15,7 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
+import org.rocksdb.DbPath;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -19,6 +24,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.SstPartitionerFactory;
@@ -64,6 +70,12 @@ final class RocksOptions implements AutoCloseable {
   /** A data block is rarely read twice, so it should not evict an index or a filter. */
   private static final double METADATA_CACHE_FRACTION = 0.8;
 
+  /**
+   * RocksDB's minimum; memtables hold only range deletions. Each opening of a database adds this
+   * size to the free space that the file manager requires to clear a no-space error.
+   */
+  private static final long WRITE_BUFFER_BYTES = 64 << 10;
+
   private static final long RATE_LIMIT_PERIOD_MICROS = 2_000;
 
   private final Filter filter = new BloomFilter(10);
@@ -99,6 +111,7 @@ final class RocksOptions implements AutoCloseable {
             .setBytesPerSync(WRITE_BACK_BYTES)
             .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
             .setSstFileManager(fileManager)
+            .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setAllowFAllocate(false)
             .setMaxFileOpeningThreads(1)
             .setMaxOpenFiles(MAX_OPEN_FILE_COUNT)
@@ -147,6 +160,21 @@ final class RocksOptions implements AutoCloseable {
   static int drawCompactionTrigger(boolean servesReads) {
     int runCount = servesReads ? READ_RUN_COUNT : UNREAD_RUN_COUNT;
     return runCount + ThreadLocalRandom.current().nextInt(-runCount / 4, runCount / 4 + 1);
+  }
+
+  /**
+   * Makes the file manager measure free space in {@code directory}, without writing there. It
+   * clears no-space errors only while the table directory of its first database exists, and a
+   * snapshot or a move deletes that of any shard. Must precede the opening of other databases.
+   */
+  void setFreeSpaceDirectory(Path directory) throws IOException, RocksDBException {
+    Path temporaryDirectory = Files.createTempDirectory("twofold-rocksdb-");
+    try (Options options = new Options(databaseOptions)) {
+      options.setDbPaths(List.of(new DbPath(directory, Long.MAX_VALUE)));
+      RocksDB.open(options, temporaryDirectory.toString()).close();
+    } finally {
+      Directories.deleteRecursively(temporaryDirectory);
+    }
   }
 
   Options createInstanceOptions() {

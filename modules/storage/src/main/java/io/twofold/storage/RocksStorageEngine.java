@@ -39,7 +39,9 @@ public final class RocksStorageEngine implements StorageEngine {
       }
     }
     try {
-      return new RocksStorageEngine(directory.toAbsolutePath(), new RocksOptions(settings));
+      RocksOptions options = new RocksOptions(settings);
+      options.setFreeSpaceDirectory(directory.toAbsolutePath());
+      return new RocksStorageEngine(directory.toAbsolutePath(), options);
     } catch (RocksDBException e) {
       throw new IOException("cannot configure RocksDB: " + e.getMessage(), e);
     }

@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
@@ -92,11 +93,7 @@ class RocksFullDiskTest {
     try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
       Database database = engine.openDatabase("row-0");
       // RocksDB stages its changed options under its next file number.
-      List<Path> links = new ArrayList<>();
-      for (int number = 0; number < 100; number++) {
-        String name = String.format(Locale.ROOT, "row-0/0000000001/OPTIONS-%06d.dbtmp", number);
-        links.add(Files.createSymbolicLink(directory.resolve(name), Path.of("/dev/full")));
-      }
+      List<Path> links = linkToFullDevice("row-0/0000000001/OPTIONS-%06d.dbtmp");
 
       assertThatThrownBy(() -> database.setServesReads(true)).isInstanceOf(DiskFullException.class);
 
@@ -111,6 +108,53 @@ class RocksFullDiskTest {
         assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
       }
     }
+  }
+
+  /** RocksDB retries every 5 s. The timeout only ends the test if it never succeeds. */
+  @Test
+  @Timeout(60)
+  @EnabledOnOs(OS.LINUX)
+  void backgroundErrorClearsAfterTheFirstDatabaseWasDeleted() throws Exception {
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
+      engine.openDatabase("row-0").close();
+      engine.deleteDatabase("row-0");
+      Database database = engine.openDatabase("row-1");
+      // The flush of a range deletion writes a table under RocksDB's next file number.
+      List<Path> links = linkToFullDevice("row-1/0000000001/%06d.sst");
+      assertThat(tryDeleteRange(database)).isFalse();
+      for (Path link : links) {
+        Files.deleteIfExists(link);
+      }
+
+      while (!tryDeleteRange(database)) {
+        Thread.sleep(50);
+      }
+
+      try (Checkpoint checkpoint = database.openCheckpoint()) {
+        assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
+      }
+    }
+  }
+
+  private static boolean tryDeleteRange(Database database) throws IOException {
+    try (CheckpointWriter writer =
+        database.beginUpdate(List.of(new KeyRange(DELETED_KEY, RETAINED_KEY)), false)) {
+      writer.put(RETAINED_KEY, new byte[1]);
+      writer.commit();
+      return true;
+    } catch (DiskFullException _) {
+      return false;
+    }
+  }
+
+  /** Links {@code pathFormat} to /dev/full for each file number below 100. */
+  private List<Path> linkToFullDevice(String pathFormat) throws IOException {
+    List<Path> links = new ArrayList<>();
+    for (int number = 0; number < 100; number++) {
+      String name = String.format(Locale.ROOT, pathFormat, number);
+      links.add(Files.createSymbolicLink(directory.resolve(name), Path.of("/dev/full")));
+    }
+    return links;
   }
 
   @Test

@@ -78,7 +78,8 @@ public final class TopologyProtos {
     } else if (change instanceof ClusterChange.SetSetting setting) {
       proto.getSetBuilder().setKey(setting.key()).setValue(setting.value());
     } else {
-      proto.setVouchForDisk(((ClusterChange.VouchForDisk) change).nodeName());
+      ClusterChange.VouchForDisk vouch = (ClusterChange.VouchForDisk) change;
+      proto.setVouchForDisk(vouch.nodeName()).setOriginalDestroyed(vouch.isOriginalDestroyed());
     }
     return proto.build();
   }
@@ -166,7 +167,8 @@ public final class TopologyProtos {
       case DRAIN -> new ClusterChange.DrainNodes(List.copyOf(proto.getDrain().getNamesList()));
       case REMOVE -> new ClusterChange.RemoveNodes(List.copyOf(proto.getRemove().getNamesList()));
       case SET -> new ClusterChange.SetSetting(proto.getSet().getKey(), proto.getSet().getValue());
-      case VOUCH_FOR_DISK -> new ClusterChange.VouchForDisk(proto.getVouchForDisk());
+      case VOUCH_FOR_DISK ->
+          new ClusterChange.VouchForDisk(proto.getVouchForDisk(), proto.getOriginalDestroyed());
       case KIND_NOT_SET -> throw ValueProtos.malformed("the cluster change is empty");
     };
   }

@@ -126,6 +126,11 @@ final class ClusterCommand {
               + " unreachable peer. A false declaration can lose committed transactions.")
   void vouchForDisk(
       @Mixin ClusterOption cluster,
+      @Option(
+              names = "--original-destroyed",
+              description =
+                  "Declare that the data directory on the node's former host can never start again. Required if the directory has moved.")
+          boolean isOriginalDestroyed,
       @Parameters(paramLabel = "NODE", description = "The name of the waiting node.") String name) {
     try (TwofoldClient client = cluster.connect()) {
       List<String> waitingShards =
@@ -134,7 +139,7 @@ final class ClusterCommand {
                   shard -> shard.warnings().stream().anyMatch(text -> text.startsWith(name + ": ")))
               .map(shard -> shard.shard().toString())
               .toList();
-      client.await(client.changeCluster(new ClusterChange.VouchForDisk(name)));
+      client.await(client.changeCluster(new ClusterChange.VouchForDisk(name, isOriginalDestroyed)));
       getErr()
           .printf(
               "Vouched for the disk of %s. %s%n",

@@ -29,8 +29,15 @@ public sealed interface ClusterChange {
   /**
    * Declares that a running node's disk has lost nothing, so that its replicas stop waiting for an
    * unreachable peer (R18). A false declaration can lose committed transactions.
+   *
+   * @param isOriginalDestroyed declares that the directory on the node's former host can never
+   *     start again. A data directory that has moved is refused without it.
    */
-  record VouchForDisk(String nodeName) implements ClusterChange {}
+  record VouchForDisk(String nodeName, boolean isOriginalDestroyed) implements ClusterChange {
+    public VouchForDisk(String nodeName) {
+      this(nodeName, false);
+    }
+  }
 
   /** Sets a cluster-wide setting, such as {@code outcome_retention}. */
   record SetSetting(String key, String value) implements ClusterChange {}

@@ -72,8 +72,12 @@ final class LocalReplicas implements Topology.Listener {
   }
 
   @Override
-  public void onDiskVouchedFor() {
-    agents.values().forEach(ReplicaAgent::vouchForDisk);
+  public CompletableFuture<Boolean> onDiskVouchedFor(boolean isOriginalDestroyed) {
+    return agents.values().stream()
+        .map(agent -> agent.vouchForDisk(isOriginalDestroyed))
+        .reduce(
+            CompletableFuture.completedFuture(true),
+            (first, second) -> first.thenCombine(second, Boolean::logicalAnd));
   }
 
   @Override

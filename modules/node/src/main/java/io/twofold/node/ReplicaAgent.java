@@ -62,13 +62,11 @@ final class ReplicaAgent {
         });
   }
 
-  void vouchForDisk() {
-    loop.execute(
-        () -> {
-          if (raft != null) {
-            raft.vouchForDisk();
-          }
-        });
+  /** Completes with the result of {@link RaftGroup#vouchForDisk}. */
+  CompletableFuture<Boolean> vouchForDisk(boolean isOriginalDestroyed) {
+    CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
+    loop.execute(() -> isAccepted.complete(raft == null || raft.vouchForDisk(isOriginalDestroyed)));
+    return isAccepted;
   }
 
   /** Completes once the replica does not lead, or no other voter can take over. */

@@ -72,6 +72,8 @@ final class DiskRecovery {
       state.counters.probedStarts().increment();
       evaluateAnswers();
       sendProbes(false);
+    } else {
+      state.recordWitnessLocation();
     }
   }
 
@@ -148,10 +150,17 @@ final class DiskRecovery {
     }
   }
 
-  /** An empty replica must not outvote a survivor, so it takes a floor from those that answer. */
-  void vouchForDisk() {
+  /**
+   * See {@link RaftGroup#vouchForDisk}. An empty replica must not outvote a survivor, so it takes a
+   * floor from those that answer.
+   */
+  boolean vouchForDisk(boolean isOriginalDestroyed) {
     if (phase == Phase.RECOVERED) {
-      return;
+      return true;
+    }
+    // A silent voter does not know this incarnation, and would form a quorum with the original.
+    if (isProbing() && state.hasWitnessElsewhere() && !isOriginalDestroyed) {
+      return false;
     }
     state.logWarning("an operator vouched for the disk; it was " + getStallReason());
     if (state.isEmpty()) {
@@ -161,6 +170,7 @@ final class DiskRecovery {
       state.setIncarnation(probe.incarnation());
       finish();
     }
+    return true;
   }
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */

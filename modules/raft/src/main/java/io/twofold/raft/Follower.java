@@ -88,6 +88,18 @@ final class Follower implements RaftRole {
     electionTimer.reset();
   }
 
+  /** Returns whether {@code append} shows that the leader lacks an entry that is committed here. */
+  boolean conflictsWithCommitted(Append append) {
+    for (LogEntry entry : append.entries()) {
+      if (entry.index() <= state.getCommitIndex()
+          && state.conflictsWithCommitted(new LogPosition(entry.term(), entry.index()))) {
+        return true;
+      }
+    }
+    return state.conflictsWithCommitted(append.previous());
+  }
+
+  /** Requires that {@link #conflictsWithCommitted} is false for {@code append}. */
   void onAppend(Append append) {
     session = append.session();
     if (append.round() > round || append.entries().isEmpty()) {

@@ -20,6 +20,8 @@ final class HardState {
   /** The replica may have voted in this term and forgotten it (R18). */
   static final int VOTE_FORFEITED = -2;
 
+  static final long UNKNOWN_LOCATION = 0;
+
   long term;
 
   /** A node id, {@link #NO_VOTE} or {@link #VOTE_FORFEITED}. */
@@ -38,6 +40,9 @@ final class HardState {
 
   /** The last incarnation that reached its floor on this disk, which a witness resumes (R22). */
   long recoveredIncarnation = Incarnations.NONE;
+
+  /** The location of the witness that can resume {@link #recoveredIncarnation}. */
+  long witnessLocationId = UNKNOWN_LOCATION;
 
   /** Never decrease, and are durable before a probe is answered. */
   Incarnations acceptedIncarnations = Incarnations.EMPTY;
@@ -59,6 +64,9 @@ final class HardState {
       state.recoveredIncarnation = reader.readLong();
       state.acceptedIncarnations = Incarnations.decode(reader);
     }
+    if (StoredFormat.hasWitnessLocation(bytes)) {
+      state.witnessLocationId = reader.readLong();
+    }
     return state;
   }
 
@@ -68,6 +76,6 @@ final class HardState {
     committedConfiguration.encode(writer);
     discardedPosition.encode(writer);
     acceptedIncarnations.encode(writer.writeLong(recoveredIncarnation));
-    return writer.toByteArray();
+    return writer.writeLong(witnessLocationId).toByteArray();
   }
 }

@@ -40,8 +40,15 @@ public interface RaftGroup {
   /** Like {@link #changeMembership}, but the new members stay learners until that is called. */
   void addLearners(long version, List<Integer> voters);
 
-  /** Declares, on an operator's authority, that this replica's disk has lost nothing. */
-  void vouchForDisk();
+  /**
+   * Declares, on an operator's authority, that this replica's disk has lost nothing.
+   *
+   * @param isOriginalDestroyed whether no copy of the data directory on a former host can start
+   *     again
+   * @return false, without any effect, if the data directory has moved and {@code
+   *     isOriginalDestroyed} is false
+   */
+  boolean vouchForDisk(boolean isOriginalDestroyed);
 
   /** Tells a replica the newest placement, which supersedes {@link RaftOptions#initialVoters}. */
   void updatePlacement(KnownPlacement placement);

@@ -21,6 +21,7 @@ import io.twofold.runtime.Invariants;
 import io.twofold.runtime.UrgentHandler;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The local replica of one Raft group. It dispatches messages, votes, and alone changes the role:
@@ -58,6 +59,9 @@ public final class RaftReplica implements RaftGroup {
 
   /** The node to hand over to as soon as the current campaign is won. */
   private int successorNodeId = ReplicaState.NO_NODE;
+
+  /** Once set, the replica neither follows, votes nor campaigns. It still answers probes. */
+  private @Nullable String divergenceReason;
 
   private RaftReplica(ReplicaState state, StateMachine stateMachine, long checkpointIndex) {
     this.state = state;
@@ -154,10 +158,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public void vouchForDisk() {
-    if (!state.isClosed()) {
-      recovery.vouchForDisk();
-    }
+  public boolean vouchForDisk(boolean isOriginalDestroyed) {
+    return state.isClosed() || recovery.vouchForDisk(isOriginalDestroyed);
   }
 
   @Override
@@ -176,7 +178,7 @@ public final class RaftReplica implements RaftGroup {
         state.getMembershipVersion(),
         role instanceof Leader leader ? leader.getCaughtUpNodeIds() : List.of(),
         getReleasableIndex() < Long.MAX_VALUE,
-        recovery.getStallReason());
+        divergenceReason != null ? divergenceReason : recovery.getStallReason());
   }
 
   @Override
@@ -230,7 +232,8 @@ public final class RaftReplica implements RaftGroup {
       case ProbeReply reply -> onProbeReply(senderNodeId, reply);
       case Superseded(long incarnation) -> recovery.onSuperseded(incarnation);
       case TermMessage message -> {
-        if (checkIncarnation(senderNodeId, senderIncarnation)
+        if (divergenceReason == null
+            && checkIncarnation(senderNodeId, senderIncarnation)
             && !recovery.isProbing()
             && checkTerm(senderNodeId, message)) {
           dispatch(senderNodeId, message);
@@ -274,7 +277,9 @@ public final class RaftReplica implements RaftGroup {
     switch (message) {
       case Append append -> {
         Follower follower = followLeader(senderNodeId);
-        if (!snapshotReceiver.isInstalling()) {
+        if (follower.conflictsWithCommitted(append)) {
+          stopAfterDivergence(senderNodeId);
+        } else if (!snapshotReceiver.isInstalling()) {
           follower.onAppend(append);
           recovery.checkFloor();
         }
@@ -296,6 +301,19 @@ public final class RaftReplica implements RaftGroup {
           candidate.onVoteGrant(senderNodeId, grant);
       default -> {}
     }
+  }
+
+  /**
+   * Following the leader would mix two histories, and its snapshot would erase the lost commits.
+   */
+  private void stopAfterDivergence(int leaderNodeId) {
+    divergenceReason =
+        "stopped: the leader on nodes "
+            + List.of(leaderNodeId)
+            + " lacks entries that this replica has committed; copy this data directory before restarting the node";
+    state.logWarning(divergenceReason);
+    snapshotReceiver.abort();
+    becomeFollower();
   }
 
   private void onProbe(int senderNodeId, Probe probe) {
@@ -378,6 +396,7 @@ public final class RaftReplica implements RaftGroup {
 
   private boolean canCampaign() {
     return !(role instanceof Leader)
+        && divergenceReason == null
         && state.getConfiguration().isVoter(state.nodeId)
         && recovery.permitsVoteFor(state.getLastPosition())
         && !snapshotReceiver.isInstalling();

@@ -187,8 +187,26 @@ final class ReplicaState {
     hardState.provenance = Provenance.RECOVERED;
     hardState.discardedPosition = LogPosition.ORIGIN;
     hardState.recoveredIncarnation = incarnation;
+    hardState.witnessLocationId = log.getWitnessLocationId();
     saveHardState();
     log.markRecovered();
+  }
+
+  /** Records the location of a witness that has waived the probe, if it is new. */
+  void recordWitnessLocation() {
+    if (hardState.witnessLocationId != log.getWitnessLocationId()) {
+      hardState.witnessLocationId = log.getWitnessLocationId();
+      saveHardState();
+    }
+  }
+
+  /**
+   * Returns whether this disk last recovered with a witness on another host or in another
+   * directory.
+   */
+  boolean hasWitnessElsewhere() {
+    return hardState.witnessLocationId != HardState.UNKNOWN_LOCATION
+        && hardState.witnessLocationId != log.getWitnessLocationId();
   }
 
   long getIncarnation() {
@@ -287,6 +305,14 @@ final class ReplicaState {
     return position.index() >= log.getBaseIndex()
         && position.index() <= log.getLastIndex()
         && log.getTerm(position.index()) == position.term();
+  }
+
+  /** Returns whether a log with {@code position} lacks an entry that this replica has committed. */
+  boolean conflictsWithCommitted(LogPosition position) {
+    if (position.index() < log.getBaseIndex()) {
+      return position.term() > log.getTerm(log.getBaseIndex());
+    }
+    return position.index() <= commitIndex && !containsEntry(position);
   }
 
   /**

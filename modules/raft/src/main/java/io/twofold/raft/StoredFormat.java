@@ -6,7 +6,7 @@ import io.twofold.runtime.DecodingException;
 
 /** The version byte that begins each value that Raft stores. */
 final class StoredFormat {
-  private static final int VERSION = 2;
+  private static final int VERSION = 3;
 
   private StoredFormat() {}
 
@@ -27,5 +27,10 @@ final class StoredFormat {
   /** Returns whether a stored value ends with the fields of R22, which version 1 lacks. */
   static boolean hasIncarnations(byte[] bytes) {
     return bytes[0] >= 2;
+  }
+
+  /** Returns whether a hard state ends with the location of its witness, which version 2 lacks. */
+  static boolean hasWitnessLocation(byte[] bytes) {
+    return bytes[0] >= 3;
   }
 }

@@ -197,7 +197,7 @@ class DiskRecoveryTest {
     cluster.world.runFor(5_000);
     assertThat(cluster.findLeaders()).isEmpty();
 
-    cluster.getGroup(2).vouchForDisk();
+    cluster.getGroup(2).vouchForDisk(false);
     cluster.commit(1);
     assertThat(cluster.getCommittedCommands()).hasSize(6);
   }
@@ -276,7 +276,7 @@ class DiskRecoveryTest {
     Cancellable survivorRequests =
         cluster.network.drop(
             matchMessages(VoteRequest.class).and(sent -> sent.senderNodeId() == 3));
-    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk());
+    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false));
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
 

@@ -10,6 +10,7 @@ import io.twofold.raft.RaftMessage.Append;
 import io.twofold.runtime.Cancellable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Nodes that run on another host and then return to one whose witness is valid (R22). */
 class IncarnationTest {
@@ -104,6 +105,56 @@ class IncarnationTest {
     cluster.getNode(4).restart(PROCESS_KILL);
     cluster.world.runFor(100);
     assertThat(cluster.getStatus(4).stallReason()).contains("waiting for nodes");
+  }
+
+  @Test
+  void vouchForAMovedDirectoryRequiresThatTheOriginalIsDestroyed() {
+    moveWhileNode3IsDown();
+    cluster.getNode(2).restart(PROCESS_KILL);
+    cluster.world.runFor(1_000);
+
+    assertThat(cluster.getGroup(2).vouchForDisk(false)).isFalse();
+    cluster.world.runFor(3_000);
+    assertThat(cluster.findLeaders()).isEmpty();
+
+    assertThat(cluster.getGroup(2).vouchForDisk(true)).isTrue();
+    cluster.commit(1);
+  }
+
+  @Test
+  void vouchAfterAMoveThatAllVotersKnowRequiresNothing() {
+    moveAndConverge(2);
+    cluster.commit(1);
+    cluster.awaitConvergence();
+    cluster.getNode(3).crash(PROCESS_KILL);
+    cluster.getNode(2).restart(POWER_LOSS);
+    cluster.world.runFor(3_000);
+
+    assertThat(cluster.getGroup(2).vouchForDisk(false)).isTrue();
+    cluster.commit(1);
+  }
+
+  /** Nodes 2 and 3 cannot tell this run from one in which both only restarted their processes. */
+  @Test
+  @ExpectedToFail("the original and the voter that missed the move form a quorum")
+  void originalThatWasDeclaredDestroyedElectsNobody() {
+    FormerHost formerHost = moveWhileNode3IsDown();
+    cluster.getGroup(2).vouchForDisk(true);
+    cluster.commit(10);
+    cluster.getNode(1).crash(PROCESS_KILL);
+    cluster.returnToHost(formerHost);
+    cluster.startNode(3);
+
+    cluster.world.runFor(3_000);
+
+    assertThat(cluster.findLeaders()).isEmpty();
+  }
+
+  private FormerHost moveWhileNode3IsDown() {
+    cluster.getNode(3).crash(PROCESS_KILL);
+    FormerHost formerHost = cluster.moveToNewHost(2);
+    cluster.world.runFor(3_000);
+    return formerHost;
   }
 
   private FormerHost moveAndConverge(int nodeId) {

@@ -263,7 +263,9 @@ final class ScriptedReplica implements RaftGroup {
   public void addLearners(long version, List<Integer> voters) {}
 
   @Override
-  public void vouchForDisk() {}
+  public boolean vouchForDisk(boolean isOriginalDestroyed) {
+    return true;
+  }
 
   @Override
   public void updatePlacement(KnownPlacement placement) {}

@@ -9,4 +9,9 @@ public interface Witness {
 
   /** Replaces the value, which has at most 1,024 bytes. Costs a memory copy and no system call. */
   void write(byte[] value);
+
+  /**
+   * Returns a number for the host and directory of this witness, which a reboot does not change.
+   */
+  long getLocationId();
 }

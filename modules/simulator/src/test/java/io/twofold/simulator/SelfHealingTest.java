@@ -310,6 +310,24 @@ class SelfHealingTest {
   }
 
   @Test
+  void vouchForAMovedDirectoryIsRefusedUntilTheOriginalIsDestroyed() {
+    start(3);
+    getMachine(2).crash(POWER_LOSS);
+    getMachine(1).moveToNewHost();
+    getMachine(1).start();
+    world.runFor(3_000);
+
+    assertThatThrownBy(() -> change(0, new ClusterChange.VouchForDisk("node-1")))
+        .hasMessageContaining("--original-destroyed");
+    world.runFor(3_000);
+    assertThat(getStatus(0).isHealthy()).isFalse();
+
+    change(0, new ClusterChange.VouchForDisk("node-1", true));
+    cluster.waitUntilHealthy();
+    assertAllKeysPresent(1);
+  }
+
+  @Test
   void nodeWithStaleMetadataKeepsTheReplicasThatItReceivedSince() throws IOException {
     start(3);
     addHosts(3);

@@ -143,7 +143,7 @@ public final class Administration {
               "setting " + key,
               current ->
                   current.withState(sharedSettings.changeSetting(current.state(), key, value)));
-      case ClusterChange.VouchForDisk(String name) ->
+      case ClusterChange.VouchForDisk(String name, boolean isOriginalDestroyed) ->
           resolveToken(token)
               .thenComposeAsync(
                   known -> {
@@ -152,7 +152,7 @@ public final class Administration {
                     if (known.startsDigest() != peers.computeStartsDigest()) {
                       throw createStaleError(token, "the set of running nodes");
                     }
-                    return vouchChannel.vouchFor(node);
+                    return vouchChannel.vouchFor(node, isOriginalDestroyed);
                   },
                   loop);
     };

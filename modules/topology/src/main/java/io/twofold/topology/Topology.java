@@ -37,7 +37,8 @@ public final class Topology {
     /** {@code current} says that the version is no older than any from before the node's start. */
     void onMetadata(ClusterMetadata metadata, boolean current);
 
-    void onDiskVouchedFor();
+    /** Completes with false if a replica refuses because the data directory has moved. */
+    CompletableFuture<Boolean> onDiskVouchedFor(boolean isOriginalDestroyed);
 
     boolean hasMetadataReplica();
   }
@@ -118,7 +119,7 @@ public final class Topology {
         () -> {
           this.listener = listener;
           incarnation = loop.random().nextLong();
-          vouchChannel.listen(incarnation, listener::onDiskVouchedFor);
+          vouchChannel.listen(incarnation, listener);
           survey.listen(
               () -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), getMetadata()));
           config.nodes().forEach(this::setAddress);

@@ -30,19 +30,22 @@ final class VouchChannel {
     this.client = new RpcClient(loop, responseAddress);
   }
 
-  void listen(long incarnation, Runnable onVouched) {
+  void listen(long incarnation, Topology.Listener listener) {
     RpcServer.register(
         loop,
         requestAddress,
         (request, responder) -> {
           if (request.readLong() == incarnation) {
-            onVouched.run();
-            responder.accept(_ -> {});
+            listener
+                .onDiskVouchedFor(request.readBoolean())
+                .thenAcceptAsync(
+                    isAccepted -> responder.accept(writer -> writer.writeBoolean(isAccepted)),
+                    loop);
           }
         });
   }
 
-  CompletableFuture<@Nullable Void> vouchFor(NodeConfig node) {
+  CompletableFuture<@Nullable Void> vouchFor(NodeConfig node, boolean isOriginalDestroyed) {
     Heartbeat heartbeat = peers.findHeartbeat(node.id());
     if (heartbeat == null) {
       return CompletableFuture.failedFuture(createError(Status.RETRY, node, "is unreachable"));
@@ -53,17 +56,31 @@ final class VouchChannel {
             client.call(
                 node.id(),
                 requestAddress,
-                writer -> writer.writeLong(heartbeat.incarnation()),
+                writer ->
+                    writer.writeLong(heartbeat.incarnation()).writeBoolean(isOriginalDestroyed),
                 TIMEOUT_MS,
                 response -> {
                   if (response == null) {
                     result.completeExceptionally(
                         createError(Status.UNKNOWN, node, "did not answer"));
+                  } else if (!response.readBoolean()) {
+                    result.completeExceptionally(createMovedError(node));
                   } else {
                     result.complete(null);
                   }
                 }));
     return result;
+  }
+
+  private static TwofoldException createMovedError(NodeConfig node) {
+    return new TwofoldException(
+        Status.INVALID,
+        new TransactionError(
+            ErrorCode.MALFORMED,
+            "the data directory of "
+                + node.name()
+                + " comes from another host, user or witness_directory, and starting the original after a vouch would lose commits."
+                + " Start the missing nodes, or delete the original and vouch with --original-destroyed"));
   }
 
   private static TwofoldException createError(Status status, NodeConfig node, String problem) {

@@ -21,7 +21,8 @@ public final class SimulatedNode {
   private final SimulatedDisk disk;
 
   private final Map<String, Long> stoppedProcessCounters = new TreeMap<>();
-  private SimulatedWitness witness = new SimulatedWitness();
+  private int hostCount = 1;
+  private SimulatedWitness witness = new SimulatedWitness(hostCount);
   private @Nullable SimulatedProcess process;
   private long wallClockOffsetMs;
   private long maxWorkerDelayUs = 1_000;
@@ -97,7 +98,7 @@ public final class SimulatedNode {
    */
   public Runnable moveToNewHost() {
     SimulatedWitness formerWitness = witness;
-    replaceWitness(new SimulatedWitness());
+    replaceWitness(new SimulatedWitness(++hostCount));
     return () -> replaceWitness(formerWitness);
   }
 

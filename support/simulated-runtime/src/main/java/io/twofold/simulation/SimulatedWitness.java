@@ -6,7 +6,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Shared memory, which a power loss clears. */
 final class SimulatedWitness implements Witness {
+  private final long locationId;
   private byte @Nullable [] value;
+
+  SimulatedWitness(long locationId) {
+    this.locationId = locationId;
+  }
+
+  @Override
+  public long getLocationId() {
+    return locationId;
+  }
 
   @Override
   public byte @Nullable [] read() {

@@ -86,6 +86,9 @@ public interface GroupLog {
    */
   boolean isProvenIntact();
 
+  /** Returns {@link io.twofold.runtime.Witness#getLocationId} of this start. */
+  long getWitnessLocationId();
+
   /** Records that the replica has regained all that its disk may have lost (R18). Idempotent. */
   void markRecovered();
 }

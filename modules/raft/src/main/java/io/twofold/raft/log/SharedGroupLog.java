@@ -200,6 +200,11 @@ final class SharedGroupLog implements GroupLog {
   }
 
   @Override
+  public long getWitnessLocationId() {
+    return log.witnessLocationId;
+  }
+
+  @Override
   public boolean isProvenIntact() {
     return provenIntact;
   }

@@ -1,11 +1,13 @@
 package io.twofold.runtime.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.Witness;
@@ -15,6 +17,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +36,16 @@ final class SharedMemoryWitness implements Witness {
   private static final int MAX_VALUE_SIZE = 1024;
   private static final int FILE_SIZE = HEADER_SIZE + MAX_VALUE_SIZE;
 
-  private final ByteBuffer memory;
+  /** Containers and cloned machines often share the first, or lack it. */
+  private static final List<Path> HOST_IDENTITY_FILES =
+      List.of(Path.of("/etc/machine-id"), Path.of("/proc/sys/kernel/hostname"));
 
-  private SharedMemoryWitness(ByteBuffer memory) {
+  private final ByteBuffer memory;
+  private final long locationId;
+
+  private SharedMemoryWitness(ByteBuffer memory, Path directory) throws IOException {
     this.memory = memory;
+    this.locationId = computeLocationId(directory);
   }
 
   static Witness open(String clusterId, int nodeId, Settings settings) throws IOException {
@@ -45,14 +54,15 @@ final class SharedMemoryWitness implements Witness {
       LOG.info(
           "{} is not a directory in memory, so after a restart this node must hear from all replicas",
           directory);
-      return new SharedMemoryWitness(ByteBuffer.allocate(FILE_SIZE));
+      return new SharedMemoryWitness(ByteBuffer.allocate(FILE_SIZE), directory);
     }
     try (FileChannel channel =
         FileChannel.open(
             directory.resolve(formatPrefix(clusterId) + nodeId),
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")))) {
-      return new SharedMemoryWitness(channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_SIZE));
+      return new SharedMemoryWitness(
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_SIZE), directory);
     }
   }
 
@@ -73,6 +83,17 @@ final class SharedMemoryWitness implements Witness {
         && Set.of("tmpfs", "ramfs").contains(Files.getFileStore(directory).type());
   }
 
+  private static long computeLocationId(Path directory) throws IOException {
+    ByteWriter location = new ByteWriter().writeString(System.getProperty("user.name"));
+    location.writeString(directory.toAbsolutePath().normalize().toString());
+    for (Path file : HOST_IDENTITY_FILES) {
+      if (Files.isReadable(file)) {
+        Files.readAllLines(file, ISO_8859_1).forEach(location::writeString);
+      }
+    }
+    return UUID.nameUUIDFromBytes(location.toByteArray()).getMostSignificantBits();
+  }
+
   private static String formatPrefix(String clusterId) {
     String owner = System.getProperty("user.name") + "/" + clusterId;
     return "twofold-witness-" + UUID.nameUUIDFromBytes(owner.getBytes(UTF_8)) + "-";
@@ -89,6 +110,11 @@ final class SharedMemoryWitness implements Witness {
     return memory.getInt(Integer.BYTES) == Checksums.computeCrc(value, 0, value.length)
         ? value
         : null;
+  }
+
+  @Override
+  public long getLocationId() {
+    return locationId;
   }
 
   @Override

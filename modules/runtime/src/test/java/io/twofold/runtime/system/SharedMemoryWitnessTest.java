@@ -28,6 +28,18 @@ class SharedMemoryWitnessTest {
     assertThat(writeAndReopen(settings)).isNull();
   }
 
+  @Test
+  void locationIdChangesOnlyWithTheDirectory() throws IOException {
+    assertThat(readLocationId("target/first"))
+        .isEqualTo(readLocationId("target/./first"))
+        .isNotEqualTo(readLocationId("target/second"));
+  }
+
+  private static long readLocationId(String directory) throws IOException {
+    Settings settings = Settings.DEFAULTS.with(RuntimeSettings.WITNESS_DIRECTORY.key(), directory);
+    return SharedMemoryWitness.open(CLUSTER_ID, 1, settings).getLocationId();
+  }
+
   private static byte[] writeAndReopen(Settings settings) throws IOException {
     try {
       SharedMemoryWitness.open(CLUSTER_ID, 1, settings).write(new byte[] {7});

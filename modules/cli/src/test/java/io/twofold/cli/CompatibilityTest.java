@@ -3,9 +3,7 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.backup.BackupWriter;
-import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.ShardRequest;
-import io.twofold.backup.cut.ViewAddress;
 import io.twofold.cli.local.LocalCluster;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.FeedTransaction;
@@ -16,6 +14,9 @@ import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.Directories;
 import java.io.IOException;
@@ -37,6 +38,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Timeout(120)
 class CompatibilityTest {
   private static final Path FIXTURES = Path.of("src/test/fixtures");
+  private static final int UNUSED_ADDRESS = (1 << 20) - 1;
   private static final String IN_DOUBT_ID = "in-doubt";
   private static final String RESULTS_ID = "with-results";
 
@@ -152,10 +154,11 @@ class CompatibilityTest {
           (_, _) -> {});
       Thread.sleep(2000);
       ShardRequest holdDecisions = new ShardRequest(ShardRequest.Kind.OPEN, 1, 0);
-      DriverRequest request =
-          new DriverRequest.Call(
-              new ViewAddress(new ShardId(Role.COORDINATOR, 0), 0), holdDecisions);
-      cluster.getService().exchangeBackupMessage(request.toBytes()).join();
+      int address = Endpoint.BACKUP.getAddress(new ShardId(Role.COORDINATOR, 0));
+      EventLoop loop = cluster.getFirstLoop();
+      loop.execute(
+          () -> new RpcClient(loop, UNUSED_ADDRESS).call(0, address, holdDecisions, 1000, _ -> {}));
+      Thread.sleep(1000);
       CompletableFuture<Reply> inDoubt = cluster.submit(IN_DOUBT_ID, createInDoubtOperations());
       Thread.sleep(1000);
       assertThat(inDoubt).isNotDone();

@@ -41,8 +41,8 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Recovers three nodes of an earlier release that {@code write-crashed-cluster} killed under load.
@@ -66,10 +66,10 @@ class CrashCompatibilityTest {
 
   /** With {@code direct}, the database has intents. With {@code deferred}, it lacks commits. */
   @ParameterizedTest
-  @ValueSource(strings = {"direct", "deferred"})
+  @CsvSource({"0.2.0, direct", "0.2.0, deferred", "0.3.0, deferred"})
   @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
-  void clusterOnMongodbMigratesFromEitherWriteMode(String mode) throws IOException {
-    extractArchive(Path.of("src/test/fixtures/0.2.0/crashed-mongodb-" + mode + ".zip"));
+  void clusterOnMongodbMigratesFromEitherWriteMode(String release, String mode) throws IOException {
+    extractArchive(Path.of("src/test/fixtures", release, "crashed-mongodb-" + mode + ".zip"));
     try (MongoReplicaSet server = MongoReplicaSet.start(directory, 1);
         MongoClient client = MongoClients.create(server.getUrl())) {
       MongoDatabase database = client.getDatabase(mode);
@@ -100,7 +100,10 @@ class CrashCompatibilityTest {
         .toList();
   }
 
-  /** No command sets a collection's UUID, so the registration gets the new one. */
+  /**
+   * No command sets a collection's UUID or restores the oplog, so the metadata gets the new UUID
+   * and a position in the new oplog.
+   */
   private void loadDump(MongoDatabase database) throws IOException {
     BsonDocument.parse(Files.readString(directory.resolve("mongodb.json")))
         .forEach(
@@ -119,6 +122,11 @@ class CrashCompatibilityTest {
         .updateOne(
             Filters.eq("cluster"),
             Updates.set("collections.0.uuid", description.getDocument("info").get("uuid")));
+    BsonDocument ping = database.runCommand(BsonDocument.parse("{ping: 1}"), BsonDocument.class);
+    database
+        .getCollection("twofold.metadata")
+        .updateOne(
+            Filters.eq("changeStream"), Updates.set("checkedTime", ping.get("operationTime")));
   }
 
   /** The other cluster had the same addresses, shard counts and tables, and higher terms. */

@@ -13,6 +13,7 @@ import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.Status;
+import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
 import io.twofold.runtime.system.SystemRuntime;
@@ -78,6 +79,10 @@ final class EmbeddedCluster implements AutoCloseable {
 
   ClusterService getService() {
     return process.node().cluster();
+  }
+
+  EventLoop getFirstLoop() {
+    return process.runtime().loops().getFirst();
   }
 
   String getGrpcAddress() {

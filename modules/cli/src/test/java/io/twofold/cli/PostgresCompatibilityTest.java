@@ -23,17 +23,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 
-/** Opens what {@code write-postgres-cluster} has archived of release 0.2.0. */
+/** Opens what {@code write-postgres-cluster} has archived of each release. */
 @Timeout(180)
 @EnabledIf("io.twofold.databases.PostgresServer#isInstalled")
 class PostgresCompatibilityTest {
-  private static final String ARCHIVE = "src/test/fixtures/0.2.0/postgres-cluster.zip";
+  static final List<String> RELEASES = List.of("0.2.0", "0.3.0");
   private static final int BACKED_UP_COUNT = 16;
   private static final int COMMITTED_COUNT = 24;
   private static final int TRANSACTION_COUNT = 32;
@@ -43,18 +43,20 @@ class PostgresCompatibilityTest {
   @AutoClose private Connection connection;
   private Statement sql;
 
-  @BeforeEach
-  void extractArchive() throws SQLException {
+  private void extractArchive(String release) throws SQLException {
+    String archive = "src/test/fixtures/" + release + "/postgres-cluster.zip";
     ToolProvider jar = ToolProvider.findFirst("jar").orElseThrow();
-    assertThat(jar.run(System.out, System.err, "-xf", ARCHIVE, "-C", directory.toString()))
+    assertThat(jar.run(System.out, System.err, "-xf", archive, "-C", directory.toString()))
         .isZero();
     server = PostgresServer.start(directory.resolve("server"));
     connection = PostgresCommandsTest.connect(URI.create(server.getUrl()));
     sql = connection.createStatement();
   }
 
-  @Test
-  void crashedClusterFlushesItsCommitsAndGuardsItsColumns() throws Exception {
+  @ParameterizedTest
+  @FieldSource("RELEASES")
+  void crashedClusterFlushesItsCommitsAndGuardsItsColumns(String release) throws Exception {
+    extractArchive(release);
     sql.execute(Files.readString(directory.resolve("dump.sql")));
     Path configFile = directory.resolve(LocalCluster.CONFIG_FILE_NAME);
     new DatabaseUrls(List.of(server.getUrl()), List.of()).writeBeside(configFile);
@@ -64,8 +66,11 @@ class PostgresCompatibilityTest {
         .hasMessageContaining("trigger");
   }
 
-  @Test
-  void backupWithADefaultOfInfinityRestores() throws Exception {
+  /** The backup of 0.2.0 has a column with a default of infinity. */
+  @ParameterizedTest
+  @FieldSource("RELEASES")
+  void backupRestores(String release) throws Exception {
+    extractArchive(release);
     DatabaseUrls urls = new DatabaseUrls(List.of(server.getUrl()), List.of());
     Path configFile =
         EmbeddedCluster.writeConfig(

@@ -2,7 +2,7 @@ package io.twofold.topology;
 
 /** What this build is and can work with. */
 public final class ProductVersions {
-  public static final String RELEASE = "0.3.0";
+  public static final String RELEASE = "0.4.0";
 
   /** Nodes with different values refuse each other. */
   static final int PEER_PROTOCOL = 4;
@@ -17,7 +17,7 @@ public final class ProductVersions {
    * The highest cluster version of this build. A cluster moves to a version once all its members
    * support it. A data directory requires it from the moment that this build opens it.
    */
-  public static final int MAX_CLUSTER = 3;
+  public static final int MAX_CLUSTER = 4;
 
   private ProductVersions() {}
 }

@@ -46,8 +46,8 @@ final class WaitQueue {
   private static final double HOLD_SAMPLE_WEIGHT = 0.125;
 
   /**
-   * A holder that was granted past a waiter counts as stalled only after this multiple of the stall
-   * timeout. Otherwise slow holders would admit each other forever and starve the waiter.
+   * A holder that was granted past a waiter counts as stalled no sooner than after this multiple of
+   * the stall timeout.
    */
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
@@ -213,14 +213,22 @@ final class WaitQueue {
       return false;
     }
     int factor = blocker.hasPassedWaiters ? LATE_HOLDER_STALL_FACTOR : 1;
-    return nowMs - blocker.grantTimeMs >= factor * stallTimeoutMs;
+    // Grows with the wait, so holders of any one duration stop admitting each other.
+    long delayMs = 2 * (blocker.grantTimeMs - blocked.startTimeMs);
+    return nowMs - blocker.grantTimeMs >= Math.max(factor * stallTimeoutMs, delayMs);
   }
 
   /** Returns the first waiter that a new holder in {@code mode} would delay. */
   @Nullable Waiter findConflictingWaiter(LockMode mode) {
-    return upgrader != null
-        ? upgrader
-        : findOldestWaiterExcept(mode == LockMode.EXCLUSIVE ? null : mode);
+    if (upgrader != null) {
+      return upgrader;
+    }
+    Waiter oldest = findOldestWaiterExcept(mode == LockMode.EXCLUSIVE ? null : mode);
+    if (mode != LockMode.ESCROW || conditionWaiters.isEmpty()) {
+      return oldest;
+    }
+    Waiter first = conditionWaiters.getFirst();
+    return oldest == null || first.sequence < oldest.sequence ? first : oldest;
   }
 
   private @Nullable Waiter findOldestWaiterExcept(@Nullable LockMode excludedMode) {

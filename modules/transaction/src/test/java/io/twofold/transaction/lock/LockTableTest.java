@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LockTableTest {
   private final LockTableFixture locks = new LockTableFixture(Settings.DEFAULTS);
@@ -157,6 +159,65 @@ class LockTableTest {
     }
 
     assertThat(reader.isGranted).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ESCROW, SHARED, 400", "SHARED, ESCROW, 400", "SHARED, EXCLUSIVE, 2000"})
+  void overlappingHoldersDoNotStarveAWaiter(LockMode holderMode, LockMode waiterMode, int holdMs) {
+    startOverlappingHolders(holderMode, holdMs);
+    Owner waiter = locks.request("depot", waiterMode);
+
+    locks.world.runFor(3L * holdMs);
+
+    assertThat(waiter.isGranted).isTrue();
+  }
+
+  @Test
+  void laterAddsDoNotStarveAnAddThatDependsOnPendingAdds() {
+    List<Owner> adders = startOverlappingHolders(ESCROW, 200);
+    AtomicBoolean isResumed = new AtomicBoolean();
+    Hold hold = locks.request("depot", ESCROW).getFirstHold();
+    locks.table.awaitCondition(hold, adders::isEmpty, () -> isResumed.set(true));
+    locks.table.release(hold);
+
+    locks.world.runFor(600);
+
+    assertThat(isResumed).isTrue();
+  }
+
+  @Test
+  void addThatDependsOnAnIdleAdderDelaysNoOtherAdder() {
+    locks.request("depot", ESCROW);
+    Hold hold = locks.request("depot", ESCROW).getFirstHold();
+    locks.table.awaitCondition(hold, () -> false, () -> {});
+    locks.table.release(hold);
+
+    locks.world.runFor(50);
+
+    assertThat(locks.request("depot", ESCROW).isGranted).isTrue();
+  }
+
+  /** Starts four requests in each {@code holdMs}, and returns the live list of the holders. */
+  private List<Owner> startOverlappingHolders(LockMode mode, int holdMs) {
+    List<Owner> requesters = new ArrayList<>();
+    List<Owner> holders = new ArrayList<>();
+    locks.loop.scheduleRepeating(holdMs / 4, () -> requesters.add(locks.request("depot", mode)));
+    locks.loop.scheduleRepeating(
+        1,
+        () -> {
+          for (Owner owner : requesters.stream().filter(owner -> owner.isGranted).toList()) {
+            requesters.remove(owner);
+            holders.add(owner);
+            locks.loop.schedule(
+                holdMs,
+                () -> {
+                  holders.remove(owner);
+                  locks.table.releaseAll(owner);
+                });
+          }
+        });
+    locks.world.runFor(2L * holdMs);
+    return holders;
   }
 
   @Test

@@ -50,7 +50,8 @@ public final class TopologyProtos {
             .setIndex(status.shard().index())
             .addAllReplicas(status.replicas())
             .addAllMovingTo(status.movingTo())
-            .addAllWarnings(status.warnings());
+            .addAllWarnings(status.warnings())
+            .setStalled(status.isStalled());
     if (status.database() != null) {
       proto.setDatabase(toProto(status.database()));
     }
@@ -147,7 +148,8 @@ public final class TopologyProtos {
         List.copyOf(proto.getReplicasList()),
         List.copyOf(proto.getMovingToList()),
         List.copyOf(proto.getWarningsList()),
-        proto.hasDatabase() ? fromProto(proto.getDatabase()) : null);
+        proto.hasDatabase() ? fromProto(proto.getDatabase()) : null,
+        proto.getStalled());
   }
 
   private static ClusterStatus.DatabaseState fromProto(Proto.DatabaseState proto) {

@@ -28,7 +28,7 @@ final class ClusterWaiter {
   static Condition requireServingShards() {
     return status ->
         status.shards().stream()
-            .filter(shard -> shard.leader() != null && !shard.isServing())
+            .filter(ClusterStatus.ShardStatus::lacksDatabase)
             .map(shard -> shard.shard() + " to serve")
             .toList();
   }
@@ -112,6 +112,9 @@ final class ClusterWaiter {
   private static String describeNextStep(ClusterStatus.ShardStatus shard) {
     if (shard.leader() == null) {
       return "elect a leader";
+    }
+    if (shard.isStalled()) {
+      return "commit";
     }
     if (!shard.movingTo().isEmpty()) {
       return "move";

@@ -77,9 +77,13 @@ final class LocalCommand {
     ClusterConfig config = cluster.getConfig();
     System.err.printf(
         "%d nodes are serving, with %d replica(s) of each shard.%nHTTP: %s%ngRPC: %s%n",
-        config.nodes().size(),
+        cluster.listMembers().size(),
         config.replicationFactor(),
-        formatHttpUrl(config.nodes().getFirst()),
+        formatHttpUrl(
+            cluster.listMembers().stream()
+                .filter(node -> node.canHold(Role.COORDINATOR))
+                .findFirst()
+                .orElseThrow()),
         String.join(",", cluster.listGrpcAddresses()));
   }
 
@@ -117,7 +121,7 @@ final class LocalCommand {
           new PrintWriter(System.err, true, UTF_8),
           Duration.ofDays(1));
     }
-    System.err.printf("%d nodes are serving.%n", cluster.getConfig().nodes().size());
+    System.err.printf("%d nodes are serving.%n", cluster.listMembers().size());
   }
 
   @Command(name = "stop", description = "Stop the cluster's nodes. Their data stays.")

@@ -7,9 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.cli.local.LocalLayout;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Operation;
 import io.twofold.runtime.process.Ports;
+import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -106,6 +108,30 @@ class LocalCommandTest {
                   .errors)
           .contains("the removed node document-node-0");
     }
+  }
+
+  @Test
+  void startAddsConfiguredNodesAndSkipsRemovedOnes() throws IOException {
+    runSuccessfully(
+        "local start --base-port "
+            + Ports.findRandomFreeRange()
+            + " "
+            + ONE_NODE_OF_EACH_ROLE
+            + " --coordinator-shards 1");
+    // A failed `local add` leaves such entries.
+    LocalCluster cluster = LocalCluster.open(directory);
+    ConfigFile.write(cluster.getConfigFile(), LocalLayout.extend(cluster.getConfig(), 1, 1, 1));
+    runSuccessfully("local start");
+    assertThat(runSuccessfully("status")).contains("row-node-1");
+
+    runSuccessfully("cluster remove --wait " + String.join(" ", cluster.listNodeNames()));
+    runSuccessfully("cluster wait");
+    runSuccessfully("local stop");
+    for (String name : cluster.listNodeNames()) {
+      Directories.deleteRecursively(cluster.getDataDirectory(name));
+    }
+    runSuccessfully("local start");
+    assertThat(runSuccessfully("status")).contains("row-node-1").doesNotContain("row-node-0");
   }
 
   @Test

@@ -49,6 +49,7 @@ public record ClusterStatus(
    * @param movingTo the planned replicas if they differ from {@code replicas}, or else empty
    * @param warnings why a replica waits or lags, as its node or its leader reports it
    * @param database null unless the shard has a leader and keeps its data in an external database
+   * @param isStalled whether the shard has a leader that has been unable to commit for seconds
    */
   public record ShardStatus(
       ShardId shard,
@@ -56,7 +57,19 @@ public record ClusterStatus(
       List<String> replicas,
       List<String> movingTo,
       List<String> warnings,
-      @Nullable DatabaseState database) {
+      @Nullable DatabaseState database,
+      boolean isStalled) {
+    /** Creates the status of a shard that is not stalled. */
+    public ShardStatus(
+        ShardId shard,
+        @Nullable String leader,
+        List<String> replicas,
+        List<String> movingTo,
+        List<String> warnings,
+        @Nullable DatabaseState database) {
+      this(shard, leader, replicas, movingTo, warnings, database, false);
+    }
+
     /** Creates the status of a shard without an external database. */
     public ShardStatus(
         ShardId shard,
@@ -67,9 +80,14 @@ public record ClusterStatus(
       this(shard, leader, replicas, movingTo, warnings, null);
     }
 
-    /** Returns whether the shard has a leader that can use its database. */
+    /** Returns whether the shard has a leader that can commit and use its database. */
     public boolean isServing() {
-      return leader != null && (database == null || database.isServing());
+      return leader != null && !isStalled && !lacksDatabase();
+    }
+
+    /** Returns whether the leader reports that it cannot use its external database. */
+    public boolean lacksDatabase() {
+      return database != null && !database.isServing();
     }
 
     /** Returns whether the preferred node leads, every replica is current and none will move. */

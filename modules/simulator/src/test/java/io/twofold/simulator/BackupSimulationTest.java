@@ -25,6 +25,7 @@ import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.TransferWorkload.Transfer;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.LineageFile;
+import io.twofold.topology.TopologySettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -173,7 +174,8 @@ class BackupSimulationTest {
     workload.finish();
     assertThat(included).isNotEmpty().hasSizeLessThan(workload.getTransfers().size());
 
-    restoreCluster(backup, createConfig(4, new ShardCounts(3, 2, 5)));
+    startRestoredCluster(backup, createConfig(4, new ShardCounts(3, 2, 5)));
+    cluster.waitUntilHealthy();
     for (Host host : cluster.hosts()) {
       host.machine().crash(CrashMode.POWER_LOSS);
       host.eraseDisk();
@@ -191,6 +193,31 @@ class BackupSimulationTest {
     }
     assertThat(workload.checkBackup(tryBackup(Integer.MAX_VALUE).orElseThrow(), 0))
         .hasSameSizeAs(workload.getTransfers());
+  }
+
+  @Test
+  void restoredClusterIsUnhealthyUntilItsDocumentsAreInTheDatabase() throws IOException {
+    ShardCounts shards = new ShardCounts(1, 1, 2);
+    startCluster(createConfig(3, shards));
+    world.runFor(1000);
+    Backup backup = tryBackup(Integer.MAX_VALUE).orElseThrow();
+
+    startRestoredCluster(
+        backup,
+        createConfig(
+            3, shards, Settings.DEFAULTS.with(TopologySettings.DOCUMENT_STORE_SERVERS.key(), "1")));
+    Host observer = cluster.hosts().getFirst();
+    ShardId shard = new ShardId(Role.DOCUMENT, 0);
+    world.runUntil(
+        "the shard has a leader", 30_000, () -> cluster.findLeader(observer, shard).isPresent());
+
+    assertThat(observer.node().cluster().getStatus().join().shards())
+        .filteredOn(status -> status.shard().equals(shard))
+        .singleElement()
+        .matches(status -> !status.isServing())
+        .asString()
+        .contains("restored documents are being loaded");
+    cluster.waitUntilHealthy();
   }
 
   private Interceptor holdRequests(Kind kind, ShardId shard) {
@@ -225,7 +252,7 @@ class BackupSimulationTest {
     return timeline;
   }
 
-  private void restoreCluster(Backup backup, ClusterConfig config) throws IOException {
+  private void startRestoredCluster(Backup backup, ClusterConfig config) throws IOException {
     world = new SimulatedWorld(2);
     cluster = new SimulatedCluster(world, config, 1);
     for (Host host : cluster.hosts()) {
@@ -236,7 +263,6 @@ class BackupSimulationTest {
           .recordRestore(backup.getManifest().computeId());
     }
     cluster.hosts().forEach(host -> host.machine().start());
-    cluster.waitUntilHealthy();
   }
 
   /** Takes and checks a backup whose client vanishes after {@code messageLimit} messages. */
@@ -277,11 +303,15 @@ class BackupSimulationTest {
   }
 
   private static ClusterConfig createConfig(int nodeCount, ShardCounts shards) {
+    return createConfig(nodeCount, shards, Settings.DEFAULTS);
+  }
+
+  private static ClusterConfig createConfig(int nodeCount, ShardCounts shards, Settings settings) {
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     return SimulatedCluster.createConfig(
         Collections.nCopies(nodeCount, roles),
         shards,
         3,
-        Settings.DEFAULTS.with("log_retention_size", "256KiB").with("disk_reserve", "16KiB"));
+        settings.with("log_retention_size", "256KiB").with("disk_reserve", "16KiB"));
   }
 }

@@ -1,6 +1,7 @@
 package io.twofold.topology;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.replication.external.DatabaseMonitor;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -30,7 +31,7 @@ final class DatabaseReachability {
     boolean failsAlone =
         ownReports.stream()
             .map(DatabaseReports.Report::state)
-            .filter(state -> !state.isServing())
+            .filter(state -> !state.isServing() && !isLoading(state))
             .map(ClusterStatus.DatabaseState::name)
             .distinct()
             .anyMatch(name -> failsAlone(name, ownReports, peers.get()));
@@ -39,6 +40,12 @@ final class DatabaseReachability {
       retryTimeMs = nowMs + RETRY_DELAY_MS;
     }
     isCutOff = nowMs < retryTimeMs;
+  }
+
+  /** A new leader would begin the load again. */
+  private static boolean isLoading(ClusterStatus.DatabaseState state) {
+    return DatabaseMonitor.LOADING_ROWS.equals(state.problem())
+        || DatabaseMonitor.LOADING_DOCUMENTS.equals(state.problem());
   }
 
   private static boolean failsAlone(

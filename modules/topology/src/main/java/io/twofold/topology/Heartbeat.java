@@ -32,7 +32,7 @@ record Heartbeat(
     implements Message {
   static final int INTERVAL_MS = 100;
 
-  record Leadership(ShardId shard, long term) {}
+  record Leadership(ShardId shard, long term, boolean isStalled) {}
 
   record Warning(ShardId shard, String text) {}
 
@@ -45,7 +45,8 @@ record Heartbeat(
         reader.readBoolean(),
         reader.readBoolean(),
         reader.readVarintAsInt(),
-        reader.readList(input -> new Leadership(decodeShard(input), input.readVarint())),
+        reader.readList(
+            input -> new Leadership(decodeShard(input), input.readVarint(), input.readBoolean())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode));
@@ -68,7 +69,10 @@ record Heartbeat(
         .writeList(
             leaderships,
             (leadership, output) ->
-                output.writeVarint(leadership.shard.code()).writeVarint(leadership.term))
+                output
+                    .writeVarint(leadership.shard.code())
+                    .writeVarint(leadership.term)
+                    .writeBoolean(leadership.isStalled))
         .writeList(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))

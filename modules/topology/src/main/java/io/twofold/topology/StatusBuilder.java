@@ -7,8 +7,10 @@ import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,6 +28,7 @@ final class StatusBuilder {
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
   private final Map<ShardId, ClusterStatus.DatabaseState> databasesByShard = new HashMap<>();
+  private final Set<ShardId> stalledShards = new HashSet<>();
 
   StatusBuilder(
       ClusterMetadata metadata,
@@ -41,6 +44,7 @@ final class StatusBuilder {
       Heartbeat heartbeat = peers.findHeartbeat(member.id());
       if (heartbeat != null) {
         heartbeat.warnings().forEach(warning -> addWarning(member, warning));
+        heartbeat.leaderships().forEach(leadership -> addLeadership(member, leadership));
         heartbeat.databases().forEach(report -> addDatabase(member, report));
       }
     }
@@ -91,13 +95,19 @@ final class StatusBuilder {
         warnings.add("no active node can take the replica of " + member.node().name());
       }
     }
+    if (stalledShards.contains(shard)) {
+      warnings.addFirst(
+          "the leader has been unable to commit for %d s or more"
+              .formatted(CommitProbe.STALL_TIMEOUT_MS / 1000));
+    }
     return new ClusterStatus.ShardStatus(
         shard,
         namesById.get(leaders.getLiveLeaderNodeId(shard)),
         getNames(placement.replicas()),
         moving ? getNames(placement.desired()) : List.of(),
         warnings,
-        databasesByShard.get(shard));
+        databasesByShard.get(shard),
+        stalledShards.contains(shard));
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {
@@ -137,6 +147,13 @@ final class StatusBuilder {
                 Stream.of(match.group(1).split(", "))
                     .map(id -> namesById.getOrDefault(Integer.valueOf(id), "node " + id))
                     .collect(Collectors.joining(", ")));
+  }
+
+  private void addLeadership(Member reporter, Heartbeat.Leadership leadership) {
+    if (leadership.isStalled()
+        && leaders.getLiveLeaderNodeId(leadership.shard()) == reporter.id()) {
+      stalledShards.add(leadership.shard());
+    }
   }
 
   private void addDatabase(Member reporter, DatabaseReports.Report report) {

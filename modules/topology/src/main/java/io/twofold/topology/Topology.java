@@ -59,7 +59,7 @@ public final class Topology {
   private final LeaderDirectory directory;
   private final MetadataCopy copy;
   private final MetadataClient client;
-  private final Set<Heartbeat.Leadership> localLeaderships = new LinkedHashSet<>();
+  private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
@@ -203,13 +203,14 @@ public final class Topology {
 
   /** Announces this node as the shard's leader for as long as {@code store} is open. */
   public void announceLeadership(ReplicatedStore store) {
-    Heartbeat.Leadership leadership = new Heartbeat.Leadership(store.shard(), store.term());
+    CommitProbe probe = new CommitProbe(store, () -> isShortOfSpace);
+    probe.scheduleProbe();
     loop.execute(
         () -> {
-          localLeaderships.add(leadership);
+          localLeaderships.add(probe);
           queueHeartbeat();
         });
-    store.onClose(() -> loop.execute(() -> localLeaderships.remove(leadership)));
+    store.onClose(() -> loop.execute(() -> localLeaderships.remove(probe)));
   }
 
   /** Returns a Unix time in milliseconds that no minority of wrong clocks can put ahead. */
@@ -361,6 +362,7 @@ public final class Topology {
     peers.onHeartbeatInterval();
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
+    localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     links.onHeartbeatInterval();
     databaseReachability.onHeartbeatInterval(
@@ -391,7 +393,7 @@ public final class Topology {
             isShortOfSpace,
             isWarmingUp,
             cpuPercent,
-            List.copyOf(localLeaderships),
+            localLeaderships.stream().map(CommitProbe::describeLeadership).toList(),
             List.copyOf(localWarnings.values()),
             listNodeWarnings(),
             databaseReports.listReports());

@@ -165,8 +165,17 @@ public final class LocalCluster implements NodeProcesses {
     return getNode(nodeName).getLogFile();
   }
 
+  /** Returns the configured nodes, except those that are known to be removed. */
+  public List<NodeConfig> listMembers() {
+    return listMemberNodes().stream().map(LocalNode::config).toList();
+  }
+
+  private List<LocalNode> listMemberNodes() {
+    return listNodes().stream().filter(node -> !node.isRemoved()).toList();
+  }
+
   public List<String> listGrpcAddresses() {
-    return config.nodes().stream()
+    return listMembers().stream()
         .filter(node -> node.canHold(Role.COORDINATOR))
         .map(node -> node.host() + ":" + node.grpcPort())
         .toList();
@@ -190,7 +199,7 @@ public final class LocalCluster implements NodeProcesses {
               .formatted(configFile.resolveSibling("data"), configFile.getParent()));
     }
     healNetwork();
-    listNodeNames().forEach(this::start);
+    listMembers().forEach(node -> start(node.name()));
     awaitReady();
   }
 
@@ -200,16 +209,17 @@ public final class LocalCluster implements NodeProcesses {
    */
   public void awaitReady() {
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      List<LocalNode> nodes = listNodes();
       BooleanSupplier isReady =
           () -> {
+            List<LocalNode> nodes = listMemberNodes();
             nodes.forEach(LocalCluster::requireRunning);
             return nodes.stream().allMatch(node -> isServing(http, node.config()));
           };
-      StartDiagnosis diagnosis = new StartDiagnosis(listGrpcAddresses().getFirst());
+      StartDiagnosis diagnosis = new StartDiagnosis();
       long deadlineNanos = System.nanoTime() + START_TIMEOUT.toNanos();
       while (!Waiting.waitUntil(DIAGNOSIS_INTERVAL, isReady)) {
-        Optional<String> warning = diagnosis.findPermanentWarning();
+        LocalMembership.reconcileNodes(listMemberNodes(), listGrpcAddresses());
+        Optional<String> warning = diagnosis.findPermanentWarning(listGrpcAddresses());
         if (warning.isPresent() || System.nanoTime() - deadlineNanos > 0) {
           throw new CommandException(
               "%s; see `twofold status` and the logs in %s"

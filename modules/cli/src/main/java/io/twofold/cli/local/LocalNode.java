@@ -35,6 +35,23 @@ record LocalNode(Path configFile, NodeConfig config) {
     return new BlockedPeersFile(getPidFile().resolveSibling(config.name() + ".blocked-peers"));
   }
 
+  /** Returns whether the cluster is known to have removed the node, whose entry stays. */
+  boolean isRemoved() {
+    return Files.exists(getRemovalFile());
+  }
+
+  void recordRemoval() {
+    try {
+      Files.write(getRemovalFile(), new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot record the removal of " + config.name(), e);
+    }
+  }
+
+  private Path getRemovalFile() {
+    return getPidFile().resolveSibling(config.name() + ".removed");
+  }
+
   private Path getPidFile() {
     return configFile.resolveSibling("run").resolve(config.name() + ".pid");
   }

@@ -16,17 +16,11 @@ final class StartDiagnosis {
           "shard is lost|checkpoint is lost|has another history|`twofold cluster found`"
               + "|: refused (?!.*founding id is none there)");
 
-  private final String grpcAddress;
   private List<String> previousWarnings = List.of();
 
-  /** {@code grpcAddress} is the first node's, which alone knows whether a founding is requested. */
-  StartDiagnosis(String grpcAddress) {
-    this.grpcAddress = grpcAddress;
-  }
-
   /** Returns such a warning if the previous call saw it too. */
-  Optional<String> findPermanentWarning() {
-    List<String> warnings = fetchWarnings();
+  Optional<String> findPermanentWarning(List<String> grpcAddresses) {
+    List<String> warnings = fetchWarnings(grpcAddresses);
     Optional<String> found =
         warnings.stream()
             .filter(PERMANENT_WARNING.asPredicate())
@@ -36,10 +30,27 @@ final class StartDiagnosis {
     return found;
   }
 
-  private List<String> fetchWarnings() {
+  /**
+   * Returns the view of the first node of a founded cluster. Without one it is the first node's,
+   * which alone knows whether a founding is requested.
+   */
+  private static ClusterStatus fetchStatus(List<String> grpcAddresses) {
+    List<ClusterStatus> statuses = new ArrayList<>();
+    for (String address : grpcAddresses) {
+      try (TwofoldClient client = TwofoldClient.connect(List.of(address))) {
+        statuses.add(client.await(client.getStatus()));
+      }
+      if (statuses.getLast().clusterVersion() > 0) {
+        return statuses.getLast();
+      }
+    }
+    return statuses.getFirst();
+  }
+
+  private static List<String> fetchWarnings(List<String> grpcAddresses) {
     ClusterStatus status;
-    try (TwofoldClient client = TwofoldClient.connect(List.of(grpcAddress))) {
-      status = client.await(client.getStatus());
+    try {
+      status = fetchStatus(grpcAddresses);
     } catch (TwofoldException _) {
       return List.of();
     }

@@ -82,11 +82,14 @@ public final class ExternalDocumentStore
   /** Runs {@code onReady} once any restored documents are in the database. */
   public void start(DatabaseMonitor monitor, Runnable onReady) {
     session.start();
-    loop.scheduleRepeating(REPORT_INTERVAL_MS, () -> monitor.report(log.shard(), getState()));
+    Runnable reportState = () -> monitor.report(log.shard(), getState());
+    reportState.run();
+    loop.scheduleRepeating(REPORT_INTERVAL_MS, reportState);
     log.onClose(() -> monitor.report(log.shard(), null));
     Runnable onLoaded =
         () -> {
           isReady = true;
+          reportState.run();
           onReady.run();
         };
     changes.recover(
@@ -355,6 +358,7 @@ public final class ExternalDocumentStore
   private ClusterStatus.DatabaseState getState() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
+    problem = problem != null || isReady ? problem : DatabaseMonitor.LOADING_DOCUMENTS;
     LongSummaryStatistics queueTimes = changes.summarizeTimes();
     return new ClusterStatus.DatabaseState(
         database.getName(),

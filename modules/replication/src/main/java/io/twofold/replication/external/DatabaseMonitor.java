@@ -6,6 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes what shard leaders know of their external databases. Thread-safe. */
 public interface DatabaseMonitor {
+  /** The problems of a shard that does not serve yet although its database works. */
+  String LOADING_ROWS = "restored rows are being loaded";
+
+  String LOADING_DOCUMENTS = "restored documents are being loaded";
+
   /** Replaces the report of {@code shard}. Null withdraws it, at the end of a leadership. */
   void report(ShardId shard, ClusterStatus.@Nullable DatabaseState state);
 }

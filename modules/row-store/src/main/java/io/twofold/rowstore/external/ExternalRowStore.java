@@ -240,7 +240,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
         new ClusterStatus.DatabaseState(
             link.getDatabase().getName(),
             problem == null && isLoading && reads.isAvailable()
-                ? "restored rows are being loaded"
+                ? DatabaseMonitor.LOADING_ROWS
                 : problem,
             reads.isAvailable() && !isLoading,
             dirtySet.getRowCount(),

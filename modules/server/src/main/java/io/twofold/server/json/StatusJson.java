@@ -35,6 +35,8 @@ public final class StatusJson {
           json.writeBooleanField("serving", status.isServing());
           JsonOutput.writeStringsField(
               json, "shards_without_leader", listShards(status, shard -> shard.leader() == null));
+          JsonOutput.writeStringsField(
+              json, "stalled_shards", listShards(status, ClusterStatus.ShardStatus::isStalled));
           JsonOutput.writeStringsField(json, "full_nodes", status.listFullNodes());
           JsonOutput.writeStringsField(
               json, "full_shards", status.listFullShards().stream().map(String::valueOf).toList());
@@ -42,7 +44,7 @@ public final class StatusJson {
             JsonOutput.writeStringsField(
                 json,
                 "shards_without_database",
-                listShards(status, shard -> shard.leader() != null && !shard.isServing()));
+                listShards(status, ClusterStatus.ShardStatus::lacksDatabase));
           }
         });
   }

@@ -1,0 +1,58 @@
+package io.twofold.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.security.CredentialDirectory;
+import io.twofold.model.Role;
+import io.twofold.model.ShardCounts;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Ports;
+import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.NodeConfig;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class ClusterRemovalTest {
+  private static final String HOST = "127.0.0.1";
+
+  @Test
+  void removalThroughTheRemovedNodeReturnsUnderTls(@TempDir Path directory) throws Exception {
+    int basePort = Ports.findRandomFreeRange();
+    List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
+    List<NodeConfig> nodes = new ArrayList<>();
+    for (int id = 0; id < 2; id++) {
+      int port = basePort + 3 * id;
+      nodes.add(new NodeConfig(id, "db" + id, roles, "zone", HOST, port, port + 1, port + 2));
+    }
+    Settings settings =
+        Settings.DEFAULTS.with("security", "tls").with("log_retention_size", "256KiB");
+    ClusterConfig config =
+        new ClusterConfig(
+            UUID.randomUUID().toString(), new ShardCounts(1, 1, 1), 1, nodes, settings);
+    Path configFile = directory.resolve("cluster.yaml");
+    CredentialDirectory.locateBeside(configFile).create(config);
+    ConfigFile.write(configFile, config);
+
+    try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
+      CommandRun removal =
+          CommandRun.run(
+              "cluster",
+              "remove",
+              "--wait",
+              "db0",
+              "--connect=" + cluster.getGrpcAddress(),
+              "--ca-file=" + directory.resolve("ca.pem"),
+              "--token-file=" + directory.resolve("secrets/admin.token"));
+
+      removal.assertSuccess();
+      assertThat(removal.errorOutput()).contains("Every replica is current and in place.");
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package io.twofold.topology;
+
+import io.twofold.replication.ReplicatedStore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Detects a leader that commits nothing: its writes do not become durable, its loop does not run,
+ * or it refuses all new work. The probe itself writes and sends nothing.
+ */
+final class CommitProbe {
+  static final int STALL_TIMEOUT_MS = 5_000;
+  private static final int PROBE_INTERVAL_MS = 250;
+
+  private final ReplicatedStore store;
+  private final BooleanSupplier isDiskFull;
+
+  /** Counted in heartbeat intervals, so that a pause of the whole process is no stall. */
+  private final AtomicLong timeSinceProgressMs = new AtomicLong();
+
+  /** Congestion is no stall while {@code isDiskFull}, which the status reports separately. */
+  CommitProbe(ReplicatedStore store, BooleanSupplier isDiskFull) {
+    this.store = store;
+    this.isDiskFull = isDiskFull;
+  }
+
+  /** Probes until the leadership ends. Called on the shard's loop. */
+  void scheduleProbe() {
+    store.loop().schedule(PROBE_INTERVAL_MS, this::probeStore);
+  }
+
+  private void probeStore() {
+    AtomicBoolean hadPendingWrites = new AtomicBoolean();
+    store.whenDurable(
+        () -> {
+          if (hadPendingWrites.get() || !store.isCongested() || isDiskFull.getAsBoolean()) {
+            timeSinceProgressMs.set(0);
+          }
+          scheduleProbe();
+        });
+    // Without pending writes the callback has already run.
+    hadPendingWrites.set(true);
+  }
+
+  /** Thread-safe. */
+  void onHeartbeatInterval() {
+    timeSinceProgressMs.addAndGet(Heartbeat.INTERVAL_MS);
+  }
+
+  /** Thread-safe. */
+  Heartbeat.Leadership describeLeadership() {
+    return new Heartbeat.Leadership(
+        store.shard(), store.term(), timeSinceProgressMs.get() >= STALL_TIMEOUT_MS);
+  }
+}

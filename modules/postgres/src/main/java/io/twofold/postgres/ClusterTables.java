@@ -49,17 +49,24 @@ final class ClusterTables {
     if (!InternalSchema.hasGuardVersions(session, foundingId)) {
       cluster.recordGuardVersions();
     }
+    if (!InternalSchema.hasCurrentFormat(session, foundingId)) {
+      cluster.addRowTriggers();
+    }
     return cluster;
   }
 
   /** Begins the transaction, and drops all that clusters with such an id have stored. */
-  static void dropClusters(SqlSession session, String clusterIdPrefix) throws SQLException {
+  static void dropClusters(SqlSession session, Predicate<String> clusterIdFilter)
+      throws SQLException {
     InternalSchema.beginTransaction(session);
-    for (String foundingId :
-        session.queryStrings(
-            "SELECT founding_id FROM twofold_internal.clusters WHERE starts_with(cluster_id, ?)",
-            clusterIdPrefix)) {
-      ClusterTables cluster = new ClusterTables(session, foundingId);
+    for (Map.Entry<String, String> ids :
+        session.query(
+            "SELECT cluster_id, founding_id FROM twofold_internal.clusters",
+            row -> Map.entry(row.getString(1), row.getString(2)))) {
+      if (!clusterIdFilter.test(ids.getKey())) {
+        continue;
+      }
+      ClusterTables cluster = new ClusterTables(session, ids.getValue());
       for (StoredTable table : cluster.queryRecords().tables()) {
         cluster.dropTable(table);
       }
@@ -294,13 +301,24 @@ final class ClusterTables {
     session.update(RECORD_VERSIONS, foundingId, tableId);
   }
 
-  /** Migrates from format version 1, or follows a restore of the whole database. */
+  /**
+   * Migrates from format version 1, or follows a restore of the whole database or a change of its
+   * owner. A table that was found changed stays so.
+   */
   private void recordGuardVersions() throws SQLException {
     session.update(
-        "UPDATE twofold_internal.tables SET guard_version = NULL, column_signature = coalesce(column_signature, %s) WHERE founding_id = ?"
+        """
+        UPDATE twofold_internal.tables SET column_signature = coalesce(column_signature, %s),
+          guard_version = CASE WHEN guard_version = ? OR starts_with(guard_version, ?) THEN guard_version END
+        WHERE founding_id = ?
+        """
             .formatted(TableGuard.COLUMN_SIGNATURE),
+        TableGuard.CHANGED_VERSION,
+        TableGuard.PENDING_PREFIX,
         foundingId);
-    String isGuarded = TableGuard.HAS_RECORDED_COLUMNS + " AND " + TableGuard.VERSION + " NOTNULL";
+    String isGuarded =
+        "guard_version ISNULL AND %s AND %s NOTNULL"
+            .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.VERSION);
     for (StoredTable table : queryRecords().tables()) {
       if (hasRecord(table.id(), table.name(), isGuarded)
           && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
@@ -308,8 +326,25 @@ final class ClusterTables {
       }
     }
     session.update(
-        "UPDATE twofold_internal.clusters SET format_version = ?, creation_xid = %s WHERE founding_id = ?"
+        "UPDATE twofold_internal.clusters SET creation_xid = %s WHERE founding_id = ?"
             .formatted(InternalSchema.CREATION_XID),
+        foundingId);
+  }
+
+  /** Migrates from format version 2, and leaves each guard's version as it is. */
+  private void addRowTriggers() throws SQLException {
+    for (StoredTable table : queryRecords().tables()) {
+      // Attaching a changed table again installs them, and only an owner can.
+      if (isUnchanged(table.id(), table.name())
+          && hasRecord(
+              table.id(),
+              table.name(),
+              "pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE')")) {
+        TableGuard.installRowTriggers(session, qualifyName(table.name()), foundingId);
+      }
+    }
+    session.update(
+        "UPDATE twofold_internal.clusters SET format_version = ? WHERE founding_id = ?",
         InternalSchema.FORMAT_VERSION,
         foundingId);
   }
@@ -350,6 +385,8 @@ final class ClusterTables {
     // An administrator may have dropped it, and someone else have used its name since.
     if (foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
       session.execute("DROP TABLE " + qualifyName(table.name()));
+    } else {
+      TableGuard.dropRowTriggers(session, qualifyName(table.name()), foundingId);
     }
     session.update(
         "DELETE FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ?",

@@ -4,7 +4,8 @@ import java.sql.SQLException;
 
 /** The schema {@code twofold_internal}, which all clusters in a database share. */
 final class InternalSchema {
-  static final int FORMAT_VERSION = 2;
+  /** Version 3 has the columns of version 2, and row triggers on each table. */
+  static final int FORMAT_VERSION = 3;
 
   /**
    * The transaction that created the schema in this server's system catalogs. A restore of the
@@ -76,6 +77,14 @@ final class InternalSchema {
   private static boolean hasVersion2(SqlSession session) throws SQLException {
     return session.hasResult(
         "SELECT FROM pg_attribute WHERE attrelid = to_regclass('twofold_internal.clusters') AND attname = 'format_version'");
+  }
+
+  /** Returns whether a cluster needs no migration. The schema must have version 2 or later. */
+  static boolean hasCurrentFormat(SqlSession session, String foundingId) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND format_version >= ?",
+        foundingId,
+        FORMAT_VERSION);
   }
 
   /** Returns whether a cluster's guard versions were recorded in these system catalogs. */

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -223,7 +224,7 @@ public final class PostgresDatabase implements RowDatabase {
     return changeSchema(
         session -> {
           ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-          session.disableTimeout();
+          session.replaceTimeoutWithProbes(url);
           TableSchema schema = cluster.attachTable(name);
           session.commit();
           return schema;
@@ -236,20 +237,20 @@ public final class PostgresDatabase implements RowDatabase {
     return changeSchema(
         session -> {
           ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
-          session.disableTimeout();
+          session.replaceTimeoutWithProbes(url);
           boolean isChanged = cluster.reattachTable(catalog, name);
           session.commit();
           return isChanged;
         });
   }
 
-  /** Drops the tables of every cluster whose id starts with {@code clusterIdPrefix}. */
-  public void dropClusters(String clusterIdPrefix) throws DatabaseException {
+  /** Drops the tables of every cluster whose id {@code clusterIdFilter} accepts. */
+  public void dropClusters(Predicate<String> clusterIdFilter) throws DatabaseException {
     changeSchema(
         session -> {
-          ClusterTables.dropClusters(session, clusterIdPrefix);
+          ClusterTables.dropClusters(session, clusterIdFilter);
           session.commit();
-          return clusterIdPrefix;
+          return clusterIdFilter;
         });
   }
 
@@ -352,7 +353,8 @@ public final class PostgresDatabase implements RowDatabase {
   /** Reports a mismatch until {@link #applyCatalog} has registered or migrated the cluster. */
   private RecordedCatalog queryRecords(SqlSession session, Caller caller)
       throws SQLException, DatabaseException {
-    if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
+    if (!InternalSchema.hasGuardVersions(session, caller.foundingId())
+        || !InternalSchema.hasCurrentFormat(session, caller.foundingId())) {
       knownTables = null;
       throw DatabaseException.ofCatalogMismatch(
           -1, caller.catalog().version(), ShardFence.queryBatchNumber(session, caller));

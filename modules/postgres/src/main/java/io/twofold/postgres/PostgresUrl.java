@@ -48,6 +48,7 @@ final class PostgresUrl {
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 30);
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
+    PGProperty.SOCKET_FACTORY.set(properties, LingerSocketFactory.class.getName());
     // The detail of an error can quote a row, and errors reach logs and the status.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(properties, false);
     for (String credential : List.of("user", "password")) {
@@ -67,8 +68,17 @@ final class PostgresUrl {
     return name;
   }
 
+  /**
+   * Limits each step of the login by {@code connectTimeout}, so that a hung host is soon skipped.
+   */
   Connection openConnection() throws SQLException {
-    return DriverManager.getConnection("jdbc:" + name.replace("+", "%2B"), properties);
+    int socketTimeoutMs = 1_000 * PGProperty.SOCKET_TIMEOUT.getInt(properties);
+    Properties loginProperties = (Properties) properties.clone();
+    PGProperty.SOCKET_TIMEOUT.set(loginProperties, PGProperty.CONNECT_TIMEOUT.getInt(properties));
+    Connection connection =
+        DriverManager.getConnection("jdbc:" + name.replace("+", "%2B"), loginProperties);
+    connection.setNetworkTimeout(Runnable::run, Math.max(0, socketTimeoutMs));
+    return connection;
   }
 
   private void addOption(String option) {

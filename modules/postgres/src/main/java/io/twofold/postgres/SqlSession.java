@@ -9,6 +9,8 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One connection. For one thread at a time. */
@@ -23,12 +25,15 @@ final class SqlSession implements AutoCloseable {
       SET enable_mergejoin = off; SET enable_material = off; SET enable_memoize = off; SET jit = off;
       SET max_parallel_workers_per_gather = 0; SET plan_cache_mode = force_generic_plan;
       SET timezone = 'UTC'; SET extra_float_digits = 3; SET standard_conforming_strings = on;
-      SET row_security = off; SET client_min_messages = warning;
+      SET row_security = off; SET client_min_messages = warning; SET quote_all_identifiers = off;
       SET default_transaction_isolation = 'read committed';
       SET statement_timeout = 0; SET lock_timeout = '2s';
       SET idle_in_transaction_session_timeout = '5s'; SET tcp_keepalives_idle = 30;
       SELECT set_config(name, '0', false) FROM pg_settings WHERE name = 'transaction_timeout'
       """;
+
+  private static final String BACKEND_IDS =
+      "SELECT concat(pid, ' ', backend_start) FROM pg_stat_activity";
 
   private final Connection connection;
 
@@ -74,10 +79,25 @@ final class SqlSession implements AutoCloseable {
     }
   }
 
-  /** Returns the number of rows changed. */
+  /** Returns the number of rows changed. The socket timeout also limits sending the parameters. */
   int update(String sql, Object... parameters) throws SQLException {
+    int timeoutMs = connection.getNetworkTimeout();
+    CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    if (timeoutMs > 0) {
+      var _ =
+          completion
+              .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
+              .exceptionallyAsync(
+                  _ -> {
+                    abortConnection();
+                    return false;
+                  },
+                  Thread::startVirtualThread);
+    }
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       return bindParameters(statement, parameters).executeUpdate();
+    } finally {
+      completion.complete(true);
     }
   }
 
@@ -139,9 +159,17 @@ final class SqlSession implements AutoCloseable {
     connection.releaseSavepoint(savepoint);
   }
 
-  /** Allows statements that read a whole table. */
-  void disableTimeout() throws SQLException {
-    connection.setNetworkTimeout(Runnable::run, 0);
+  /**
+   * Allows statements that read a whole table. In place of the socket timeout, the session is
+   * aborted once a new connection to {@code url} does not find it.
+   */
+  void replaceTimeoutWithProbes(PostgresUrl url) throws SQLException {
+    String backendId = queryStrings(BACKEND_IDS + " WHERE pid = pg_backend_pid()").getFirst();
+    int intervalMs = connection.getNetworkTimeout();
+    if (intervalMs > 0) {
+      connection.setNetworkTimeout(Runnable::run, 0);
+      scheduleProbe(url, backendId, intervalMs);
+    }
   }
 
   @Override
@@ -150,6 +178,35 @@ final class SqlSession implements AutoCloseable {
       connection.close();
     } catch (SQLException _) {
       // The server ends the session when it finds the socket closed.
+    }
+  }
+
+  private void scheduleProbe(PostgresUrl url, String backendId, int intervalMs) {
+    CompletableFuture.delayedExecutor(intervalMs, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
+        .execute(
+            () -> {
+              if (isBackendAlive(url, backendId)) {
+                scheduleProbe(url, backendId, intervalMs);
+              } else {
+                abortConnection();
+              }
+            });
+  }
+
+  private boolean isBackendAlive(PostgresUrl url, String backendId) {
+    try (SqlSession probe = connection.isClosed() ? null : open(url)) {
+      return probe != null && probe.queryStrings(BACKEND_IDS).contains(backendId);
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  /** Fails the running statement. Thread-safe. */
+  private void abortConnection() {
+    try {
+      connection.abort(Runnable::run);
+    } catch (SQLException e) {
+      throw new IllegalStateException("cannot abort a PostgreSQL connection", e);
     }
   }
 

@@ -30,11 +30,16 @@ final class TableGuard {
   /**
    * The transactions that last wrote the guard of {@code relation} and its function, or null unless
    * it is enabled. So it differs even after the guard was disabled and enabled in one transaction.
+   * It is also null while a crash, a parent table or a subscription could change rows without a
+   * statement on the table.
    */
   static final String VERSION =
       """
       (SELECT g.xmin || '/' || (SELECT xmin FROM pg_proc WHERE oid = tgfoid) FROM pg_trigger g
-        WHERE tgrelid = relation AND tgname = 'twofold_guard' AND tgenabled = 'A')
+        WHERE tgrelid = relation AND tgname = 'twofold_guard' AND tgenabled = 'A'
+          AND (SELECT relpersistence FROM pg_class WHERE oid = relation) = 'p'
+          AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
+          AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = relation))
       """;
 
   /**
@@ -53,6 +58,9 @@ final class TableGuard {
    */
   static final String PENDING_PREFIX = "pending ";
 
+  /** The guard version of a table that was found changed. Only attaching it again replaces this. */
+  static final String CHANGED_VERSION = "changed";
+
   private TableGuard() {}
 
   /**
@@ -67,6 +75,40 @@ final class TableGuard {
             qualifiedName);
     String columnList = columnNames.isEmpty() ? "" : "OF " + String.join(", ", columnNames);
     replaceTrigger(session, qualifiedName, foundingId, columnList);
+    installRowTriggers(session, qualifiedName, foundingId);
+  }
+
+  /**
+   * A statement trigger fires neither for a subscription nor for a write through a parent table.
+   * These reject the first, and PostgreSQL gives no parent to a table with a transition table in a
+   * row trigger. As replica triggers they do not fire in a flush. Skips a table that has a parent,
+   * which {@link TableInspector} reports.
+   */
+  static void installRowTriggers(SqlSession session, String qualifiedName, String foundingId)
+      throws SQLException {
+    if (!session.hasResult("SELECT FROM pg_inherits WHERE inhrelid = ?::regclass", qualifiedName)) {
+      session.execute(
+          """
+      CREATE OR REPLACE TRIGGER twofold_guard_write AFTER INSERT OR UPDATE ON %1$s
+        FOR EACH ROW EXECUTE FUNCTION twofold_internal.reject_other_transactions(%2$s);
+      CREATE OR REPLACE TRIGGER twofold_guard_delete AFTER DELETE ON %1$s REFERENCING OLD TABLE AS deleted
+        FOR EACH ROW EXECUTE FUNCTION twofold_internal.reject_other_transactions(%2$s);
+      ALTER TABLE %1$s ENABLE REPLICA TRIGGER twofold_guard_write, ENABLE REPLICA TRIGGER twofold_guard_delete
+      """
+              .formatted(qualifiedName, SqlSession.quoteText(foundingId)));
+    }
+  }
+
+  /** Drops the row triggers of {@code foundingId} from a released table, if that exists. */
+  static void dropRowTriggers(SqlSession session, String qualifiedName, String foundingId)
+      throws SQLException {
+    for (String name :
+        session.queryStrings(
+            "SELECT tgname FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgargs = ? AND tgname IN ('twofold_guard_write', 'twofold_guard_delete')",
+            qualifiedName,
+            (foundingId + "\0").getBytes(UTF_8))) {
+      session.execute("DROP TRIGGER %s ON %s".formatted(name, qualifiedName));
+    }
   }
 
   /** Allows changes of columns until the next {@link #install}. */

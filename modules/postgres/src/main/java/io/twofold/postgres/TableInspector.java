@@ -38,10 +38,12 @@ final class TableInspector {
         FROM t JOIN pg_constraint c ON t.oid IN (conrelid, confrelid)
         WHERE contype IN ('f', 'x') OR condeferrable OR NOT convalidated
       UNION ALL SELECT format('it has the trigger %I', tgname)
-        FROM t JOIN pg_trigger ON tgrelid = t.oid WHERE NOT tgisinternal AND tgname <> 'twofold_guard'
+        FROM t JOIN pg_trigger ON tgrelid = t.oid WHERE NOT tgisinternal
+          AND tgname NOT IN ('twofold_guard', 'twofold_guard_write', 'twofold_guard_delete')
       UNION ALL SELECT format('it has the rule %I', rulename) FROM t JOIN pg_rewrite ON ev_class = t.oid
       UNION ALL SELECT 'it has no replica identity, so a publication would reject its updates'
-        FROM t WHERE relreplident = 'n'
+        FROM t WHERE relreplident = 'n' OR relreplident = 'i'
+          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = t.oid AND indisreplident)
       UNION ALL SELECT format('publication %I has a row filter or a column list', pubname)
         FROM t JOIN pg_publication_rel ON prrelid = t.oid JOIN pg_publication p ON p.oid = prpubid
         WHERE prqual IS NOT NULL OR prattrs IS NOT NULL

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what others have done to a cluster's tables. Thread-safe. */
 final class TableMonitor {
@@ -30,12 +31,21 @@ final class TableMonitor {
           ARRAY(SELECT xmin FROM pg_inherits WHERE inhparent = relation),
           ARRAY(SELECT xmin FROM pg_publication_rel WHERE prrelid = relation),
           ARRAY(SELECT xmin FROM pg_subscription_rel WHERE srrelid = relation),
-          ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[]))))
+          ARRAY(SELECT has_table_privilege(relation, unnest('{SELECT,INSERT,UPDATE,DELETE}'::text[])))),
+        guard_version
       FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
         format('%%I.%%I', schema_name, name) used
       WHERE founding_id = ? AND table_id = ANY (?)
       """
           .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+
+  private static final String RECORD_CHANGE =
+      """
+      UPDATE twofold_internal.tables t SET guard_version = ?
+      WHERE founding_id = ? AND table_id = ? AND guard_version = ?
+        AND (SELECT creation_xid FROM twofold_internal.clusters WHERE founding_id = t.founding_id) = %s
+      """
+          .formatted(InternalSchema.CREATION_XID);
 
   /** By table id, the last definition in which nothing could reject a flush. */
   private final Map<Integer, Definition> approvedDefinitions = new ConcurrentHashMap<>();
@@ -47,7 +57,8 @@ final class TableMonitor {
       boolean hasRecordedColumns,
       boolean hasRecordedGuard,
       boolean canSelect,
-      Definition definition) {}
+      Definition definition,
+      @Nullable String guardVersion) {}
 
   /** Returns the message for a table whose rows someone else may have changed. */
   static String describeForeignChange(String tableName) {
@@ -63,14 +74,21 @@ final class TableMonitor {
     for (State state : queryStates(session, foundingId, tables)) {
       Catalog.Table table = state.definition().table();
       String name = table.schema().name();
+      if (!state.hasRecordedGuard()) {
+        recordChange(session, foundingId, state);
+      }
       if (!state.hasRecordedColumns()) {
         problems.put(table.id(), new TableProblem(describeForeignChange(name), false, false));
         continue;
       }
       List<String> obstacles = listFlushObstacles(session, state);
       if (!state.hasRecordedGuard()) {
-        problems.put(
-            table.id(), new TableProblem(describeForeignChange(name), false, obstacles.isEmpty()));
+        String message =
+            obstacles.isEmpty()
+                ? describeForeignChange(name)
+                : "the rows of table %s may have changed outside Twofold; 'table attach' accepts them once this is undone: %s"
+                    .formatted(name, String.join("; ", obstacles));
+        problems.put(table.id(), new TableProblem(message, false, obstacles.isEmpty()));
       } else if (!obstacles.isEmpty()) {
         String message = TableInspector.describeFlushObstacles(name, obstacles);
         problems.put(table.id(), new TableProblem(message, state.canSelect(), false));
@@ -83,6 +101,22 @@ final class TableMonitor {
     approvedDefinitions
         .values()
         .removeIf(approved -> !catalog.tables().containsKey(approved.table().schema().name()));
+  }
+
+  /** Makes a finding outlast its cause, and the new guard versions after a change of ownership. */
+  private static void recordChange(SqlSession session, String foundingId, State state)
+      throws SQLException {
+    String version = state.guardVersion();
+    if (version != null
+        && !version.equals(TableGuard.CHANGED_VERSION)
+        && !version.startsWith(TableGuard.PENDING_PREFIX)) {
+      session.update(
+          RECORD_CHANGE,
+          TableGuard.CHANGED_VERSION,
+          foundingId,
+          state.definition().table().id(),
+          version);
+    }
   }
 
   private List<String> listFlushObstacles(SqlSession session, State state) throws SQLException {
@@ -111,7 +145,8 @@ final class TableMonitor {
                 row.getBoolean(3),
                 row.getBoolean(4),
                 row.getBoolean(5),
-                new Definition(requireNonNull(tablesById.get(row.getInt(1))), row.getString(6))),
+                new Definition(requireNonNull(tablesById.get(row.getInt(1))), row.getString(6)),
+                row.getString(7)),
         foundingId,
         session.createArray("int4", tablesById.keySet().toArray(Integer[]::new)));
   }

@@ -138,6 +138,7 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a date DEFAULT 'infinity') | default of column a
         CREATE TABLE t (id int PRIMARY KEY, a float8 DEFAULT 'NaN') | default of column a
         CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2) DEFAULT 'NaN') | default of column a
+        CREATE TABLE t (id int PRIMARY KEY); CREATE UNIQUE INDEX i ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i | replica identity
         CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
         """;
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
@@ -151,6 +152,18 @@ class AttachTableTest extends TestServer {
         assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'"))
             .isEmpty();
       }
+    }
+  }
+
+  @Test
+  void serverThatQuotesAllIdentifiersYieldsTheSameSchema() throws DatabaseException {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id text PRIMARY KEY, a int8 CHECK (a >= 0))");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      TableSchema expected = database.attachTable("founding", "t");
+      runSql(url, "ALTER DATABASE " + getDatabaseName(url) + " SET quote_all_identifiers = on");
+
+      assertThat(database.attachTable("founding", "t")).isEqualTo(expected);
     }
   }
 
@@ -171,7 +184,7 @@ class AttachTableTest extends TestServer {
 
       assertThatThrownBy(() -> second.attachTable("second", "t"))
           .hasMessageContaining("another Twofold cluster");
-      second.dropClusters("temporary-");
+      second.dropClusters("temporary-1"::equals);
       assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
           .containsExactly("t");
     }

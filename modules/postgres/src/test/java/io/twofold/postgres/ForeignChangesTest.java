@@ -20,6 +20,7 @@ import io.twofold.transaction.ParticipantRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -39,12 +41,13 @@ class ForeignChangesTest extends TestServer {
       ALTER TABLE bills ENABLE ALWAYS TRIGGER twofold_guard
       """;
 
+  private String adminUrl;
   private String url;
   private RowCluster cluster;
 
   @BeforeEach
   void startCluster() {
-    String adminUrl = createDatabase();
+    adminUrl = createDatabase();
     String name = getDatabaseName(adminUrl);
     runSql(
         adminUrl,
@@ -87,6 +90,70 @@ class ForeignChangesTest extends TestServer {
           .hasMessageContaining(action.startsWith("DROP") ? "depend" : "trigger");
     }
     assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postgresRefusesToGiveATableAParent(boolean isMigratedFromFormat2) {
+    if (isMigratedFromFormat2) {
+      cluster.restartNodes(
+          () ->
+              runSql(
+                  url,
+                  """
+          DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
+          UPDATE twofold_internal.clusters SET format_version = 2
+          """));
+      cluster.cluster.waitUntilHealthy();
+    }
+    for (String statements :
+        List.of(
+            "CREATE TABLE parent (LIKE bills) PARTITION BY RANGE (id); ALTER TABLE parent ATTACH PARTITION bills DEFAULT",
+            "CREATE TABLE parent (LIKE bills); ALTER TABLE bills INHERIT parent")) {
+      assertThatThrownBy(() -> runSql(url, statements)).hasMessageContaining("twofold_guard");
+    }
+    assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @Test
+  void unloggedTableIsNotReadUntilItIsAttachedAgain() {
+    cluster.commit(addOne("bills", 1));
+    runSql(url, "ALTER TABLE bills SET UNLOGGED");
+    assertRefused(cluster.execute(List.of(getBill(3))), "bills");
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertRefused(cluster.execute(List.of(addOne("bills", 1))), "UNLOGGED");
+    assertThat(cluster.listDatabases().getFirst().problem()).contains("UNLOGGED");
+    cluster.commit(addOne("other", 1));
+
+    runSql(url, "ALTER TABLE bills SET LOGGED");
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertRefused(cluster.execute(List.of(getBill(2))), "table attach");
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+    attachAgain();
+    assertThat(readAmount(2)).isEqualTo("10.55");
+  }
+
+  @Test
+  void changeOfOwnershipDoesNotAcceptAnUnguardedUpdate() {
+    runSql(url, UPDATE_WITHOUT_GUARD);
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    runSql(
+        adminUrl,
+        "CREATE ROLE %1$s_owner ROLE %1$s; REASSIGN OWNED BY %1$s TO %1$s_owner"
+            .formatted(getDatabaseName(url)));
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(getBill(1), getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @Test
+  void releasedTableKeepsNoTrigger() {
+    runSql(url, "DROP TRIGGER twofold_guard ON bills");
+    cluster.changeSchema(new SchemaChange.DropTable("bills"));
+
+    assertThat(runSql(url, "SELECT tgname FROM pg_trigger WHERE tgrelid = 'bills'::regclass"))
+        .isEmpty();
   }
 
   @Test
@@ -189,8 +256,13 @@ class ForeignChangesTest extends TestServer {
   }
 
   @ParameterizedTest
-  @CsvSource({"amount, 4999.50, 4999.50", "fee, 99999999.50, 99999999.50", "fee, 7, 8.00"})
-  void newLeaderKeepsAPreparedAddOnlyIfTheAcceptedValueCanTakeIt(
+  @CsvSource({
+    "amount, 4999.50, 11.55",
+    "fee, 99999999.50, id + 1",
+    "fee, 7, id + 1",
+    "fee, NULL, id + 1"
+  })
+  void newLeaderAppliesAPreparedAddWhateverValueWasAccepted(
       String column, String foreignValue, String expectedValue) {
     Interceptor commits =
         commitWithoutApplying(
@@ -205,15 +277,16 @@ class ForeignChangesTest extends TestServer {
     cluster.scanTable("bills");
 
     cluster.waitUntilFlushed();
-    assertThat(runSql(url, "SELECT DISTINCT %s FROM bills".formatted(column)))
-        .containsExactly(expectedValue);
+    assertThat(
+            runSql(
+                url, "SELECT count(*) FROM bills WHERE %s = %s".formatted(column, expectedValue)))
+        .containsExactly("20");
     cluster.commit(addOne("other", 1));
   }
 
   @ParameterizedTest
-  @CsvSource({"false, 11.55", "true, 4999.50"})
-  void snapshotNeverDiffersFromAnAddThatWasPreparedAcrossAnAcceptedUpdate(
-      boolean isRestarted, String expectedAmount) {
+  @ValueSource(booleans = {false, true})
+  void snapshotNeverDiffersFromAnAddThatWasPreparedAcrossAnAcceptedUpdate(boolean isRestarted) {
     Interceptor commits =
         commitWithoutApplying(
             LongStream.rangeClosed(1, 20).mapToObj(id -> addOne("bills", id)).toList());
@@ -226,11 +299,24 @@ class ForeignChangesTest extends TestServer {
     Reply early = readFromNewSnapshot(1);
     commits.release();
 
-    assertThat(readAmount(1)).isEqualTo(expectedAmount);
+    assertThat(readAmount(1)).isEqualTo("11.55");
     assertThat(early.status()).as("%s", early).isEqualTo(Status.RETRY);
     assertThat(early.error().code()).isEqualTo(ErrorCode.SNAPSHOT_LOST);
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
-    assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo(expectedAmount);
+    assertThat(getAmount(readFromNewSnapshot(1).results().getFirst())).isEqualTo("11.55");
+  }
+
+  @Test
+  void newLeaderAppliesAPreparedAddToTheRowOfLaterCommitsEvenIfItWasDeleted() {
+    Interceptor commits = commitWithoutApplying(List.of(addOne("bills", 1), addOne("other", 1)));
+    cluster.commit(addOne("bills", 1));
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+    runSql(url, "DROP TRIGGER twofold_guard ON bills; DELETE FROM bills");
+    cluster.restartNodes();
+    commits.release();
+    attachAgain();
+
+    assertThat(readAmount(1)).isEqualTo("12.55");
   }
 
   @Test
@@ -406,7 +492,6 @@ class ForeignChangesTest extends TestServer {
         ALTER TABLE bills ADD CONSTRAINT c CHECK (fee < 50) | CHECK | ALTER TABLE bills DROP CONSTRAINT c
         ALTER TABLE bills ALTER fee SET NOT NULL | NOT NULL | ALTER TABLE bills ALTER fee DROP NOT NULL
         CREATE UNIQUE INDEX i ON bills (fee) | is unique | DROP INDEX i
-        ALTER TABLE bills SET UNLOGGED | UNLOGGED | ALTER TABLE bills SET LOGGED
         CREATE RULE r AS ON DELETE TO bills DO INSTEAD NOTHING | rule r | DROP RULE r ON bills
         CREATE TABLE child () INHERITS (bills) | child table | DROP TABLE child
         ALTER TABLE bills ADD extra int | columns | ALTER TABLE bills DROP extra
@@ -467,6 +552,7 @@ class ForeignChangesTest extends TestServer {
         IntStream.range(0, 3)
             .mapToObj(index -> Endpoint.PARTICIPANT.getAddress(ShardId.of(Role.ROW, index)))
             .toList();
+    AtomicLong heldSequence = new AtomicLong(-1);
     Interceptor commits =
         cluster
             .world
@@ -475,7 +561,9 @@ class ForeignChangesTest extends TestServer {
                 envelope ->
                     addresses.contains(envelope.address())
                         && ParticipantRequest.decode(envelope.openReader())
-                            instanceof ParticipantRequest.Commit);
+                            instanceof ParticipantRequest.Commit commit
+                        && heldSequence.updateAndGet(held -> held < 0 ? commit.sequence() : held)
+                            == commit.sequence());
     cluster.commit(operations.toArray(Operation[]::new));
     return commits;
   }

@@ -42,6 +42,11 @@ final class LockedRow extends Lock {
     return value;
   }
 
+  /** The row must be loaded and present. */
+  StoreRestrictions.PinnedRow toPinnedRow() {
+    return new StoreRestrictions.PinnedRow(requireNonNull(value), alteredVersion);
+  }
+
   /** Reads what a commit uses, and returns a checksum. */
   int preload() {
     return getKey().length

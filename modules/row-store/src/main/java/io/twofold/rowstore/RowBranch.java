@@ -6,6 +6,7 @@ import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.lock.Hold;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,27 @@ final class RowBranch extends Branch implements Runnable {
 
   @Nullable RowHold getFirstRowHold() {
     return (RowHold) getFirstHold();
+  }
+
+  /** Pins the rows of its adds, if another program could replace them before the commit. */
+  void pinRows(StoreRestrictions restrictions) {
+    if (restrictions.mayAcceptForeignRows()) {
+      forEachAddedRow(row -> restrictions.pinRow(row.getKey(), row.toPinnedRow()));
+    }
+  }
+
+  void unpinRows(StoreRestrictions restrictions) {
+    if (restrictions.mayAcceptForeignRows()) {
+      forEachAddedRow(row -> restrictions.unpinRow(row.getKey()));
+    }
+  }
+
+  private void forEachAddedRow(Consumer<LockedRow> action) {
+    for (RowHold hold = getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
+      if (hold.firstReservation != null) {
+        action.accept(hold.getRow());
+      }
+    }
   }
 
   @Override

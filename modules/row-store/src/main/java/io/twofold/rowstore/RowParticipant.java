@@ -168,7 +168,7 @@ final class RowParticipant implements Participant<RowBranch> {
           isRecovered = true;
           onRecovered.run();
         };
-    new RowRecovery(this, server, onRestored).start(prepareLog);
+    new RowRecovery(this, restrictions, server, onRestored).start(prepareLog);
   }
 
   @Override
@@ -215,6 +215,7 @@ final class RowParticipant implements Participant<RowBranch> {
     branch.encodeAttempt(prepareLog.beginKey());
     PrepareRecord.encodeValue(branch, prepareLog.beginValue());
     branch.prepareHandle = prepareLog.endRecord();
+    branch.pinRows(restrictions);
     preparing.add(branch);
   }
 
@@ -237,6 +238,7 @@ final class RowParticipant implements Participant<RowBranch> {
 
   private void applyCommit(RowBranch branch) {
     commitCount++;
+    branch.unpinRows(restrictions);
     applier.applyWrites(branch);
     prepareLog.remove(branch.prepareHandle);
     branch.end();
@@ -250,6 +252,9 @@ final class RowParticipant implements Participant<RowBranch> {
 
   @Override
   public void abort(RowBranch branch) {
+    if (branch.isPrepared()) {
+      branch.unpinRows(restrictions);
+    }
     for (RowHold hold = branch.getFirstRowHold(); hold != null; hold = hold.getNextHold()) {
       hold.discardWrite();
     }

@@ -14,13 +14,18 @@ import org.jspecify.annotations.Nullable;
 /** Restores the prepared attempts of earlier leaders, with their locks and reservations (R11). */
 final class RowRecovery {
   private final RowParticipant participant;
+  private final StoreRestrictions restrictions;
   private final ParticipantServer<RowBranch> server;
   private final Runnable onRecovered;
   private int pendingReadCount;
 
   RowRecovery(
-      RowParticipant participant, ParticipantServer<RowBranch> server, Runnable onRecovered) {
+      RowParticipant participant,
+      StoreRestrictions restrictions,
+      ParticipantServer<RowBranch> server,
+      Runnable onRecovered) {
     this.participant = participant;
+    this.restrictions = restrictions;
     this.server = server;
     this.onRecovered = onRecovered;
   }
@@ -65,20 +70,32 @@ final class RowRecovery {
     }
     if (hold.firstReservation != null) {
       pendingReadCount++;
-      participant.getStore().get(key, storedRow -> restoreReservations(branch, hold, storedRow));
+      StoreRestrictions.PinnedRow pinned = restrictions.findPinnedRow(key);
+      if (pinned != null) {
+        restoreReservations(branch, hold, pinned.value(), pinned.alteredVersion());
+      } else {
+        participant
+            .getStore()
+            .get(
+                key,
+                storedRow ->
+                    restoreReservations(
+                        branch, hold, storedRow, participant.getAlteredVersion(hold.getRow())));
+      }
     }
   }
 
   /**
-   * Makes the reservations of a restored hold count. An external database may meanwhile have lost
-   * the row or a column, or hold a value that the add would take past a bound. The add is then
-   * ordered before that change, which overwrote it (R27).
+   * Makes the reservations of a restored hold count. Releases up to 0.3.0 pinned no rows, so an
+   * external database may meanwhile have lost the row or a column, or hold a value that the add
+   * would take past a bound. The add is then ordered before that change, which overwrote it (R27).
    */
-  private void restoreReservations(RowBranch branch, RowHold hold, byte @Nullable [] storedRow) {
+  private void restoreReservations(
+      RowBranch branch, RowHold hold, byte @Nullable [] storedRow, long alteredVersion) {
     LockedRow row = hold.getRow();
     Reservation next = hold.firstReservation;
     hold.firstReservation = null;
-    row.unloadIfOlder(participant.getAlteredVersion(row), hold);
+    row.unloadIfOlder(alteredVersion, hold);
     row.load(storedRow);
     byte[] value = row.getValue();
     EncodedValues columns =
@@ -96,6 +113,9 @@ final class RowRecovery {
       } else {
         branch.hasDroppedAdd = true;
       }
+    }
+    if (hold.firstReservation != null) {
+      restrictions.pinRow(row.getKey(), row.toPinnedRow());
     }
     onReadDone();
   }

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public interface StoreRestrictions {
   StoreRestrictions NONE = new StoreRestrictions() {};
 
+  /** A committed row, with its table's altered version, modulo 2^32, when it was loaded. */
+  record PinnedRow(byte[] value, int alteredVersion) {}
+
   /** Returns the error for new requests while the rows cannot be read, and otherwise null. */
   default @Nullable TransactionError findOutage() {
     return null;
@@ -28,6 +31,15 @@ public interface StoreRestrictions {
   /** Returns whether a table's alteration may bring rows that no transaction has written. */
   default boolean mayAcceptForeignRows() {
     return false;
+  }
+
+  /** Keeps a row for later leaders until a matching {@link #unpinRow}. Writes keep it current. */
+  default void pinRow(byte[] key, PinnedRow row) {}
+
+  default void unpinRow(byte[] key) {}
+
+  default @Nullable PinnedRow findPinnedRow(byte[] key) {
+    return null;
   }
 
   /**

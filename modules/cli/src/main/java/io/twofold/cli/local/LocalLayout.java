@@ -28,20 +28,20 @@ public record LocalLayout(
 
   /** Returns the configuration of a cluster with this layout and a new id. */
   public ClusterConfig createConfig() {
-    return createConfig("");
+    return createConfig(UUID.randomUUID().toString());
   }
 
   /** Like {@link #createConfig()}, for a cluster whose external data the next one may drop. */
   public ClusterConfig createTemporaryConfig() {
-    return createConfig(DatabaseSetup.TEMPORARY_ID_PREFIX);
+    return createConfig(DatabaseSetup.createTemporaryId());
   }
 
-  private ClusterConfig createConfig(String idPrefix) {
+  private ClusterConfig createConfig(String clusterId) {
     List<NodeConfig> nodes = new ArrayList<>();
     addNodes(nodes, basePort, Role.COORDINATOR, coordinatorNodes);
     addNodes(nodes, basePort, Role.ROW, rowNodes);
     addNodes(nodes, basePort, Role.DOCUMENT, documentNodes);
-    return new ClusterConfig(idPrefix + UUID.randomUUID(), shardCounts, replicas, nodes, settings);
+    return new ClusterConfig(clusterId, shardCounts, replicas, nodes, settings);
   }
 
   /** Returns {@code config} with more nodes, whose ids, names and ports continue the sequence. */

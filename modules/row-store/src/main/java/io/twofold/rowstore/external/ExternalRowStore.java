@@ -36,6 +36,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final RowCache cache;
   private final DirtySet dirtySet;
   private final PendingTables pendingTables;
+  private final PinnedRows pinnedRows;
   private final Flusher flusher;
   private final DatabaseReads reads;
   private BooleanSupplier outdatedAddCheck = () -> false;
@@ -55,6 +56,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.cache = new RowCache(store.getCache(), link::getCatalog);
     this.dirtySet = new DirtySet(store, dirtyRecords);
     this.pendingTables = new PendingTables(link);
+    this.pinnedRows = new PinnedRows(store);
     this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);
     this.reads = new DatabaseReads(link, flusher, dirtySet, cache, pendingTables);
   }
@@ -64,14 +66,15 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     onClose(() -> monitor.report(shard(), null));
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
-    new RestoredRowLoader(
+    RestoredRowLoader loader =
+        new RestoredRowLoader(
             delegate,
             this,
             () -> {
               isLoading = false;
               onReady.run();
-            })
-        .start();
+            });
+    pinnedRows.recover(loader::start);
   }
 
   @Override
@@ -195,6 +198,21 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
+  public void pinRow(byte[] key, PinnedRow row) {
+    pinnedRows.pinRow(new ByteKey(key), row);
+  }
+
+  @Override
+  public void unpinRow(byte[] key) {
+    pinnedRows.unpinRow(new ByteKey(key));
+  }
+
+  @Override
+  public @Nullable PinnedRow findPinnedRow(byte[] key) {
+    return pinnedRows.findRow(new ByteKey(key));
+  }
+
+  @Override
   public void setOutdatedAddCheck(BooleanSupplier check) {
     outdatedAddCheck = check;
   }
@@ -223,6 +241,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     flusher.logCatalogVersion();
     dirtySet.put(key, value);
     cache.put(key, value);
+    pinnedRows.onRowWritten(new ByteKey(key), value);
     reads.onRowWritten(key, value);
   }
 

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the dirty set to the database, one batch at a time, and owns the {@link FlushState}. */
 final class Flusher {
+  private static final int SLOW_FLUSH_MS = 5_000;
+
   private final ReplicatedStore store;
   private final DatabaseLink link;
   private final DirtySet dirtySet;
@@ -22,6 +24,10 @@ final class Flusher {
   private boolean isFenceAdvanceDue;
 
   private boolean isFlushing;
+
+  /** When the batch that the database has not answered was sent, or {@link Long#MAX_VALUE}. */
+  private long sendTimeMs = Long.MAX_VALUE;
+
   private int pauseCount;
   private RowDatabase.@Nullable Batch unsentBatch;
   private @Nullable String problem;
@@ -70,9 +76,11 @@ final class Flusher {
     isFenceAdvanceDue = true;
   }
 
-  /** Returns why the last flush failed, or null. */
+  /** Returns why the last flush failed or has not ended, or null. */
   @Nullable String getProblem() {
-    return problem;
+    return sendTimeMs <= link.loop().nowMs() - SLOW_FLUSH_MS
+        ? "it has not answered a flush for " + SLOW_FLUSH_MS + " ms"
+        : problem;
   }
 
   /** Returns the problem if only an administrator can end it, and otherwise null. */
@@ -136,6 +144,7 @@ final class Flusher {
       return;
     }
     unsentBatch = null;
+    sendTimeMs = link.loop().nowMs();
     RowDatabase.Caller caller = link.createCaller();
     link.submit(
         link.workers().writers(),
@@ -149,6 +158,7 @@ final class Flusher {
 
   private void onFlushed() {
     isFlushing = false;
+    sendTimeMs = Long.MAX_VALUE;
     problem = null;
     dirtySet.clearBatch();
     logState(new FlushState(state.issuedNumber(), state.issuedNumber(), state.catalogVersion()));
@@ -159,6 +169,7 @@ final class Flusher {
 
   private void onFailure(DatabaseException failure) {
     isFlushing = false;
+    sendTimeMs = Long.MAX_VALUE;
     problem = failure.isCatalogStale() ? null : "a flush failed: " + failure.getMessage();
     isFenceAdvanceDue = true;
     isRejected = failure.isRejection();

@@ -31,6 +31,9 @@ public final class RowKeys {
   /** With an external database: how far flushing and loading have come. */
   public static final byte EXTERNAL_STATE_KEYSPACE = 9;
 
+  /** With an external database: one transient record for each row that has prepared adds. */
+  public static final byte PINNED_KEYSPACE = 10;
+
   private RowKeys() {}
 
   public static boolean isRowKey(byte[] key) {

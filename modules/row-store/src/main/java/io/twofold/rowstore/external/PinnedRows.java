@@ -1,0 +1,103 @@
+package io.twofold.rowstore.external;
+
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.replication.ReplicatedStore;
+import io.twofold.rowstore.StoreRestrictions.PinnedRow;
+import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed rows that have prepared adds, each as a transient record. A new leader applies the
+ * adds to these, whatever the database holds by then. They are never flushed, so an aborted add
+ * overwrites nothing.
+ */
+final class PinnedRows {
+  private static final byte[] KEY_PREFIX = {RowKeys.PINNED_KEYSPACE};
+  private static final int FORMAT_VERSION = 1;
+
+  private final ReplicatedStore store;
+  private final Map<ByteKey, PinnedRow> rows = new HashMap<>();
+  private final Map<ByteKey, Integer> pinCounts = new HashMap<>();
+
+  PinnedRows(ReplicatedStore store) {
+    this.store = store;
+  }
+
+  /** Reads the records of earlier leaders. Each recovered prepare then pins its rows again. */
+  void recover(Runnable onRecovered) {
+    store.scan(
+        KEY_PREFIX,
+        KeyCodec.getPrefixEnd(KEY_PREFIX),
+        Integer.MAX_VALUE,
+        Integer.MAX_VALUE,
+        records -> {
+          for (ReplicatedStore.Entry record : records) {
+            byte[] key = Arrays.copyOfRange(record.key(), KEY_PREFIX.length, record.key().length);
+            rows.put(new ByteKey(key), decodeRow(record.value()));
+          }
+          onRecovered.run();
+        });
+  }
+
+  @Nullable PinnedRow findRow(ByteKey key) {
+    return rows.get(key);
+  }
+
+  void pinRow(ByteKey key, PinnedRow row) {
+    pinCounts.merge(key, 1, Integer::sum);
+    if (!rows.containsKey(key)) {
+      logRow(key, row);
+    }
+  }
+
+  void unpinRow(ByteKey key) {
+    int remainingCount = requireNonNull(pinCounts.remove(key)) - 1;
+    if (remainingCount > 0) {
+      pinCounts.put(key, remainingCount);
+    } else {
+      rows.remove(key);
+      store.deleteTransient(encodeKey(key));
+    }
+  }
+
+  void onRowWritten(ByteKey key, byte[] value) {
+    PinnedRow row = rows.get(key);
+    if (row != null) {
+      logRow(key, new PinnedRow(value, row.alteredVersion()));
+    }
+  }
+
+  private void logRow(ByteKey key, PinnedRow row) {
+    rows.put(key, row);
+    store.putTransient(
+        encodeKey(key),
+        new ByteWriter()
+            .writeByte(FORMAT_VERSION)
+            .writeInt(row.alteredVersion())
+            .writeBytes(row.value())
+            .toByteArray());
+  }
+
+  private static byte[] encodeKey(ByteKey key) {
+    return new ByteWriter().writeRaw(KEY_PREFIX).writeRaw(key.bytes()).toByteArray();
+  }
+
+  private static PinnedRow decodeRow(byte[] stored) {
+    ByteReader reader = new ByteReader(stored);
+    int version = reader.readByte();
+    if (version != FORMAT_VERSION) {
+      throw new DecodingException("unknown pinned row format version " + version);
+    }
+    int alteredVersion = reader.readInt();
+    return new PinnedRow(reader.readBytes(), alteredVersion);
+  }
+}

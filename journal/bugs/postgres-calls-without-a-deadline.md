@@ -8,6 +8,7 @@
 
 **Fix.** An update aborts its connection after `socketTimeout`, and a flush that takes 5 s is reported. An attach is aborted once a new connection does not find its session.
 The login uses `connectTimeout` for each step. The driver's `loginTimeout` does not fit, because it covers all hosts together.
+So does its `connectTimeout`: with the shorter login alone the test failed in one of two runs, because no time was left for the second host. Twofold now tries each host itself, starting with the last primary.
 
 **Test.** `StalledSessionTest`.
 

@@ -6,6 +6,7 @@ import java.net.URLDecoder;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,7 @@ final class PostgresUrl {
   private static final Pattern URL =
       Pattern.compile(
           "postgres(?:ql)?://(?:(?<user>[^:/]*)(?::(?<password>[^/]*))?@)?"
-              + "(?<database>[^/?@]+/[^/?@]+)(?:\\?(?<options>.*))?");
+              + "(?<database>[^/?@,]+(?:,[^/?@,]+)*/[^/?@]+)(?:\\?(?<options>.*))?");
 
   /** The libpq options that pgJDBC knows by another name. */
   private static final Map<String, String> OPTION_NAMES =
@@ -35,6 +36,8 @@ final class PostgresUrl {
 
   private final String name;
   private final Properties properties = new Properties();
+  private final List<String> hostUrls;
+  private volatile int primaryIndex;
 
   /** Throws {@link IllegalArgumentException}, with a message that quotes no part of {@code url}. */
   PostgresUrl(String url) {
@@ -44,6 +47,11 @@ final class PostgresUrl {
           "expected a URL of the form postgresql://[USER:PASSWORD@]HOST[:PORT]/DATABASE[?OPTIONS]");
     }
     name = "postgresql://" + parts.group("database");
+    String[] hostsAndDatabase = parts.group("database").replace("+", "%2B").split("/", 2);
+    hostUrls =
+        Arrays.stream(hostsAndDatabase[0].split(",", -1))
+            .map(host -> "jdbc:postgresql://" + host + "/" + hostsAndDatabase[1])
+            .toList();
     PGProperty.APPLICATION_NAME.set(properties, "twofold");
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 30);
@@ -69,14 +77,31 @@ final class PostgresUrl {
   }
 
   /**
-   * Limits each step of the login by {@code connectTimeout}, so that a hung host is soon skipped.
+   * Tries each host, starting with the last one that was the primary. The driver would share one
+   * {@code connectTimeout} among them, which a host that does not answer uses up.
    */
   Connection openConnection() throws SQLException {
+    int firstIndex = primaryIndex;
+    for (int offset = 0; ; offset++) {
+      int index = (firstIndex + offset) % hostUrls.size();
+      try {
+        Connection connection = connectToHost(hostUrls.get(index));
+        primaryIndex = index;
+        return connection;
+      } catch (SQLException e) {
+        if (offset == hostUrls.size() - 1) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  /** Limits each step of the login by {@code connectTimeout}. */
+  private Connection connectToHost(String hostUrl) throws SQLException {
     int socketTimeoutMs = 1_000 * PGProperty.SOCKET_TIMEOUT.getInt(properties);
     Properties loginProperties = (Properties) properties.clone();
     PGProperty.SOCKET_TIMEOUT.set(loginProperties, PGProperty.CONNECT_TIMEOUT.getInt(properties));
-    Connection connection =
-        DriverManager.getConnection("jdbc:" + name.replace("+", "%2B"), loginProperties);
+    Connection connection = DriverManager.getConnection(hostUrl, loginProperties);
     connection.setNetworkTimeout(Runnable::run, Math.max(0, socketTimeoutMs));
     return connection;
   }

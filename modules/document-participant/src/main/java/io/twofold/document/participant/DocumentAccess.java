@@ -1,7 +1,5 @@
 package io.twofold.document.participant;
 
-import static io.twofold.document.store.DocumentStore.Consistency.POSSIBLY_STALE;
-
 import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
@@ -125,10 +123,10 @@ final class DocumentAccess {
   void read(DocumentHold hold, @Nullable String projection, Consumer<Document> callback) {
     participant
         .store()
-        .get(
+        .getIfNeeded(
             hold.key,
             projection,
-            POSSIBLY_STALE,
+            hold.branch::isActive,
             document -> {
               if (hold.branch.isActive()) {
                 hold.branch.addExaminedBytes(projection == null ? 0 : document.outline().size());

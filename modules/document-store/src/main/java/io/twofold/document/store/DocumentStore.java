@@ -6,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,18 @@ public interface DocumentStore {
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> callback);
+
+  /**
+   * A possibly stale {@link #get} that the store may drop, without a callback, once {@code
+   * isNeeded} returns false (R31).
+   */
+  default void getIfNeeded(
+      ByteKey key,
+      @Nullable String projection,
+      BooleanSupplier isNeeded,
+      Consumer<Document> callback) {
+    get(key, projection, Consistency.POSSIBLY_STALE, callback);
+  }
 
   /**
    * Applies {@code patch} to the body and replaces the attachment, atomically, if the document has

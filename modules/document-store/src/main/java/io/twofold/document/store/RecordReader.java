@@ -11,6 +11,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -85,8 +86,12 @@ final class RecordReader {
     return recentHead;
   }
 
-  /** Runs a task on the current body, on the worker if it is large, and passes on its result. */
-  <T> void processBody(ByteKey key, BodyTask<T> task, Consumer<T> callback) {
+  /**
+   * Runs a task on the current body, on the worker if it is large, and passes on its result. A
+   * queued task is dropped if {@code isNeeded} returns false at its turn.
+   */
+  <T> void processBody(
+      ByteKey key, BooleanSupplier isNeeded, BodyTask<T> task, Consumer<T> callback) {
     readHead(
         key,
         head -> {
@@ -96,7 +101,13 @@ final class RecordReader {
             return;
           }
           largeReads.add(
-              () -> readHead(key, current -> processLargeBody(key, current, task, callback)));
+              () -> {
+                if (isNeeded.getAsBoolean()) {
+                  readHead(key, current -> processLargeBody(key, current, task, callback));
+                } else {
+                  startNextLargeRead();
+                }
+              });
           if (largeReads.size() == 1) {
             largeReads.getFirst().run();
           }
@@ -108,10 +119,7 @@ final class RecordReader {
     Function<JsonTree, T> work = task.create(head);
     Consumer<T> onResult =
         result -> {
-          largeReads.removeFirst();
-          if (!largeReads.isEmpty()) {
-            records.loop().execute(largeReads.getFirst());
-          }
+          startNextLargeRead();
           callback.accept(result);
         };
     if (head.exists()) {
@@ -119,6 +127,13 @@ final class RecordReader {
           toRecordKey(head.getBodyKeyspace(), key), record -> runOnBody(record, work, onResult));
     } else {
       runOnBody(null, work, onResult);
+    }
+  }
+
+  private void startNextLargeRead() {
+    largeReads.removeFirst();
+    if (!largeReads.isEmpty()) {
+      records.loop().execute(largeReads.getFirst());
     }
   }
 

@@ -18,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -126,10 +127,19 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> callback) {
-    Consumer<Document> deliver = consistency.wrapCallback(records, callback);
+    getIfNeeded(key, projection, () -> true, consistency.wrapCallback(records, callback));
+  }
+
+  @Override
+  public void getIfNeeded(
+      ByteKey key,
+      @Nullable String projection,
+      BooleanSupplier isNeeded,
+      Consumer<Document> deliver) {
     if (projection != null) {
       reader.processBody(
           key,
+          isNeeded,
           head -> {
             Document document = toDocument(key, head, attachments.find(key));
             return body -> document.withValue(body.read(projection));
@@ -234,6 +244,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     }
     reader.<PatchResult>processBody(
         update.key,
+        () -> true,
         bodyHead -> body -> update.result.compute(bodyHead, body, update.patch, update.version),
         _ -> compareAndApply(update));
   }

@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,7 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Small edits that make the store rewrite whole bodies. */
+/** Small calls that make the store read or rewrite whole bodies. */
 final class BodyRewriteTest {
   private static final int INLINE_BYTES = 32 << 10;
   private static final int TOTAL_BODY_BYTES = 24 << 20;
@@ -121,6 +122,22 @@ final class BodyRewriteTest {
           .isLessThan(2 * bodyBytes);
       applyEdit(key, new Edit.Append("/outbox", "1".repeat(4_000).getBytes(UTF_8)));
     }
+  }
+
+  @Test
+  void queuedReadsEndWithTheirRequests() {
+    int bodyBytes = 2 * INLINE_BYTES;
+    ByteKey key = createDocuments(1, bodyBytes).getFirst();
+    AtomicBoolean isNeeded = new AtomicBoolean(true);
+    readBytes = 0;
+    for (int i = 0; i < 100; i++) {
+      store.getIfNeeded(key, "/round", isNeeded::get, _ -> {});
+    }
+
+    isNeeded.set(false);
+
+    assertThat(readDocument(key, "/round").value()).isEqualTo("0".getBytes(UTF_8));
+    assertThat(readBytes).isLessThan(3L * bodyBytes);
   }
 
   private List<ByteKey> createDocuments(int documentCount, int bodyBytes) {

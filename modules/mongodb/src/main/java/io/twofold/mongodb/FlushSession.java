@@ -147,7 +147,7 @@ final class FlushSession {
   }
 
   /** A commit on top of a foreign write would leave the log, and be lost in the repair. */
-  private static WriteResult.@Nullable Rejected findStoppedWrite(
+  static WriteResult.@Nullable Rejected findStoppedWrite(
       List<Write> writes, Map<Integer, String> foreignWrites) {
     for (Write write : writes) {
       String problem = foreignWrites.get(DocumentKeys.getCollectionId(write.key()));

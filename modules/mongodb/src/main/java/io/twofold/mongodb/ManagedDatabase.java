@@ -1,8 +1,10 @@
 package io.twofold.mongodb;
 
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoException;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
+import io.twofold.document.store.CollectionDirectory;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
@@ -12,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One database of a cluster, whose collections follow the catalog. Any number of nodes may update
  * them at once: every step can be repeated, and a compare-and-set on the {@link Registration} ends
- * the update. Thread-safe.
+ * the update. Only a shard leader that has just raised its fence starts one (R33). Thread-safe.
  */
 final class ManagedDatabase {
   /** The wire version of MongoDB 8.0, which added {@code bulkWrite}. */
@@ -34,6 +38,12 @@ final class ManagedDatabase {
           "{collMod: 'twofold.none'}",
           "{update: 'twofold.none', updates: [{q: {}, u: {}}], bypassDocumentValidation: true}");
 
+  private static final long UPDATE_RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long CATALOG_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long CATALOG_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private record UpdateFailure(long catalogVersion, long timeNanos, String problem) {}
+
   private final MongoConnection connection;
   private final MongoStore.Owner owner;
   private final int serverIndex;
@@ -44,6 +54,7 @@ final class ManagedDatabase {
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
+  private volatile @Nullable UpdateFailure updateFailure;
 
   ManagedDatabase(
       MongoConnection connection,
@@ -115,31 +126,113 @@ final class ManagedDatabase {
   void checkCatalog(Catalog current, Catalog next) {
     for (Catalog.DocumentCollection collection : next.collections().values()) {
       if (collection.id() >= current.nextId()) {
-        applyCatalog(current);
+        awaitCatalog(current);
         collections.requireUnused(collection.name());
       }
     }
   }
 
-  /** Brings the database to {@code catalog}, unless it has a newer one. */
-  Registration applyCatalog(Catalog catalog) {
-    Registration known = verified;
-    while (known == null || known.catalogVersion() < catalog.version()) {
-      requireSupported(connection);
+  /** Waits until a shard leader has applied {@code catalog}, or throws at a timeout. */
+  void awaitCatalog(Catalog catalog) {
+    if (shardIndexes.isEmpty()) {
+      // Such a database has no leader, and no documents that a change could destroy.
+      applyCatalog(catalog);
+    }
+    long deadlineNanos = System.nanoTime() + CATALOG_TIMEOUT_NANOS;
+    while (!readRegistration(catalog).hasApplied(catalog)) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        throw TwofoldException.unavailable(describePendingChange());
+      }
+      LockSupport.parkNanos(CATALOG_POLL_INTERVAL_NANOS);
+    }
+  }
+
+  /** Reads the registration. Changes nothing, except that an unused database gets its fences. */
+  Registration readRegistration(Catalog catalog) {
+    requireSupported(connection);
+    while (true) {
       Registration current = Registration.read(connection);
       if (current == null) {
         register(catalog);
-      } else if (requireOwned(current).formatVersion() < Registration.FORMAT_VERSION) {
-        upgradeFormat(current);
-      } else if (current.catalogVersion() < catalog.version()) {
-        updateCollections(current, catalog);
+      } else if (requireOwned(current).catalogVersion() == NO_CATALOG) {
+        fences.createIfMissing(getFoundingId(), shardIndexes);
+        updateCollections(current, Catalog.EMPTY);
       } else {
-        collections.requireIntact(current.collections());
-        verified = current;
-        known = current;
+        return current;
       }
     }
-    return known;
+  }
+
+  /**
+   * Returns a registration whose collections are intact. It may be older than {@code catalog}. The
+   * caller must have checked its fence.
+   */
+  Registration getRegistration(Catalog catalog) {
+    Registration known = verified;
+    return known != null && (known.hasApplied(catalog) || hasUpdateFailed())
+        ? known
+        : verifyRegistration(readRegistration(catalog), catalog);
+  }
+
+  /**
+   * Brings the database to {@code catalog}, unless it has a newer one. The caller must have just
+   * raised its fence. A failure leaves the change pending until a later call.
+   */
+  void applyCatalog(Catalog catalog) {
+    if (!isUpdateDue(catalog)) {
+      return;
+    }
+    synchronized (this) {
+      try {
+        if (isUpdateDue(catalog)) {
+          Registration current = readRegistration(catalog);
+          while (current.catalogVersion() < catalog.version()) {
+            updateCollections(current, catalog);
+            current = readRegistration(catalog);
+          }
+          verifyRegistration(current, catalog);
+          updateFailure = null;
+        }
+      } catch (MongoException | TwofoldException e) {
+        String problem =
+            e instanceof MongoException failure
+                ? MongoConnection.describeFailure(failure)
+                : String.valueOf(e.getMessage());
+        updateFailure = new UpdateFailure(catalog.version(), System.nanoTime(), problem);
+      }
+    }
+  }
+
+  boolean hasUpdateFailed() {
+    return updateFailure != null;
+  }
+
+  String describePendingChange() {
+    UpdateFailure failure = updateFailure;
+    return "a schema change is pending: "
+        + (failure != null ? failure.problem : "no document shard has applied it yet");
+  }
+
+  private boolean isUpdateDue(Catalog catalog) {
+    Registration known = verified;
+    UpdateFailure failure = updateFailure;
+    return failure == null
+        ? known == null || known.catalogVersion() < catalog.version()
+        : failure.catalogVersion < catalog.version()
+            || System.nanoTime() - failure.timeNanos > UPDATE_RETRY_DELAY_NANOS;
+  }
+
+  private Registration verifyRegistration(Registration current, Catalog catalog) {
+    if (current.formatVersion() < Registration.FORMAT_VERSION) {
+      upgradeFormat(current);
+      return verifyRegistration(readRegistration(catalog), catalog);
+    }
+    // An interrupted update may have dropped a collection that is still registered.
+    CollectionDirectory directory = new CollectionDirectory(() -> catalog);
+    collections.requireIntact(
+        current.collections().stream().filter(each -> !directory.isDropped(each.id())).toList());
+    verified = current;
+    return current;
   }
 
   /** Makes the next call read the registration again, since the database may have been replaced. */
@@ -171,10 +264,8 @@ final class ManagedDatabase {
   }
 
   private void updateCollections(Registration current, Catalog catalog) {
+    current.requireSameHistory(catalog);
     detector.prepareCatalog(catalog.version());
-    if (current.catalogVersion() == NO_CATALOG) {
-      fences.createIfMissing(getFoundingId(), shardIndexes);
-    }
     Map<Integer, Catalog.DocumentCollection> missing = new TreeMap<>();
     catalog.collections().values().forEach(collection -> missing.put(collection.id(), collection));
     List<ManagedCollection> managed = new ArrayList<>();

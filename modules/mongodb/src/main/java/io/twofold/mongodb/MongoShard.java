@@ -5,6 +5,7 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ValueMapping;
+import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore.KeyFilter;
 import io.twofold.model.Catalog;
@@ -19,7 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
 
@@ -46,36 +47,61 @@ record MongoShard(
   @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
     database.getFindings().resetShard(shard.index());
-    return call(catalog, _ -> database.getFences().readLinearizably(getFenceFilter()));
+    return call(
+        () -> {
+          database.readRegistration(catalog);
+          return database.getFences().readLinearizably(getFenceFilter());
+        });
   }
 
   @Override
   public CompletableFuture<ReadResult> read(
       Catalog catalog, List<ByteKey> keys, long snapshotTime) {
     return call(
-        catalog,
-        collections ->
-            createReader(collections, snapshotTime)
-                .read(
-                    getFenceFilter(),
-                    keys,
-                    time -> awaitForeignWrites(catalog, time, snapshotTime)));
+        () -> {
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
+          return createReader(collections, snapshotTime)
+              .read(
+                  getFenceFilter(),
+                  keys,
+                  time -> awaitForeignWrites(catalog, collections, time, snapshotTime));
+        });
   }
 
   @Override
   public CompletableFuture<List<ByteKey>> scanKeys(
-      Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
+      Catalog catalog,
+      ByteKey fromKey,
+      @Nullable ByteKey toKey,
+      KeyFilter filter,
+      int limit,
+      long snapshotTime) {
     return call(
-        catalog,
-        collections -> createReader(collections, snapshotTime).scanKeys(fromKey, filter, limit));
+        () -> {
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
+          describePending(catalog, collections)
+              .forEach(
+                  (id, problem) -> {
+                    if (filter == KeyFilter.WITH_BODY
+                        && ShardReader.overlapsRange(id, fromKey, toKey)) {
+                      throw TwofoldException.unavailable(problem);
+                    }
+                  });
+          return createReader(collections, snapshotTime).scanKeys(fromKey, toKey, filter, limit);
+        });
   }
 
   @Override
   public CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence) {
     return call(
-        catalog,
-        collections -> {
+        () -> {
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
+          WriteResult rejection =
+              FlushSession.findStoppedWrite(writes, describePending(catalog, collections));
+          if (rejection != null) {
+            return rejection;
+          }
           WriteResult result =
               database
                   .getFlushSession(shard.index())
@@ -90,8 +116,10 @@ record MongoShard(
                       Fences.createRaiseFilter(
                           getFenceFilter(), minFence, newFence, catalog.version()),
                       newFence,
-                      time -> awaitForeignWrites(catalog, time, LATEST));
-          if (!(result instanceof WriteResult.Committed)) {
+                      time -> awaitForeignWrites(catalog, collections, time, LATEST));
+          if (result instanceof WriteResult.Committed) {
+            database.applyCatalog(catalog);
+          } else {
             database.forgetCatalog();
           }
           return result;
@@ -101,20 +129,47 @@ record MongoShard(
   @Override
   public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
     return call(
-        catalog,
-        _ -> {
-          Registration registration = database.applyCatalog(catalog);
+        () -> {
+          Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
+          Registration registration = database.getRegistration(catalog);
           database.getDetector().refreshFindings(registration);
-          return registration.selectManaged(database.getFindings().report(shard.index()));
+          // Without a failure, the caller's next write creates the pending collections.
+          Map<Integer, String> problems =
+              database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
+          problems.putAll(registration.selectManaged(database.getFindings().report(shard.index())));
+          return problems;
         });
   }
 
   /** Is {@link #findForeignWrites} for a call that has seen the state at {@code clusterTime}. */
   private Map<Integer, String> awaitForeignWrites(
-      Catalog catalog, long clusterTime, long snapshotTime) {
-    Registration registration = database.applyCatalog(catalog);
+      Catalog catalog,
+      Map<Integer, ManagedCollection> collections,
+      long clusterTime,
+      long snapshotTime) {
+    Registration registration = database.getRegistration(catalog);
     database.getDetector().awaitFindings(registration, clusterTime);
-    return registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime));
+    Map<Integer, String> problems = describePending(catalog, collections);
+    problems.putAll(
+        registration.selectManaged(database.getFindings().describe(shard.index(), snapshotTime)));
+    return problems;
+  }
+
+  /** Describes each collection of {@code catalog} that is not in {@code collections}, by its id. */
+  private Map<Integer, String> describePending(
+      Catalog catalog, Map<Integer, ManagedCollection> collections) {
+    Map<Integer, String> problems = new HashMap<>();
+    for (Catalog.DocumentCollection expected : catalog.collections().values()) {
+      if (!collections.containsKey(expected.id())) {
+        String problem =
+            "it lacks collection "
+                + expected.name()
+                + ", since "
+                + database.describePendingChange();
+        problems.put(expected.id(), problem);
+      }
+    }
+    return problems;
   }
 
   private BsonDocument getFenceFilter() {
@@ -125,27 +180,35 @@ record MongoShard(
     return new ShardReader(database.getConnection(), collections, shard, shardCounts, snapshotTime);
   }
 
-  /** Runs a task that gets the collections by id. */
-  private <T> CompletableFuture<T> call(
-      Catalog catalog, Function<Map<Integer, ManagedCollection>, T> task) {
+  /** Returns the registered collections by id. A snapshot waits for the leader to create them. */
+  private Map<Integer, ManagedCollection> getCollections(Catalog catalog, long snapshotTime) {
+    Registration registration = database.getRegistration(catalog);
+    if (snapshotTime != LATEST
+        && !registration.hasApplied(catalog)
+        && !database.hasUpdateFailed()) {
+      database.awaitCatalog(catalog);
+      registration = database.getRegistration(catalog);
+    }
+    registration.requireSameHistory(catalog);
+    Map<Integer, ManagedCollection> collections = new HashMap<>();
+    registration.collections().forEach(each -> collections.put(each.id(), each));
+    for (Catalog.DocumentCollection expected : catalog.collections().values()) {
+      if (!collections.containsKey(expected.id()) && registration.hasApplied(catalog)) {
+        throw TwofoldException.unavailable("collection " + expected.name() + " has been dropped");
+      }
+    }
+    CollectionDirectory directory = new CollectionDirectory(() -> catalog);
+    collections.keySet().removeIf(id -> id >= catalog.nextId() || directory.isDropped(id));
+    return collections;
+  }
+
+  private <T> CompletableFuture<T> call(Supplier<T> task) {
     // Unlike supplyAsync, this fails the future, and not the caller, once the store is closed.
-    return CompletableFuture.completedFuture(catalog)
+    return CompletableFuture.completedFuture(task)
         .thenApplyAsync(
             _ -> {
               try {
-                Map<Integer, ManagedCollection> collections = new HashMap<>();
-                database
-                    .applyCatalog(catalog)
-                    .collections()
-                    .forEach(each -> collections.put(each.id(), each));
-                for (Catalog.DocumentCollection expected : catalog.collections().values()) {
-                  if (!collections.containsKey(expected.id())) {
-                    throw TwofoldException.unavailable(
-                        "collection " + expected.name() + " has been dropped");
-                  }
-                }
-                collections.keySet().removeIf(id -> id >= catalog.nextId());
-                return task.apply(collections);
+                return task.get();
               } catch (MongoException e) {
                 database.forgetCatalog();
                 throw TwofoldException.unavailable(MongoConnection.describeFailure(e));

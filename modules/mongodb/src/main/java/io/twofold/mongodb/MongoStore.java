@@ -108,7 +108,7 @@ public final class MongoStore implements DocumentDatabases {
 
   @Override
   public CompletableFuture<?> applyCatalog(Catalog catalog) {
-    return runOnAll(database -> database.applyCatalog(catalog));
+    return runOnAll(database -> database.awaitCatalog(catalog));
   }
 
   @Override
@@ -125,7 +125,11 @@ public final class MongoStore implements DocumentDatabases {
             database -> {
               // The first call validates the name, and the second one the ownership.
               Catalog.EMPTY.apply(change);
-              database.applyCatalog(Catalog.EMPTY);
+              if (database.readRegistration(Catalog.EMPTY).collections().stream()
+                  .anyMatch(managed -> managed.name().equals(name))) {
+                throw TwofoldException.unavailable(
+                    "a schema change of collection " + name + " is pending");
+              }
               MongoConnection connection = database.getConnection();
               new MongoCollections(connection, connection.getUntimedDatabase())
                   .requireAttachable(name);

@@ -2,6 +2,7 @@ package io.twofold.mongodb;
 
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import java.util.List;
@@ -61,6 +62,38 @@ record Registration(
 
   ManagedCollection getCollection(String name) {
     return collections.stream().filter(each -> each.name.equals(name)).findFirst().orElseThrow();
+  }
+
+  /** Returns whether {@code catalog} requires no collection to be created or dropped. */
+  boolean hasApplied(Catalog catalog) {
+    return catalogVersion >= catalog.version() || mapNamesById().equals(mapNamesById(catalog));
+  }
+
+  /** Throws if neither of this and {@code catalog} can be an earlier version of the other. */
+  void requireSameHistory(Catalog catalog) {
+    Map<Integer, String> names = mapNamesById(catalog);
+    for (ManagedCollection collection : collections) {
+      String name = names.get(collection.id);
+      boolean isCreatedLater =
+          collection.id >= catalog.nextId() && catalogVersion > catalog.version();
+      boolean isDropped = collection.id < catalog.nextId() && catalogVersion < catalog.version();
+      if (name != null ? !name.equals(collection.name) : !isCreatedLater && !isDropped) {
+        throw TwofoldException.unavailable(
+            "it is ahead of this node: its collection %s (id %d) is not in catalog version %d"
+                .formatted(collection.name, collection.id, catalog.version()));
+      }
+    }
+  }
+
+  private Map<Integer, String> mapNamesById() {
+    return collections.stream()
+        .collect(Collectors.toMap(ManagedCollection::id, ManagedCollection::name));
+  }
+
+  private static Map<Integer, String> mapNamesById(Catalog catalog) {
+    return catalog.collections().values().stream()
+        .collect(
+            Collectors.toMap(Catalog.DocumentCollection::id, Catalog.DocumentCollection::name));
   }
 
   /** Returns the entries of {@code problemsById} whose collections have not been dropped. */

@@ -27,6 +27,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a shard's documents and keys. Each command takes only its first batch, so that a result
@@ -143,7 +144,18 @@ record ShardReader(
     return reply;
   }
 
-  List<ByteKey> scanKeys(ByteKey fromKey, KeyFilter filter, int limit) {
+  /** Returns whether a collection can have keys from {@code fromKey} and below {@code toKey}. */
+  static boolean overlapsRange(int collectionId, ByteKey fromKey, @Nullable ByteKey toKey) {
+    ByteKey firstKey = DocumentKeys.encode(collectionId, "");
+    return fromKey.compareTo(DocumentKeys.getCollectionEnd(firstKey)) < 0
+        && isBelow(firstKey, toKey);
+  }
+
+  private static boolean isBelow(ByteKey key, @Nullable ByteKey toKey) {
+    return toKey == null || key.compareTo(toKey) < 0;
+  }
+
+  List<ByteKey> scanKeys(ByteKey fromKey, @Nullable ByteKey toKey, KeyFilter filter, int limit) {
     List<ByteKey> firstKeys =
         collections.values().stream()
             .filter(each -> filter == KeyFilter.WITH_BODY || each.hasIntentIndex())
@@ -152,18 +164,20 @@ record ShardReader(
             .toList();
     List<ByteKey> keys = new ArrayList<>();
     for (ByteKey firstKey : firstKeys) {
-      if (fromKey.compareTo(DocumentKeys.getCollectionEnd(firstKey)) < 0) {
-        scanCollection(fromKey.compareTo(firstKey) > 0 ? fromKey : firstKey, filter, limit, keys);
+      if (overlapsRange(DocumentKeys.getCollectionId(firstKey), fromKey, toKey)) {
+        scanCollection(
+            fromKey.compareTo(firstKey) > 0 ? fromKey : firstKey, toKey, filter, limit, keys);
       }
     }
     return keys;
   }
 
   /** Only an intent names its shard. Other keys are read from the _id index, for all shards. */
-  private void scanCollection(ByteKey fromKey, KeyFilter filter, int limit, List<ByteKey> keys) {
+  private void scanCollection(
+      ByteKey fromKey, @Nullable ByteKey toKey, KeyFilter filter, int limit, List<ByteKey> keys) {
     int collectionId = DocumentKeys.getCollectionId(fromKey);
     int pageSize = Math.min(MAX_SCANNED_KEYS, limit * shardCounts.document());
-    while (keys.size() < limit) {
+    while (keys.size() < limit && isBelow(fromKey, toKey)) {
       BsonDocument query = createIdQuery("$gte", new BsonString(DocumentKeys.getName(fromKey)));
       List<ByteKey> page =
           filter == KeyFilter.WITH_BODY
@@ -178,7 +192,8 @@ record ShardReader(
       }
       List<ByteKey> matches =
           filter == KeyFilter.WITH_BODY ? selectOwnBodies(collectionId, page) : page;
-      keys.addAll(matches.subList(0, Math.min(matches.size(), limit - keys.size())));
+      keys.addAll(
+          matches.stream().filter(key -> isBelow(key, toKey)).limit(limit - keys.size()).toList());
       fromKey = DocumentKeys.getSuccessor(page.getLast());
     }
   }

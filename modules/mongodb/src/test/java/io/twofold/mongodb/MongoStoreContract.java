@@ -60,6 +60,9 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
+  private static final MongoStore.Owner OWNER =
+      new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1));
+
   @AutoClose private static MongoReplicaSet server;
   @AutoClose static MongoClient client;
   private static int databaseCount;
@@ -323,6 +326,54 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   @Test
+  void logAndCatalogInAnOlderStateChangeNoCollection() {
+    write(KEY, replace("1"));
+    awaitFlush();
+    Map<ByteKey, byte[]> olderRecords = Map.copyOf(durableRecords);
+    Catalog olderCatalog = catalog;
+    catalog = catalog.apply(new SchemaChange.CreateCollection("invoices"));
+    write(DocumentKeys.encode(2, "k"), replace("{}"));
+    awaitFlush();
+    durableRecords.clear();
+    durableRecords.putAll(olderRecords);
+
+    // Two tables have taken the ids 2 and 3.
+    catalog = new Catalog(3, 4, Map.of(), olderCatalog.collections());
+    startLeader();
+    Catalog next = catalog.apply(new SchemaChange.CreateCollection("drivers"));
+    CompletableFuture.allOf(mongo.applyCatalog(catalog), mongo.checkCatalog(catalog, next))
+        .handle((_, _) -> true)
+        .join();
+    world.runFor(500);
+
+    assertThat(database.getCollection("invoices").countDocuments()).isOne();
+    assertThat(store.findOutage(KEY)).contains("is ahead of this node");
+  }
+
+  @Test
+  void collectionThatCannotBeCreatedBlocksNoOtherAndIsCreatedAfterTheRepair() {
+    write(KEY, replace("1"));
+    database.runCommand(BsonDocument.parse("{create: 'other', validator: {a: 1}}"));
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    ByteKey otherKey = DocumentKeys.encode(2, "k");
+    List<Document> answers = new ArrayList<>();
+    store.get(otherKey, "", LINEARIZABLE, answers::add);
+    world.runFor(2_000);
+
+    assertThat(store.findOutage(KEY)).isNull();
+    assertThat(store.findOutage(otherKey)).contains("it has the option validator");
+    assertThat(answers).isEmpty();
+    write(KEY, replace("{\"a\":2}"));
+    assertThat(findBodies()).containsExactly(BsonDocument.parse("{_id: '1234567/12', a: 2}"));
+
+    database.getCollection("other").drop();
+    world.runUntil("the collection is created", 10_000_000, () -> !answers.isEmpty());
+    write(otherKey, replace("{}"));
+    awaitFlush();
+    assertThat(database.getCollection("other").countDocuments()).isOne();
+  }
+
+  @Test
   void droppedDatabaseIsNotServedAsEmpty() {
     write(KEY, replace("1"));
     database.drop();
@@ -354,7 +405,9 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     awaitFlush();
     Catalog recreated =
         new Catalog(3, 3, Map.of(), Map.of("trips", new Catalog.DocumentCollection(2, "trips")));
-    mongo.applyCatalog(recreated).join();
+    try (MongoConnection connection = MongoConnection.open(server.getUrl(database.getName()))) {
+      new ManagedDatabase(connection, OWNER, 0, List.of(0)).applyCatalog(recreated);
+    }
 
     List<Document> answers = new ArrayList<>();
     store.get(KEY, "", LINEARIZABLE, answers::add);
@@ -416,9 +469,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   final MongoStore createStore() {
-    return new MongoStore(
-        List.of(server.getUrl(database.getName())),
-        new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1)));
+    return new MongoStore(List.of(server.getUrl(database.getName())), OWNER);
   }
 
   static void failCommand(String name, int failureCount, String failure) {

@@ -59,7 +59,7 @@ final class MongoStoreTest {
     assertThatThrownBy(store.checkCatalog(Catalog.EMPTY, CATALOG)::join)
         .hasMessageContaining("collection attach c");
     assertThat(store.attach("c").join()).isEqualTo(CREATE);
-    store.applyCatalog(CATALOG).join();
+    raiseFence(store, 0, CATALOG, 1);
 
     assertThat(database.getCollection("c").countDocuments()).isOne();
   }
@@ -104,12 +104,24 @@ final class MongoStoreTest {
   }
 
   @Test
+  void collectionIsNotBoundToTheRegistrationOfAnotherWithItsId() {
+    raiseFence(store, 0, CATALOG, 1);
+    Catalog diverged = Catalog.EMPTY.apply(new SchemaChange.CreateCollection("other"));
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    List<ByteKey> keys = List.of(DocumentKeys.encode(1, "k"));
+
+    assertThatThrownBy(shard.read(diverged, keys, DocumentDatabase.LATEST)::join)
+        .hasMessageContaining("its collection c (id 1) is not in catalog version 1");
+  }
+
+  @Test
   void databaseServesOneClusterAtOnePosition() {
-    store.applyCatalog(CATALOG).join();
+    raiseFence(store, 0, CATALOG, 1);
     try (MongoStore refounded = createStore("another", url);
         MongoStore reordered = createStore("founding", url + "b", url)) {
       assertThatThrownBy(refounded.applyCatalog(CATALOG)::join)
           .hasMessageContaining("belongs to another cluster");
+      raiseFence(reordered, 0, CATALOG, 1);
       assertThatThrownBy(reordered.applyCatalog(CATALOG)::join)
           .hasMessageContaining("lists it as number 2");
     }
@@ -117,7 +129,7 @@ final class MongoStoreTest {
 
   @Test
   void newClusterDropsOnlyWhatADisposableClusterManaged() {
-    store.applyCatalog(CATALOG).join();
+    raiseFence(store, 0, CATALOG, 1);
     runCommand("{create: 'other'}");
 
     assertThatThrownBy(() -> MongoStore.prepareDatabase(url, _ -> false))
@@ -171,6 +183,7 @@ final class MongoStoreTest {
             .snapshotTime();
     runCommand("{insert: 'c', documents: [{_id: 'k', a: 1}]}");
     store.attach("c").join();
+    raiseFence(store, 1, CATALOG, 1);
 
     ByteKey key = DocumentKeys.encode(1, "k");
     assertThat(shard.read(CATALOG, List.of(key), snapshotTime).join().documents().get(key).text())
@@ -181,13 +194,14 @@ final class MongoStoreTest {
   @Test
   void scanOfACollectionThatAnotherProgramDroppedFails() {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
-    store.applyCatalog(CATALOG).join();
+    raiseFence(store, 0, CATALOG, 1);
     runCommand("{drop: 'c'}");
 
     assertThatThrownBy(
             shard.scanKeys(
                     CATALOG,
                     DocumentKeys.MIN_KEY,
+                    null,
                     DocumentStore.KeyFilter.WITH_BODY,
                     1,
                     DocumentDatabase.LATEST)
@@ -198,6 +212,8 @@ final class MongoStoreTest {
   @Test
   void databaseWithoutAShardFollowsTheCatalog() {
     try (MongoStore wide = createStore("founding", url, url + "b", url + "c")) {
+      raiseFence(wide, 0, CATALOG, 1);
+      raiseFence(wide, 1, CATALOG, 1);
       wide.applyCatalog(CATALOG).join();
     }
     assertThat(client.getDatabase(database.getName() + "c").listCollectionNames()).contains("c");
@@ -223,6 +239,12 @@ final class MongoStoreTest {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
     store.close();
     assertThat(shard.readFence(CATALOG)).isCompletedExceptionally();
+  }
+
+  private static void raiseFence(MongoStore store, int shardIndex, Catalog catalog, long fence) {
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, shardIndex));
+    assertThat(shard.write(catalog, List.of(), 0, fence).join())
+        .isInstanceOf(DocumentDatabase.WriteResult.Committed.class);
   }
 
   private void runCommand(String json) {

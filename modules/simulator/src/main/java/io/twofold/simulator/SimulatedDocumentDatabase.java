@@ -195,7 +195,12 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     @Override
     public CompletableFuture<List<ByteKey>> scanKeys(
-        Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime) {
+        Catalog catalog,
+        ByteKey fromKey,
+        @Nullable ByteKey toKey,
+        KeyFilter filter,
+        int limit,
+        long snapshotTime) {
       CollectionDirectory collections = new CollectionDirectory(() -> catalog);
       return call(
           () ->
@@ -206,6 +211,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
                               ? entry.getValue().text() != null
                               : entry.getValue().attachment().length > 0)
                   .map(Map.Entry::getKey)
+                  .filter(key -> toKey == null || key.compareTo(toKey) < 0)
                   .filter(key -> !collections.isDropped(DocumentKeys.getCollectionId(key)))
                   .limit(limit)
                   .toList());

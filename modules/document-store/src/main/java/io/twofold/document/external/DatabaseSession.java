@@ -43,6 +43,7 @@ final class DatabaseSession {
       new InternalLimit("document_database_batch_count", 250, 2);
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
+  private static final long CATALOG_POLL_INTERVAL_MS = 25;
 
   /** A call costs the database as much as several writes in it, so a busy shard spaces them. */
   private static final long MIN_BATCH_INTERVAL_MS = 10;
@@ -87,6 +88,9 @@ final class DatabaseSession {
   private long nextForeignWriteCheckMs = Long.MIN_VALUE;
   private boolean hasConcurrentCallers;
 
+  /** The catalog of the last committed write, which has created its collections. */
+  private Catalog appliedCatalog = Catalog.EMPTY;
+
   /** Halved after a failure, so that one write cannot fail the others for ever. */
   private int maxWriteCount;
 
@@ -117,6 +121,7 @@ final class DatabaseSession {
 
   void start() {
     fence.recover(this::checkFence);
+    loop.scheduleRepeating(CATALOG_POLL_INTERVAL_MS, this::scheduleCalls);
     loop.scheduleRepeating(
         HEARTBEAT_INTERVAL_MS,
         () -> {
@@ -172,6 +177,10 @@ final class DatabaseSession {
     return reads.size() > loop.getLimit(MAX_BATCH_COUNT);
   }
 
+  boolean hasRaisedFence() {
+    return snapshotTime != DatabaseView.NOT_READY;
+  }
+
   long getFence() {
     return fence.getMin();
   }
@@ -212,8 +221,13 @@ final class DatabaseSession {
     }
   }
 
+  private boolean hasNewCatalog() {
+    return collections.getCatalog().version() > appliedCatalog.version();
+  }
+
   private void scheduleCalls() {
-    if (!isBusy && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty())) {
+    if (!isBusy
+        && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog())) {
       isBusy = true;
       long delayMs = hasConcurrentCallers ? lastRoundMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
       if (delayMs > 0) {
@@ -231,13 +245,12 @@ final class DatabaseSession {
     }
     lastRoundMs = loop.nowMs();
     hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
-    Catalog catalog = collections.getCatalog();
     List<ByteKey> keys = reads.keySet().stream().limit(loop.getLimit(MAX_BATCH_COUNT)).toList();
-    if (keys.isEmpty()) {
+    if (keys.isEmpty() || hasNewCatalog()) {
       sendWrites();
     } else {
       await(
-          database.read(catalog, keys, DocumentDatabase.LATEST),
+          database.read(appliedCatalog, keys, DocumentDatabase.LATEST),
           read -> onRead(keys, read),
           problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
     }
@@ -290,27 +303,35 @@ final class DatabaseSession {
   }
 
   private void sendWrites() {
-    if (isVerified && writes.isEmpty() && confirmations.isEmpty()) {
+    if (isVerified && writes.isEmpty() && confirmations.isEmpty() && !hasNewCatalog()) {
       isBusy = false;
       scheduleCalls();
       return;
     }
-    fence.issueNext(this::sendBatch);
+    Catalog catalog = collections.getCatalog();
+    if (catalog.version() > appliedCatalog.version()) {
+      // Nodes on an image from before this catalog must fail their fence check.
+      fence.skipReserved();
+    }
+    fence.issueNext(newFence -> sendBatch(catalog, newFence));
   }
 
-  private void sendBatch(long newFence) {
+  private void sendBatch(Catalog catalog, long newFence) {
     sentWrites = isVerified ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
     lastWriteMs = loop.nowMs();
     await(
         database.write(
-            collections.getCatalog(),
+            catalog,
             sentWrites.stream().map(QueuedWrite::write).toList(),
             fence.getMin(),
             newFence),
         result -> {
           switch (result) {
-            case WriteResult.Committed(long time) -> onWritten(newFence, time, confirmationCount);
+            case WriteResult.Committed(long time) -> {
+              appliedCatalog = catalog;
+              onWritten(newFence, time, confirmationCount);
+            }
             case WriteResult.Fenced _ -> restart();
             case WriteResult.Rejected(Write write, String problem) ->
                 onRejected(write.key(), problem);

@@ -91,7 +91,11 @@ record DatabaseView(
     boolean isSingleKey = Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
-            : listKeys(keyspace, fromKey, getPageKeyCount(query)))
+            : listKeys(
+                keyspace,
+                fromKey,
+                toKey[0] == keyspace ? DocumentFormat.toDocumentKey(toKey) : null,
+                getPageKeyCount(query)))
         .thenCompose(
             keys ->
                 database
@@ -112,10 +116,11 @@ record DatabaseView(
    * Lists the next keys that may have a record in {@code keyspace}; fewer than a page only at the
    * end.
    */
-  private CompletableFuture<List<ByteKey>> listKeys(byte keyspace, ByteKey fromKey, int limit) {
+  private CompletableFuture<List<ByteKey>> listKeys(
+      byte keyspace, ByteKey fromKey, @Nullable ByteKey toKey, int limit) {
     KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
     return database
-        .scanKeys(catalog, fromKey, filter, limit, snapshotTime)
+        .scanKeys(catalog, fromKey, toKey, filter, limit, snapshotTime)
         .thenApply(
             stored ->
                 Stream.concat(stored.stream(), unflushed.tailMap(fromKey).keySet().stream())

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
  * and that every batch of writes raises.
  *
  * <p>Futures complete on any thread. They fail with a message that is fit for an operator, and a
- * call that has failed may still take effect later, once at most. Each call first brings the
- * database up to its {@code catalog}. A key outside that catalog has no record and is not written.
+ * call that has failed may still take effect later, once at most. Only {@link #write} creates and
+ * drops collections. A key outside a call's {@code catalog} has no record and is not written.
  */
 public interface DocumentDatabase {
   /** The version of a key that has no record. */
@@ -101,18 +101,28 @@ public interface DocumentDatabase {
   /**
    * Atomically applies {@code writes} and sets the fence to {@code newFence}, provided that it is
    * at least {@code minFence} and lower than that, and that no collection of {@code catalog} was
-   * dropped. A leader's first call, and the first after a failure, must have no writes.
+   * dropped. A leader's first call, and the first after a failure, must have no writes. A call that
+   * commits then brings the database up to {@code catalog} (R33).
    */
   CompletableFuture<WriteResult> write(
       Catalog catalog, List<Write> writes, long minFence, long newFence);
 
   /**
-   * Describes each collection that another program has changed, by its id. A change since {@link
-   * #readFence} is in at least one result, even if an operator has accepted it.
+   * Describes each collection that another program has changed, or that could not be created, by
+   * its id. A change since {@link #readFence} is in at least one result, even if an operator has
+   * accepted it.
    */
   CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog);
 
-  /** Lists up to {@code limit} keys from {@code fromKey} on, in order; fewer only at the end. */
+  /**
+   * Lists up to {@code limit} keys from {@code fromKey} on and below {@code toKey}, in order; fewer
+   * only at the end.
+   */
   CompletableFuture<List<ByteKey>> scanKeys(
-      Catalog catalog, ByteKey fromKey, KeyFilter filter, int limit, long snapshotTime);
+      Catalog catalog,
+      ByteKey fromKey,
+      @Nullable ByteKey toKey,
+      KeyFilter filter,
+      int limit,
+      long snapshotTime);
 }

@@ -42,6 +42,7 @@ public final class ExternalDocumentStore
     implements DocumentStore, PatchValidator, ValueMapping.Provider {
   private static final RecordState UNREAD = RecordState.of(StoredDocument.MISSING);
   private static final long REPORT_INTERVAL_MS = 250;
+  private static final long FENCE_POLL_INTERVAL_MS = 10;
 
   final ReplicatedStore log;
   final EventLoop loop;
@@ -316,10 +317,14 @@ public final class ExternalDocumentStore
             loop.schedule(
                 DatabaseSession.RETRY_DELAY_MS,
                 () -> scanStoredKeys(fromKey, filter, limit, callback));
+    if (!session.hasRaisedFence()) {
+      retryLater.run();
+      return;
+    }
     DatabaseCalls.await(
         loop,
         database.scanKeys(
-            collections.getCatalog(), fromKey, filter, limit, DocumentDatabase.LATEST),
+            collections.getCatalog(), fromKey, null, filter, limit, DocumentDatabase.LATEST),
         callback,
         _ -> retryLater.run());
   }
@@ -387,6 +392,9 @@ public final class ExternalDocumentStore
   private void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
     if (needsBody || changes.get(key).isEmpty()) {
       session.read(key, needsBody, callback);
+    } else if (!session.hasRaisedFence() && health.findProblem() == null) {
+      // The log may be older than the database, which findOutage does not report yet (R33).
+      loop.schedule(FENCE_POLL_INTERVAL_MS, () -> read(key, false, callback));
     } else {
       callback.accept(UNREAD);
     }

@@ -79,6 +79,11 @@ final class Fence {
     }
   }
 
+  /** Makes the next fence exceed the range that any earlier state of the log accepts. */
+  void skipReserved() {
+    lastIssued = Math.max(lastIssued, max);
+  }
+
   /** Records that the database has reached {@code acknowledged}. */
   void advance(long acknowledged, Runnable onDurable) {
     long reserved = lastIssued + RESERVED_COUNT;

@@ -83,13 +83,8 @@ final class BulkWrite {
 
   private static BsonDocument createRecord(
       String name, BsonDocument metadata, MongoPatch.@Nullable Replacement body) {
-    BsonDocument record =
-        new BsonDocument(RecordFormat.ID, new BsonString(name))
-            .append(RecordFormat.METADATA, metadata);
-    if (body != null) {
-      record.putAll(body.fields());
-    }
-    return record;
+    byte[] fields = body != null ? body.fields() : RecordFormat.toBytes(new BsonDocument());
+    return RecordFormat.encodeRecord(name, metadata, fields);
   }
 
   private BsonDocument addOperation(String kind, String collection) {

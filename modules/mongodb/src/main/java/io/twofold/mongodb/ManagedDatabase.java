@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.bson.BsonDocument;
@@ -53,6 +54,7 @@ final class ManagedDatabase {
   private final Findings findings;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
+  private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
 
@@ -109,6 +111,10 @@ final class ManagedDatabase {
 
   FlushSession getFlushSession(int shardIndex) {
     return flushSessions.computeIfAbsent(shardIndex, _ -> new FlushSession(connection, findings));
+  }
+
+  ReadLimiter createReadLimiter() {
+    return new ReadLimiter(replyPermits);
   }
 
   Findings getFindings() {

@@ -23,8 +23,8 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
   record Push(String field, RawBsonDocument each, int storedSize, int requestSize)
       implements MongoPatch {}
 
-  /** Replaces all of a body's top-level fields. */
-  record Replacement(BsonDocument fields, int storedSize) implements MongoPatch {
+  /** Replaces all of a body's top-level fields, which stay encoded while they are queued. */
+  record Replacement(byte[] fields, int storedSize) implements MongoPatch {
     @Override
     public int requestSize() {
       return storedSize;
@@ -41,10 +41,10 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     }
     byte[] body = (document == null ? StoredDocument.MISSING : document).editBody(patch).read("");
     if (body == null) {
-      return new Replacement(new BsonDocument(), 0);
+      return new Replacement(RecordFormat.toBytes(new BsonDocument()), 0);
     }
-    BsonDocument fields = RecordFormat.toFields(JsonToBson.parse(body));
-    int size = RecordFormat.toBytes(fields).length;
+    byte[] fields = RecordFormat.toBytes(RecordFormat.toFields(JsonToBson.parse(body)));
+    int size = fields.length;
     if (size > RecordFormat.MAX_BODY_SIZE) {
       throw new EditException(
           ErrorCode.TOO_LARGE,

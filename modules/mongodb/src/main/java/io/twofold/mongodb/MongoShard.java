@@ -26,7 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One shard's documents, which share their collections with the database's other shards. */
 record MongoShard(
-    ManagedDatabase database, ShardId shard, ShardCounts shardCounts, Executor executor)
+    ManagedDatabase database,
+    ShardId shard,
+    ShardCounts shardCounts,
+    ReadLimiter limiter,
+    Executor executor)
     implements DocumentDatabase {
   @Override
   public String getName() {
@@ -177,7 +181,8 @@ record MongoShard(
   }
 
   private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {
-    return new ShardReader(database.getConnection(), collections, shard, shardCounts, snapshotTime);
+    return new ShardReader(
+        database.getConnection(), collections, shard, shardCounts, limiter, snapshotTime);
   }
 
   /** Returns the registered collections by id. A snapshot waits for the leader to create them. */

@@ -97,8 +97,9 @@ public final class MongoStore implements DocumentDatabases {
 
   @Override
   public DocumentDatabase getDatabase(ShardId shard) {
+    ManagedDatabase database = databases.get(shard.index() % databases.size());
     return new MongoShard(
-        databases.get(shard.index() % databases.size()), shard, owner.shardCounts(), executor);
+        database, shard, owner.shardCounts(), database.createReadLimiter(), executor);
   }
 
   @Override

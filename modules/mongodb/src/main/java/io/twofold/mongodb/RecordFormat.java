@@ -7,6 +7,8 @@ import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonToJson;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
@@ -16,6 +18,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.codecs.EncoderContext;
 import org.bson.io.BasicOutputBuffer;
@@ -52,8 +55,9 @@ final class RecordFormat {
 
   private RecordFormat() {}
 
-  /** Decodes a document that the caller no longer needs. */
-  static StoredDocument decodeRecord(BsonDocument record) {
+  /** Throws if the record is unreadable. */
+  static StoredDocument decodeRecord(RawBsonDocument encoded) {
+    BsonDocument record = encoded.decode(CODEC);
     record.remove(ID);
     BsonDocument metadata =
         record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
@@ -65,10 +69,28 @@ final class RecordFormat {
     byte[] attachment =
         metadata.getBinary("intent", new BsonBinary(DocumentStore.NO_ATTACHMENT)).getData();
     if (metadata.containsKey("absent")) {
-      return new StoredDocument(version, attachment, null, new byte[0]);
+      return new StoredDocument(version, attachment, null, 0);
     }
     byte[] text = BsonToJson.format(toBody(record)).getBytes(UTF_8);
-    return new StoredDocument(version, attachment, text, toBytes(record));
+    return new StoredDocument(version, attachment, text, toBytes(record).length);
+  }
+
+  /** Joins a key, metadata and the encoded result of {@link #toFields}, without decoding that. */
+  static RawBsonDocument encodeRecord(String name, BsonDocument metadata, byte[] fields) {
+    byte[] header = toBytes(new BsonDocument(ID, new BsonString(name)).append(METADATA, metadata));
+    // A BSON document is its size, its elements and a zero byte.
+    int size = header.length - 1 + fields.length - Integer.BYTES;
+    return new RawBsonDocument(
+        ByteBuffer.allocate(size)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(header, 0, header.length - 1)
+            .put(fields, Integer.BYTES, fields.length - Integer.BYTES)
+            .putInt(0, size)
+            .array());
+  }
+
+  static int getSize(RawBsonDocument document) {
+    return document.getByteBuffer().remaining();
   }
 
   /** Returns the filter of a compare-and-set. */

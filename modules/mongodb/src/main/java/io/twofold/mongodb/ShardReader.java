@@ -27,6 +27,7 @@ import org.bson.BsonInt64;
 import org.bson.BsonString;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,9 +41,19 @@ record ShardReader(
     Map<Integer, ManagedCollection> collections,
     ShardId shard,
     ShardCounts shardCounts,
+    ReadLimiter limiter,
     long snapshotTime) {
-  private static final int MAX_READ_BYTES = 4 << 20;
   private static final int MAX_SCANNED_KEYS = 10_000;
+
+  /** What a read has found so far. */
+  private static final class PartialRead {
+    final Map<ByteKey, StoredDocument> documents = new HashMap<>();
+    final Map<ByteKey, String> defects = new HashMap<>();
+    long fence;
+    long clusterTime;
+    int keyCount;
+    long byteCount;
+  }
 
   static BsonArray getFirstBatch(BsonDocument reply) {
     return reply.getDocument("cursor").getArray("firstBatch");
@@ -55,54 +66,86 @@ record ShardReader(
       LongFunction<Map<Integer, String>> findForeignWrites) {
     BsonArray fenceStages = Fences.createReadStages(fenceFilter);
     Map<Integer, List<ByteKey>> keysByCollection = new LinkedHashMap<>();
-    Map<ByteKey, StoredDocument> documents = new HashMap<>();
-    Map<ByteKey, String> defects = new HashMap<>();
-    for (ByteKey key : keys) {
+    PartialRead read = new PartialRead();
+    for (ByteKey key : keys.subList(0, Math.min(keys.size(), limiter.getMaxKeyCount()))) {
       int id = DocumentKeys.getCollectionId(key);
       if (collections.containsKey(id)) {
         keysByCollection.computeIfAbsent(id, _ -> new ArrayList<>()).add(key);
       } else {
-        documents.put(key, StoredDocument.MISSING);
+        read.documents.put(key, StoredDocument.MISSING);
       }
     }
     if (keysByCollection.isEmpty()) {
       BsonDocument reply = runQuery(0, createAggregation(Registration.COLLECTION, fenceStages, 0));
-      return new ReadResult(
-          Fences.decodeLast(getFirstBatch(reply)),
-          documents,
-          defects,
-          findForeignWrites.apply(getReadTime(reply)));
-    }
-    long fence = Long.MAX_VALUE;
-    long readTime = 0;
-    for (List<ByteKey> group : keysByCollection.values()) {
-      Map<ByteKey, StoredDocument> found = new HashMap<>();
-      BsonDocument reply = readCollection(group, fenceStages, found, defects);
-      long groupFence = Fences.decodeLast(getFirstBatch(reply));
-      readTime = Math.max(readTime, getReadTime(reply));
-      if (fence != Long.MAX_VALUE && groupFence != fence) {
-        break;
+      read.fence = Fences.decodeLast(getFirstBatch(reply));
+      read.clusterTime = getReadTime(reply);
+    } else {
+      for (List<ByteKey> group : keysByCollection.values()) {
+        if (!limiter.runRead(() -> readCollection(group, fenceStages, read))) {
+          break;
+        }
       }
-      fence = groupFence;
-      documents.putAll(found);
-      if (documents.values().stream().mapToLong(each -> each.encodedBody().length).sum()
-          > MAX_READ_BYTES) {
-        break;
-      }
+      limiter.recordRead(read.keyCount, read.byteCount);
     }
-    return new ReadResult(fence, documents, defects, findForeignWrites.apply(readTime));
+    return new ReadResult(
+        read.fence, read.documents, read.defects, findForeignWrites.apply(read.clusterTime));
   }
 
   private static long getReadTime(BsonDocument reply) {
     return reply.getDocument("cursor").getTimestamp("atClusterTime").getValue();
   }
 
-  /** Adds a prefix of one collection's {@code keys} to {@code documents}, and returns the reply. */
-  private BsonDocument readCollection(
-      List<ByteKey> keys,
-      BsonArray fenceStages,
-      Map<ByteKey, StoredDocument> documents,
-      Map<ByteKey, String> defects) {
+  /**
+   * Adds a prefix of one collection's {@code keys} to {@code read}, and returns whether that can
+   * take more.
+   */
+  private boolean readCollection(List<ByteKey> keys, BsonArray fenceStages, PartialRead read) {
+    List<ByteKey> prefix = new ArrayList<>(keys);
+    BsonDocument reply;
+    do {
+      reply = tryFetchRecords(prefix, fenceStages);
+    } while (reply == null);
+    BsonArray results = new BsonArray(List.copyOf(getFirstBatch(reply)));
+    long fence = Fences.decodeLast(results);
+    if (read.keyCount > 0 && fence != read.fence) {
+      return false;
+    }
+    read.fence = fence;
+    read.clusterTime = Math.max(read.clusterTime, getReadTime(reply));
+    int collectionId = DocumentKeys.getCollectionId(keys.getFirst());
+    Map<ByteKey, RawBsonDocument> records = new HashMap<>();
+    for (BsonValue result : results) {
+      RawBsonDocument record = (RawBsonDocument) result;
+      if (record.containsKey(RecordFormat.ID)) {
+        records.put(toKey(collectionId, record), record);
+      }
+    }
+    for (ByteKey key : prefix) {
+      if (!tryAddRecord(key, records.get(key), read)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean tryAddRecord(ByteKey key, @Nullable RawBsonDocument record, PartialRead read) {
+    int size = record == null ? 0 : RecordFormat.getSize(record);
+    if (read.keyCount > 0 && read.byteCount + size > ReadLimiter.MAX_READ_BYTES) {
+      return false;
+    }
+    read.keyCount++;
+    read.byteCount += size;
+    try {
+      read.documents.put(
+          key, record == null ? StoredDocument.MISSING : limiter.decodeRecord(record));
+    } catch (RuntimeException e) {
+      read.defects.put(key, String.valueOf(e.getMessage()));
+    }
+    return true;
+  }
+
+  /** Returns a reply with all records and the fence, or else shortens {@code keys}. */
+  private @Nullable BsonDocument tryFetchRecords(List<ByteKey> keys, BsonArray fenceStages) {
     ManagedCollection collection =
         requireNonNull(collections.get(DocumentKeys.getCollectionId(keys.getFirst())));
     BsonDocument union =
@@ -127,19 +170,8 @@ record ShardReader(
             "document '%s' is too large to read".formatted(DocumentKeys.getName(keys.getFirst())));
       }
       int count = Math.clamp(getFirstBatch(reply).size(), 1, keys.size() / 2);
-      return readCollection(keys.subList(0, count), fenceStages, documents, defects);
-    }
-    keys.forEach(key -> documents.put(key, StoredDocument.MISSING));
-    for (BsonValue result : getFirstBatch(reply)) {
-      if (result instanceof BsonDocument record && record.containsKey(RecordFormat.ID)) {
-        ByteKey key = toKey(collection.id(), record);
-        try {
-          documents.put(key, RecordFormat.decodeRecord(record));
-        } catch (RuntimeException e) {
-          documents.remove(key);
-          defects.put(key, String.valueOf(e.getMessage()));
-        }
-      }
+      keys.subList(count, keys.size()).clear();
+      return null;
     }
     return reply;
   }
@@ -252,7 +284,9 @@ record ShardReader(
     if (snapshotTime != DocumentDatabase.LATEST) {
       readConcern.put("atClusterTime", new BsonTimestamp(Math.max(snapshotTime, minTime)));
     }
-    return connection.runCommand(command.append("readConcern", readConcern));
+    return connection
+        .database()
+        .runCommand(command.append("readConcern", readConcern), RawBsonDocument.class);
   }
 
   private static BsonDocument createIdQuery(String operator, BsonValue operand) {

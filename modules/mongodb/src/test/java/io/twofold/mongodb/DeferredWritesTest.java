@@ -20,9 +20,11 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.replication.ShardView;
+import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.conversions.Bson;
@@ -95,6 +97,25 @@ final class DeferredWritesTest extends MongoStoreContract {
     failCommand("find", 1, "blockConnection: true, blockTimeMS: 5500");
     world.runUntil("a call fails", 3_000, () -> store.findOutage(KEY) != null);
     world.runUntil("the problem ends", 1_000, () -> store.findOutage(KEY) == null);
+  }
+
+  @Test
+  void readsPauseWhileLargeBodiesWaitForTheWorker() {
+    List<ByteKey> keys =
+        Stream.of("a", "b", "c", "d", "e").map(name -> DocumentKeys.encode(1, name)).toList();
+    keys.forEach(key -> write(key, replace("{\"a\":\"" + "x".repeat(3 << 20) + "\"}")));
+    awaitFlush();
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    List<Document> answers = new ArrayList<>();
+
+    keys.forEach(key -> store.get(key, "/b", DocumentStore.Consistency.LINEARIZABLE, answers::add));
+    world.runFor(300);
+    assertThat(tasks).hasSize(3);
+
+    executor = Runnable::run;
+    tasks.forEach(Runnable::run);
+    world.runUntil("each get is answered", 1_000, () -> answers.size() == keys.size());
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
@@ -163,6 +164,37 @@ final class MongoStoreTest {
   }
 
   @Test
+  void readDecodesOnlyThePrefixOfItsKeysThatFitsTheByteLimit() {
+    List<ByteKey> keys = insertDocuments(20, 1_000_000);
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+
+    for (List<ByteKey> order : List.of(keys.reversed(), keys)) {
+      assertThat(shard.read(CATALOG, order, DocumentDatabase.LATEST).join().documents().keySet())
+          .containsExactlyInAnyOrderElementsOf(order.subList(0, 4));
+    }
+  }
+
+  @Test
+  void scanListsNoKeyPastItsUpperBound() {
+    List<ByteKey> keys = insertDocuments(20, 1);
+    List<ByteKey> found = new ArrayList<>();
+    for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+      found.addAll(
+          store
+              .getDatabase(ShardId.of(Role.DOCUMENT, shardIndex))
+              .scanKeys(
+                  CATALOG,
+                  keys.get(3),
+                  keys.get(7),
+                  DocumentStore.KeyFilter.WITH_BODY,
+                  100,
+                  DocumentDatabase.LATEST)
+              .join());
+    }
+    assertThat(found).containsExactlyInAnyOrderElementsOf(keys.subList(3, 7));
+  }
+
+  @Test
   void snapshotHasTheFenceOfItsOwnTime() {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
     long snapshotTime =
@@ -239,6 +271,21 @@ final class MongoStoreTest {
     DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
     store.close();
     assertThat(shard.readFence(CATALOG)).isCompletedExceptionally();
+  }
+
+  /** Fills and registers the collection, and returns its keys in order. */
+  private List<ByteKey> insertDocuments(int count, int valueSize) {
+    raiseFence(store, 1, Catalog.EMPTY, 1);
+    List<ByteKey> keys = new ArrayList<>();
+    for (int index = 0; index < count; index++) {
+      String name = "%02d".formatted(index);
+      runCommand(
+          "{insert: 'c', documents: [{_id: '%s', a: '%s'}]}"
+              .formatted(name, "x".repeat(valueSize)));
+      keys.add(DocumentKeys.encode(1, name));
+    }
+    raiseFence(store, 0, CATALOG, 1);
+    return keys;
   }
 
   private static void raiseFence(MongoStore store, int shardIndex, Catalog catalog, long fence) {

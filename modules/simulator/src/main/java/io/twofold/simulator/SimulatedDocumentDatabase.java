@@ -241,13 +241,13 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
           current.version() == write.expectedVersion(),
           "a leader that passes the fence knows each record's version");
       byte[] text = write.patch() instanceof NewBody body ? body.text() : current.text();
-      byte[] encoded = text == null ? new byte[0] : text;
+      int storedSize = text == null ? 0 : text.length;
       if (write.version() == NO_RECORD) {
         records.remove(write.key());
       } else {
         records.put(
             write.key(),
-            new StoredDocument(write.version(), DocumentStore.NO_ATTACHMENT, text, encoded));
+            new StoredDocument(write.version(), DocumentStore.NO_ATTACHMENT, text, storedSize));
       }
     }
   }

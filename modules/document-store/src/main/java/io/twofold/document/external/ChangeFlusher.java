@@ -91,8 +91,9 @@ final class ChangeFlusher {
     } else {
       StoredDocument document =
           state.outline().exists() ? (usesBody ? state.document() : null) : StoredDocument.MISSING;
-      store.worker.run(
-          Edit.estimateSize(edits) + (usesBody ? state.outline().size() : 0),
+      store.runOnWorker(
+          Edit.estimateSize(edits),
+          usesBody ? state.outline().size() : 0,
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
             switch (plan) {

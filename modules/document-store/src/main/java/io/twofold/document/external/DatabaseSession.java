@@ -42,6 +42,8 @@ final class DatabaseSession {
   private static final InternalLimit MAX_BATCH_COUNT =
       new InternalLimit("document_database_batch_count", 250, 2);
   private static final int MAX_BATCH_BYTES = 4 << 20;
+  private static final InternalLimit MAX_WORKER_BODY_BYTES =
+      new InternalLimit("document_worker_body_bytes", 8 << 20, 1);
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
   private static final long CATALOG_POLL_INTERVAL_MS = 25;
 
@@ -85,6 +87,7 @@ final class DatabaseSession {
   private long snapshotTime = DatabaseView.NOT_READY;
   private long lastWriteMs;
   private long lastRoundMs;
+  private long workerBodyBytes;
   private long nextForeignWriteCheckMs = Long.MIN_VALUE;
   private boolean hasConcurrentCallers;
 
@@ -173,6 +176,16 @@ final class DatabaseSession {
     scheduleCalls();
   }
 
+  /** Counts a body that waits for the worker. Reads pause while those exceed their limit. */
+  void retainBody(int byteCount) {
+    workerBodyBytes += byteCount;
+  }
+
+  void releaseBody(int byteCount) {
+    workerBodyBytes -= byteCount;
+    scheduleCalls();
+  }
+
   boolean hasReadBacklog() {
     return reads.size() > loop.getLimit(MAX_BATCH_COUNT);
   }
@@ -221,13 +234,17 @@ final class DatabaseSession {
     }
   }
 
+  private boolean canSendReads() {
+    return !reads.isEmpty() && workerBodyBytes <= loop.getLimit(MAX_WORKER_BODY_BYTES);
+  }
+
   private boolean hasNewCatalog() {
     return collections.getCatalog().version() > appliedCatalog.version();
   }
 
   private void scheduleCalls() {
     if (!isBusy
-        && (!reads.isEmpty() || !writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog())) {
+        && (canSendReads() || !writes.isEmpty() || !confirmations.isEmpty() || hasNewCatalog())) {
       isBusy = true;
       long delayMs = hasConcurrentCallers ? lastRoundMs + MIN_BATCH_INTERVAL_MS - loop.nowMs() : 0;
       if (delayMs > 0) {
@@ -246,7 +263,7 @@ final class DatabaseSession {
     lastRoundMs = loop.nowMs();
     hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
     List<ByteKey> keys = reads.keySet().stream().limit(loop.getLimit(MAX_BATCH_COUNT)).toList();
-    if (keys.isEmpty() || hasNewCatalog()) {
+    if (!canSendReads() || hasNewCatalog()) {
       sendWrites();
     } else {
       await(

@@ -47,7 +47,7 @@ public final class ExternalDocumentStore
   final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
-  final BodyWorker worker;
+  private final BodyWorker worker;
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   final DataProblems problems;
@@ -204,8 +204,9 @@ public final class ExternalDocumentStore
       callback.accept(document);
     } else {
       List<Edit> edits = listEdits(key, state);
-      worker.<Runnable>run(
-          state.outline().size() + Edit.estimateSize(edits),
+      this.<Runnable>runOnWorker(
+          Edit.estimateSize(edits),
+          state.outline().size(),
           () -> {
             try {
               byte[] value = requireNonNull(state.document()).editBody(edits).read(projection);
@@ -254,10 +255,9 @@ public final class ExternalDocumentStore
         state -> {
           List<Edit> unflushed = listEdits(key, state);
           StoredDocument document = usesBody ? state.document() : null;
-          worker.run(
-              Edit.estimateSize(unflushed)
-                  + Edit.estimateSize(patch)
-                  + (usesBody ? state.outline().size() : 0),
+          runOnWorker(
+              Edit.estimateSize(unflushed) + Edit.estimateSize(patch),
+              usesBody ? state.outline().size() : 0,
               () -> PatchPlan.compute(database, state, document, unflushed, patch, isVote),
               plan -> {
                 if (plan instanceof PatchPlan.NeedsBody) {
@@ -354,6 +354,18 @@ public final class ExternalDocumentStore
   @Override
   public int getInvalidationCount(ByteKey key) {
     return problems.getInvalidationCount(key);
+  }
+
+  /** Is {@link BodyWorker#run} for a task that applies edits to a body from the database. */
+  <T> void runOnWorker(long editBytes, int bodyBytes, Supplier<T> task, Consumer<T> callback) {
+    session.retainBody(bodyBytes);
+    worker.run(
+        editBytes + bodyBytes,
+        task,
+        result -> {
+          session.releaseBody(bodyBytes);
+          callback.accept(result);
+        });
   }
 
   boolean isDropped(ByteKey key) {

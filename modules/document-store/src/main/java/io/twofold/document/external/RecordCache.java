@@ -50,7 +50,7 @@ final class RecordCache {
     return body == null
         ? null
         : new RecordState(
-            state.version(), state.attachment(), body.outline(), body.encodedBody().length, body);
+            state.version(), state.attachment(), body.outline(), body.storedSize(), body);
   }
 
   /** Records a state. Unless {@code isSameBody}, a cached body no longer belongs to it. */
@@ -92,10 +92,7 @@ final class RecordCache {
   }
 
   private static int countBytes(StoredDocument document) {
-    return BODY_OVERHEAD_BYTES
-        + document.outline().size()
-        + document.encodedBody().length
-        + document.attachment().length;
+    return BODY_OVERHEAD_BYTES + document.outline().size() + document.attachment().length;
   }
 
   private static byte[] toCacheKey(ByteKey key) {

@@ -25,7 +25,7 @@ record RecordState(
         document.version(),
         document.attachment(),
         document.outline(),
-        document.encodedBody().length,
+        document.storedSize(),
         document);
   }
 

@@ -11,17 +11,15 @@ import org.jspecify.annotations.Nullable;
  * A record of a {@link DocumentDatabase}.
  *
  * @param text the body as compact text, or null if it is absent
- * @param encodedBody the body in the database's format, which may have types that JSON lacks
+ * @param storedSize the size of the body in the database's format
  */
 public record StoredDocument(
-    long version, byte[] attachment, byte @Nullable [] text, byte[] encodedBody, Outline outline) {
+    long version, byte[] attachment, byte @Nullable [] text, int storedSize, Outline outline) {
   public static final StoredDocument MISSING =
-      new StoredDocument(
-          DocumentDatabase.NO_RECORD, DocumentStore.NO_ATTACHMENT, null, new byte[0]);
+      new StoredDocument(DocumentDatabase.NO_RECORD, DocumentStore.NO_ATTACHMENT, null, 0);
 
-  public StoredDocument(
-      long version, byte[] attachment, byte @Nullable [] text, byte[] encodedBody) {
-    this(version, attachment, text, encodedBody, Outline.ofText(text));
+  public StoredDocument(long version, byte[] attachment, byte @Nullable [] text, int storedSize) {
+    this(version, attachment, text, storedSize, Outline.ofText(text));
   }
 
   /** Returns a copy of the body with {@code edits} applied. */

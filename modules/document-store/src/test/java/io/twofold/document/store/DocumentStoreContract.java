@@ -41,7 +41,7 @@ public abstract class DocumentStoreContract {
   protected final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   protected SimulatedStore records;
   private long term;
-  Executor executor = Runnable::run;
+  protected Executor executor = Runnable::run;
   protected DocumentStore store;
 
   /** Returns the implementation under test, for the leader that has {@link #records}. */

@@ -1,0 +1,61 @@
+package io.twofold.mongodb;
+
+import io.twofold.document.external.StoredDocument;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+import org.bson.RawBsonDocument;
+
+/** Bounds the memory of one shard's reads, together with the node's other shards. Thread-safe. */
+final class ReadLimiter {
+  /** The BSON size of the documents that one read returns, unless it returns only one. */
+  static final int MAX_READ_BYTES = 4 << 20;
+
+  /** A reply has up to 16 MiB, and the driver's buffer is as large. */
+  private static final long HEAP_BYTES_PER_REPLY = 256 << 20;
+
+  /** One permit for each byte of BSON, whose tree is ten or more times as large. */
+  private static final Semaphore DECODING_PERMITS = new Semaphore(MAX_READ_BYTES, true);
+
+  private final Semaphore replyPermits;
+  private volatile int maxKeyCount = Integer.MAX_VALUE;
+
+  /** The shards of one database share {@code replyPermits}. */
+  ReadLimiter(Semaphore replyPermits) {
+    this.replyPermits = replyPermits;
+  }
+
+  static Semaphore createReplyPermits() {
+    long count = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REPLY;
+    return new Semaphore(Math.clamp(count, 2, Integer.MAX_VALUE), true);
+  }
+
+  /** Runs a task that holds one reply at a time. */
+  <T> T runRead(Supplier<T> task) {
+    return runWithPermits(replyPermits, 1, task);
+  }
+
+  /** The largest record leaves some permits, so that it does not delay small ones. */
+  StoredDocument decodeRecord(RawBsonDocument record) {
+    int permitCount = Math.min(RecordFormat.getSize(record), MAX_READ_BYTES / 4 * 3);
+    return runWithPermits(DECODING_PERMITS, permitCount, () -> RecordFormat.decodeRecord(record));
+  }
+
+  /** Returns how many documents of the last read's average size fit {@link #MAX_READ_BYTES}. */
+  int getMaxKeyCount() {
+    return maxKeyCount;
+  }
+
+  void recordRead(int keyCount, long byteCount) {
+    long fittingCount = (long) MAX_READ_BYTES * keyCount / Math.max(1, byteCount);
+    maxKeyCount = Math.clamp(fittingCount, 1, Integer.MAX_VALUE);
+  }
+
+  private static <T> T runWithPermits(Semaphore permits, int permitCount, Supplier<T> task) {
+    permits.acquireUninterruptibly(permitCount);
+    try {
+      return task.get();
+    } finally {
+      permits.release(permitCount);
+    }
+  }
+}

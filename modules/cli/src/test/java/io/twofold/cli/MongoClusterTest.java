@@ -65,7 +65,7 @@ class MongoClusterTest {
       unprotected.start();
       BsonArray roles =
           BsonArray.parse("['userAdminAnyDatabase', {role: 'readWrite', db: 'restricted'}]");
-      for (String name : List.of("attached", "first", "second", "third", "revoked")) {
+      for (String name : List.of("attached", "first", "second", "third", "revoked", "rejected")) {
         roles.add(BsonDocument.parse("{role: 'dbAdmin', db: '" + name + "'}"));
         roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
       }
@@ -145,6 +145,22 @@ class MongoClusterTest {
       run("collection", "drop", "trips", "--yes", "--connect", address).assertSuccess();
       run("collection", "create", "trips", "--connect", address).assertSuccess();
       assertThat(cluster.commit(null, GET).results()).containsExactly(Result.NONE);
+    }
+  }
+
+  @Test
+  void valueThatMongoDbCannotStoreIsAttributedToItsOperation() throws IOException {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("rejected"), true)) {
+      cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+      Operation put = new Operation.DocumentPut("trips", "k", "{}");
+      Operation invalid =
+          new Operation.DocumentAppend("trips", "k", "/b", "{\"$date\":\"yesterday\"}", true);
+      cluster.commit("put", put);
+
+      Reply reply = cluster.submit("invalid", APPEND, put, GET, invalid, APPEND, APPEND).join();
+
+      assertThat(reply.error().message()).contains("yesterday");
+      assertThat(reply.error().operationIndex()).isEqualTo(3);
     }
   }
 

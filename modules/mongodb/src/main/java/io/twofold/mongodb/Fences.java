@@ -3,6 +3,7 @@ package io.twofold.mongodb;
 import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Filters;
+import com.mongodb.client.model.PushOptions;
 import com.mongodb.client.model.UpdateOneModel;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
@@ -18,8 +19,8 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session}} in the
- * collection {@link Registration#COLLECTION}.
+ * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
+ * earlierSessions}} in the collection {@link Registration#COLLECTION}.
  */
 record Fences(MongoCollection<BsonDocument> collection) {
   static final String FENCE = "fence";
@@ -27,6 +28,14 @@ record Fences(MongoCollection<BsonDocument> collection) {
 
   /** The id of the session that last raised the fence, in which its leader flushes. */
   static final String SESSION = "session";
+
+  /** Matches the _id of a fence, and that of no other document in its collection. */
+  static final String ID_PATTERN = "/[0-9]+$";
+
+  /** The latest former values of {@link #SESSION}, whose flushes a change stream may yet pass. */
+  private static final String EARLIER_SESSIONS = "earlierSessions";
+
+  private static final int MAX_EARLIER_SESSION_COUNT = 8;
 
   /** Below every fence, so that a database without the document has lost data. */
   static final long MISSING = -1;
@@ -67,9 +76,16 @@ record Fences(MongoCollection<BsonDocument> collection) {
         .append(MIN_CATALOG_VERSION, new BsonDocument("$lte", new BsonInt64(catalogVersion)));
   }
 
-  static BsonDocument createRaise(long newFence, BsonDocument sessionId) {
-    return new BsonDocument(
-        "$set", new BsonDocument(FENCE, new BsonInt64(newFence)).append(SESSION, sessionId));
+  static BsonDocument createRaise(
+      long newFence, BsonDocument sessionId, @Nullable BsonDocument previousSessionId) {
+    Bson raise = Updates.combine(Updates.set(FENCE, newFence), Updates.set(SESSION, sessionId));
+    if (previousSessionId != null) {
+      PushOptions limit = new PushOptions().slice(-MAX_EARLIER_SESSION_COUNT);
+      raise =
+          Updates.combine(
+              raise, Updates.pushEach(EARLIER_SESSIONS, List.of(previousSessionId), limit));
+    }
+    return raise.toBsonDocument();
   }
 
   void createIfMissing(String foundingId, List<Integer> shardIndexes) {
@@ -95,7 +111,11 @@ record Fences(MongoCollection<BsonDocument> collection) {
   }
 
   List<BsonValue> readSessionIds() {
-    return collection.distinct(SESSION + ".id", BsonValue.class).into(new ArrayList<>());
+    List<BsonValue> ids = new ArrayList<>();
+    for (String field : List.of(SESSION, EARLIER_SESSIONS)) {
+      collection.distinct(field + ".id", BsonValue.class).into(ids);
+    }
+    return ids;
   }
 
   long readLinearizably(BsonDocument filter) {

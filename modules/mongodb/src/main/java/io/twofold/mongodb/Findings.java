@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
@@ -21,23 +23,53 @@ import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted}} in {@link
- * Registration#COLLECTION}. Each is another program's latest write to a collection, and stops that
- * until an operator sets {@code accepted}. Thread-safe.
+ * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted,
+ * pendingShards}} in {@link Registration#COLLECTION}. Each is another program's latest write to a
+ * collection, and stops that until an operator sets {@code accepted}. Transactions resume once no
+ * shard is pending. Thread-safe.
  */
 final class Findings {
   private static final String PREFIX = "changed/";
 
-  private record Finding(int collectionId, long time, boolean isAccepted, String problem) {}
+  private static final String PENDING_SHARDS = "pendingShards";
+
+  /** {@code pendingShards} may still commit a transaction that saw the state before the write. */
+  record Finding(
+      int collectionId,
+      long time,
+      boolean isAccepted,
+      List<Integer> pendingShards,
+      String problem) {}
+
+  /** The findings that a shard has been told of, and the collections that they stop, by id. */
+  record Report(List<Finding> findings, Map<Integer, String> stopped) {
+    static final Report EMPTY = new Report(List.of(), Map.of());
+
+    /** Describes each collection, by its id, whose accepted finding has pending shards. */
+    Map<Integer, String> describeResuming() {
+      Map<Integer, String> problems = new HashMap<>();
+      for (Finding finding : findings) {
+        if (finding.isAccepted && !finding.pendingShards.isEmpty()) {
+          problems.put(
+              finding.collectionId,
+              "a write of another program is accepted, but document shards %s have not ended their earlier transactions yet"
+                  .formatted(finding.pendingShards));
+        }
+      }
+      return problems;
+    }
+  }
 
   private final MongoCollection<BsonDocument> metadata;
+  private final List<Integer> shardIndexes;
 
   /** A shard must learn of a finding even after its acceptance, to invalidate its cache. */
   private final Map<Integer, List<Finding>> reportedByShard = new ConcurrentHashMap<>();
 
   private volatile List<Finding> latest = List.of();
 
-  Findings(MongoCollection<BsonDocument> metadata) {
+  Findings(MongoCollection<BsonDocument> metadata, List<Integer> shardIndexes) {
+    this.shardIndexes = shardIndexes;
     this.metadata = metadata;
   }
 
@@ -60,7 +92,8 @@ final class Findings {
             Updates.set("collectionId", collection.id()),
             Updates.set("time", time),
             Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
-            Updates.set("accepted", false)));
+            Updates.set("accepted", false),
+            Updates.set(PENDING_SHARDS, shardIndexes)));
   }
 
   /** Reads the findings of all nodes. Calls must not overlap. */
@@ -73,11 +106,25 @@ final class Findings {
   }
 
   /** Is {@link #describe}, after which the shard knows the findings. */
-  Map<Integer, String> report(int shardIndex) {
+  Report report(int shardIndex) {
     List<Finding> findings = latest;
     Map<Integer, String> problems = describe(findings, shardIndex, DocumentDatabase.LATEST);
     reportedByShard.put(shardIndex, findings);
-    return problems;
+    return new Report(findings, problems);
+  }
+
+  /** Removes a shard from the pending ones of each finding of {@code collectionIds} in a report. */
+  void acknowledgeReport(Report report, int shardIndex, Set<Integer> collectionIds) {
+    for (Finding finding : report.findings) {
+      if (collectionIds.contains(finding.collectionId)
+          && finding.pendingShards.contains(shardIndex)) {
+        metadata.updateOne(
+            Filters.and(
+                Filters.eq("collectionId", finding.collectionId),
+                Filters.eq("time", new BsonTimestamp(finding.time))),
+            Updates.pull(PENDING_SHARDS, shardIndex));
+      }
+    }
   }
 
   /** Follows the invalidation of a shard's cache, which accepted findings then cannot concern. */
@@ -114,13 +161,18 @@ final class Findings {
     BsonValue documentId = document.get("documentId", BsonNull.VALUE);
     String cause =
         documentId.isNull()
-            ? "the oplog no longer shows whether another program has changed collection " + name
+            ? "the oplog no longer shows whether another program has changed collection "
+                + name
+                + ", or that was renamed"
             : "another program has changed or deleted document %.200s of collection %s"
                 .formatted(BsonToJson.format(documentId), name);
     return new Finding(
         document.getNumber("collectionId").intValue(),
         document.getTimestamp("time").getValue(),
         !BsonBoolean.FALSE.equals(document.get("accepted")),
+        document.getArray(PENDING_SHARDS, new BsonArray()).stream()
+            .map(index -> index.asNumber().intValue())
+            .toList(),
         "%s; check its contents, then run db.getCollection('%s').updateOne({_id: '%s'}, {$set: {accepted: true}})"
             .formatted(cause, Registration.COLLECTION, id));
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.mongodb.ClientSessionOptions;
 import com.mongodb.ReadConcern;
+import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
@@ -30,6 +31,13 @@ final class FlushSession {
   private static final int DUPLICATE_KEY = 11000;
   private static final BsonDocument ID_PATTERN = BsonDocument.parse("{_id: 1}");
 
+  /**
+   * With the read concern {@code majority}, a transaction would see the latest data but report the
+   * older majority commit point as its operation time.
+   */
+  private static final TransactionOptions TRANSACTION_OPTIONS =
+      TransactionOptions.builder().readConcern(ReadConcern.SNAPSHOT).build();
+
   private final MongoConnection connection;
   private final Findings findings;
   private final ClientSession session;
@@ -41,7 +49,11 @@ final class FlushSession {
     this.session =
         connection
             .client()
-            .startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
+            .startSession(
+                ClientSessionOptions.builder()
+                    .causallyConsistent(false)
+                    .defaultTransactionOptions(TRANSACTION_OPTIONS)
+                    .build());
   }
 
   /**
@@ -58,9 +70,10 @@ final class FlushSession {
       LongFunction<Map<Integer, String>> findForeignWrites) {
     BsonDocument sessionId = session.getServerSession().getIdentifier();
     BulkWrite raise = new BulkWrite(connection.database().getName());
-    raise.addUpdate(Registration.COLLECTION, raiseFilter, Fences.createRaise(newFence, sessionId));
+    BsonDocument previousId = writes.isEmpty() ? endOpenTransaction(raiseFilter, sessionId) : null;
+    raise.addUpdate(
+        Registration.COLLECTION, raiseFilter, Fences.createRaise(newFence, sessionId, previousId));
     if (writes.isEmpty()) {
-      endOpenTransaction(raiseFilter, sessionId);
       BsonDocument command =
           raise.toCommand().append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument());
       // The driver keeps a transaction's deadline in its session, for the next command outside one.
@@ -97,20 +110,25 @@ final class FlushSession {
 
   /**
    * A replaced leader does not match {@code raiseFilter}, and so spares its successor's session.
+   *
+   * @return the id of the session that the fence names, unless that is {@code sessionId}
    */
-  private void endOpenTransaction(BsonDocument raiseFilter, BsonDocument sessionId) {
+  private @Nullable BsonDocument endOpenTransaction(
+      BsonDocument raiseFilter, BsonDocument sessionId) {
     BsonDocument fence =
         Registration.getCollection(connection)
             .withReadConcern(ReadConcern.LOCAL)
             .find(raiseFilter)
             .first();
-    if (fence != null
-        && fence.get(Fences.SESSION) instanceof BsonDocument previous
-        && (mayHaveOpenTransaction || !previous.equals(sessionId))) {
+    if (fence == null || !(fence.get(Fences.SESSION) instanceof BsonDocument previous)) {
+      return null;
+    }
+    if (mayHaveOpenTransaction || !previous.equals(sessionId)) {
       connection.runAdminCommand(
           new BsonDocument("killSessions", new BsonArray(List.of(previous))));
       mayHaveOpenTransaction = false;
     }
+    return previous.equals(sessionId) ? null : previous;
   }
 
   private static boolean isRaised(BsonDocument reply) {

@@ -3,6 +3,7 @@ package io.twofold.mongodb;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoException;
+import com.mongodb.MongoNamespace;
 import com.mongodb.MongoTimeoutException;
 import com.mongodb.client.MongoChangeStreamCursor;
 import com.mongodb.client.MongoCollection;
@@ -18,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
@@ -30,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Follows a database's change stream, and records as {@link Findings} all writes but those of
  * flushes. A flush is a transaction that starts by raising a fence. The server omits the sessions
- * that the fences name, so only a new or an earlier leader's flushes are sent.
+ * that the fences name, so only a new or a much earlier leader's flushes are sent.
  *
  * <p>Every node does so. They share {@code {_id: "changeStream", catalogVersion, checkedTime}} in
  * {@link Registration#COLLECTION}: all writes up to that time are recorded. Thread-safe.
@@ -38,7 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class ForeignWriteDetector {
   private static final Bson POSITION_FILTER = Filters.eq("changeStream");
   private static final String CHECKED_TIME = "checkedTime";
-  private static final int CHANGE_STREAM_HISTORY_LOST = 286;
+
+  /** The errors that no retry passes: a lost history, and two for an event that is too large. */
+  private static final Set<Integer> GAP_ERROR_CODES = Set.of(286, 10334, 16490);
+
   private static final List<String> REMOVAL_TYPES = List.of("drop", "rename");
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_TIMEOUT_FACTOR = 256;
@@ -67,7 +72,7 @@ final class ForeignWriteDetector {
   /** The fence update of the cursor's latest flush, whose other events follow it. */
   private @Nullable ChangeStreamDocument<BsonDocument> lastFlush;
 
-  private long lastSaveNanos = System.nanoTime();
+  private long lastSaveNanos = System.nanoTime() - SAVE_INTERVAL_NANOS;
 
   /** Grows while the stream times out, since it reports no progress through a long oplog. */
   private int timeoutFactor = 1;
@@ -159,7 +164,7 @@ final class ForeignWriteDetector {
           e instanceof MongoTimeoutException ? Math.min(2 * timeoutFactor, MAX_TIMEOUT_FACTOR) : 1;
       if (!isRestart
           || !(e instanceof MongoException error)
-          || error.getCode() != CHANGE_STREAM_HISTORY_LOST) {
+          || !GAP_ERROR_CODES.contains(error.getCode())) {
         throw e;
       }
       skipToPresent(registration);
@@ -215,6 +220,7 @@ final class ForeignWriteDetector {
       long time = requireNonNull(event.getClusterTime()).getValue();
       if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
         onCollectionRemoved.run();
+        foreignCount += time > start.time ? recordRename(registration, event) : 0;
       } else if (name.equals(Registration.COLLECTION)) {
         lastFlush = event.getTxnNumber() != null ? event : lastFlush;
       } else if (!isInLastFlush(event)
@@ -236,6 +242,27 @@ final class ForeignWriteDetector {
       advancePosition(
           new Position(registration, decodeTime(requireNonNull(cursor.getResumeToken()))));
     }
+  }
+
+  /**
+   * Stops each collection that a rename names, since the stream omits the writes under its other
+   * name. Returns their count.
+   */
+  private int recordRename(Registration registration, ChangeStreamDocument<BsonDocument> event) {
+    MongoNamespace destination = event.getDestinationNamespace();
+    if (destination == null) {
+      return 0;
+    }
+    List<MongoNamespace> namespaces = List.of(requireNonNull(event.getNamespace()), destination);
+    BsonTimestamp time = requireNonNull(event.getClusterTime());
+    String databaseName = connection.database().getName();
+    List<ManagedCollection> renamed =
+        registration.collections().stream()
+            .filter(each -> namespaces.contains(new MongoNamespace(databaseName, each.name())))
+            .filter(each -> time.getValue() > each.startTime())
+            .toList();
+    renamed.forEach(collection -> findings.recordWrite(collection, null, time));
+    return renamed.size();
   }
 
   /** Follows the end of the stream, which is never inside a transaction. */
@@ -266,7 +293,7 @@ final class ForeignWriteDetector {
     metadata.updateOne(
         Filters.and(
             POSITION_FILTER, Filters.lte("catalogVersion", end.registration.catalogVersion())),
-        Updates.set(CHECKED_TIME, new BsonTimestamp(end.time)));
+        Updates.max(CHECKED_TIME, new BsonTimestamp(end.time)));
     lastSaveNanos = System.nanoTime();
   }
 
@@ -274,7 +301,7 @@ final class ForeignWriteDetector {
     Bson isFenceUpdate =
         Filters.and(
             Filters.eq("ns.coll", Registration.COLLECTION),
-            Filters.exists("updateDescription.updatedFields." + Fences.FENCE));
+            Filters.regex("documentKey._id", Fences.ID_PATTERN));
     Bson isWrite =
         Filters.and(
             Filters.in(
@@ -288,6 +315,6 @@ final class ForeignWriteDetector {
                 Filters.or(isFenceUpdate, isWrite, Filters.in("operationType", REMOVAL_TYPES)))),
         Aggregates.project(
             Projections.include(
-                "operationType", "ns", "documentKey", "clusterTime", "lsid", "txnNumber")));
+                "operationType", "ns", "to", "documentKey", "clusterTime", "lsid", "txnNumber")));
   }
 }

@@ -68,7 +68,7 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
-    this.findings = new Findings(Registration.getCollection(connection));
+    this.findings = new Findings(Registration.getCollection(connection), shardIndexes);
     this.detector = new ForeignWriteDetector(connection, findings, () -> verified = null);
     this.fences = new Fences(Registration.getCollection(connection));
   }

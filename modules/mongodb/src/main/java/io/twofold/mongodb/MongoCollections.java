@@ -1,10 +1,16 @@
 package io.twofold.mongodb;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import com.mongodb.MongoCommandException;
 import com.mongodb.client.MongoCollection;
+import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
 import com.mongodb.client.model.Filters;
 import com.mongodb.client.model.Projections;
+import io.twofold.document.external.StoredDocument;
+import io.twofold.document.json.ParsedJson;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -21,6 +27,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
+import org.bson.RawBsonDocument;
 import org.bson.conversions.Bson;
 import org.jspecify.annotations.Nullable;
 
@@ -184,6 +191,34 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     addDocumentObstacle(
         obstacles, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
     requireNoObstacle(name, obstacles);
+    requireRepresentable(name);
+  }
+
+  /** Throws unless each document has a JSON text within the limits, which converts back to it. */
+  private void requireRepresentable(String name) {
+    try (MongoCursor<RawBsonDocument> records =
+        getCollection(name).find(RawBsonDocument.class).cursor()) {
+      while (records.hasNext()) {
+        RawBsonDocument record = records.next();
+        String defect = findDocumentDefect(record);
+        if (defect != null) {
+          String id = BsonToJson.format(record.getString(RecordFormat.ID));
+          requireNoObstacle(name, List.of("document %.200s: %s".formatted(id, defect)));
+        }
+      }
+    }
+  }
+
+  private static @Nullable String findDocumentDefect(RawBsonDocument record) {
+    try {
+      StoredDocument document = ReadLimiter.decodeRecord(record);
+      ParsedJson.parse(new String(requireNonNull(document.text()), UTF_8), 0);
+      return document.isEditable()
+          ? null
+          : "a value would change its type in Extended JSON, as an object with only $date does";
+    } catch (RuntimeException e) {
+      return String.valueOf(e.getMessage());
+    }
   }
 
   private List<String> listDefinitionObstacles(String name, BsonDocument description) {

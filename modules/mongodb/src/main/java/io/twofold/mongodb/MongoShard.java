@@ -1,5 +1,7 @@
 package io.twofold.mongodb;
 
+import static java.util.Objects.requireNonNull;
+
 import com.mongodb.MongoException;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.StoredDocument;
@@ -18,8 +20,10 @@ import io.twofold.runtime.ByteKey;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +34,7 @@ record MongoShard(
     ShardId shard,
     ShardCounts shardCounts,
     ReadLimiter limiter,
+    AtomicReference<Findings.Report> lastReport,
     Executor executor)
     implements DocumentDatabase {
   @Override
@@ -131,17 +136,23 @@ record MongoShard(
   }
 
   @Override
-  public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
+  public CompletableFuture<ForeignWrites> findForeignWrites(
+      Catalog catalog, Set<Integer> drainedIds) {
     return call(
         () -> {
           Map<Integer, ManagedCollection> collections = getCollections(catalog, LATEST);
           Registration registration = database.getRegistration(catalog);
+          database
+              .getFindings()
+              .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
           database.getDetector().refreshFindings(registration);
           // Without a failure, the caller's next write creates the pending collections.
           Map<Integer, String> problems =
               database.hasUpdateFailed() ? describePending(catalog, collections) : new HashMap<>();
-          problems.putAll(registration.selectManaged(database.getFindings().report(shard.index())));
-          return problems;
+          Findings.Report report = database.getFindings().report(shard.index());
+          lastReport.set(report);
+          problems.putAll(registration.selectManaged(report.stopped()));
+          return new ForeignWrites(problems, registration.selectManaged(report.describeResuming()));
         });
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -99,7 +100,12 @@ public final class MongoStore implements DocumentDatabases {
   public DocumentDatabase getDatabase(ShardId shard) {
     ManagedDatabase database = databases.get(shard.index() % databases.size());
     return new MongoShard(
-        database, shard, owner.shardCounts(), database.createReadLimiter(), executor);
+        database,
+        shard,
+        owner.shardCounts(),
+        database.createReadLimiter(),
+        new AtomicReference<>(Findings.Report.EMPTY),
+        executor);
   }
 
   @Override

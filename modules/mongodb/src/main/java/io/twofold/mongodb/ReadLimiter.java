@@ -35,7 +35,7 @@ final class ReadLimiter {
   }
 
   /** The largest record leaves some permits, so that it does not delay small ones. */
-  StoredDocument decodeRecord(RawBsonDocument record) {
+  static StoredDocument decodeRecord(RawBsonDocument record) {
     int permitCount = Math.min(RecordFormat.getSize(record), MAX_READ_BYTES / 4 * 3);
     return runWithPermits(DECODING_PERMITS, permitCount, () -> RecordFormat.decodeRecord(record));
   }

@@ -7,6 +7,7 @@ import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonToJson;
+import io.twofold.mongodb.bson.JsonToBson;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -57,7 +58,7 @@ final class RecordFormat {
 
   /** Throws if the record is unreadable. */
   static StoredDocument decodeRecord(RawBsonDocument encoded) {
-    BsonDocument record = encoded.decode(CODEC);
+    BsonDocument record = decodeExactly(encoded);
     record.remove(ID);
     BsonDocument metadata =
         record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
@@ -71,8 +72,30 @@ final class RecordFormat {
     if (metadata.containsKey("absent")) {
       return new StoredDocument(version, attachment, null, 0);
     }
-    byte[] text = BsonToJson.format(toBody(record)).getBytes(UTF_8);
-    return new StoredDocument(version, attachment, text, toBytes(record).length);
+    BsonValue body = toBody(record);
+    String json = BsonToJson.format(body);
+    byte[] text = json.getBytes(UTF_8);
+    StoredDocument document = new StoredDocument(version, attachment, text, toBytes(record).length);
+    // Another program can store an ordinary object that has the form of a wrapper.
+    boolean isAmbiguous =
+        version == ATTACHED_VERSION
+            && json.contains("{\"$")
+            && !JsonToBson.parse(text).equals(body);
+    return isAmbiguous ? document.toUneditable() : document;
+  }
+
+  /** Throws if decoding loses something, which the driver does silently. */
+  private static BsonDocument decodeExactly(RawBsonDocument encoded) {
+    BsonDocument decoded = encoded.decode(CODEC);
+    if (!isEncodingOf(encoded, decoded)) {
+      throw TwofoldException.unavailable(
+          "its _id or another field has invalid UTF-8, a repeated name or other non-canonical BSON");
+    }
+    return decoded;
+  }
+
+  static boolean isEncodingOf(RawBsonDocument encoded, BsonDocument document) {
+    return ByteBuffer.wrap(toBytes(document)).equals(encoded.getByteBuffer().asNIO());
   }
 
   /** Joins a key, metadata and the encoded result of {@link #toFields}, without decoding that. */

@@ -44,6 +44,7 @@ record ShardReader(
     ReadLimiter limiter,
     long snapshotTime) {
   private static final int MAX_SCANNED_KEYS = 10_000;
+  private static final String REPLACEMENT_CHARACTER = Character.toString(0xFFFD);
 
   /** What a read has found so far. */
   private static final class PartialRead {
@@ -137,7 +138,7 @@ record ShardReader(
     read.byteCount += size;
     try {
       read.documents.put(
-          key, record == null ? StoredDocument.MISSING : limiter.decodeRecord(record));
+          key, record == null ? StoredDocument.MISSING : ReadLimiter.decodeRecord(record));
     } catch (RuntimeException e) {
       read.defects.put(key, String.valueOf(e.getMessage()));
     }
@@ -258,8 +259,21 @@ record ShardReader(
                 .append("batchSize", new BsonInt32(limit))
                 .append("singleBatch", BsonBoolean.TRUE));
     return getFirstBatch(reply).stream()
-        .map(document -> toKey(collectionId, document.asDocument()))
+        .map(document -> decodeListedKey(collectionId, (RawBsonDocument) document))
         .toList();
+  }
+
+  /** A scan would omit an _id that is not UTF-8, and could not continue after it. */
+  private static ByteKey decodeListedKey(int collectionId, RawBsonDocument idField) {
+    ByteKey key = toKey(collectionId, idField);
+    String name = DocumentKeys.getName(key);
+    if (name.contains(REPLACEMENT_CHARACTER)
+        && !RecordFormat.isEncodingOf(
+            idField, new BsonDocument(RecordFormat.ID, new BsonString(name)))) {
+      throw TwofoldException.unavailable(
+          "cannot read document '%s': its _id is not valid UTF-8".formatted(name));
+    }
+    return key;
   }
 
   /** The first batch has room for the documents, the fence, and the end of the results. */

@@ -18,11 +18,15 @@ import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.replication.ShardView;
 import io.twofold.runtime.ByteKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -296,7 +300,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     setArrayWithBypass("[7]");
     try (MongoStore otherNode = createStore()) {
       DocumentDatabase shard = otherNode.getDatabase(SHARD);
-      assertThat(shard.findForeignWrites(catalog).join()).hasSize(1);
+      assertThat(shard.findForeignWrites(catalog, Set.of()).join().stopped()).hasSize(1);
     }
     acceptContents();
     world.runFor(5_000);
@@ -324,13 +328,55 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void acceptedWriteIsServedOnlyOnceEveryShardHasStoppedServingTheEarlierState() {
+    mongo.close();
+    catalog = catalog.apply(new SchemaChange.CreateCollection("other"));
+    mongo = createStore(2);
+    startLeader();
+    writeAndFlushArray();
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    setAccepted();
+    world.runFor(5_000);
+
+    assertThat(store.findOutage(KEY)).contains("document shards [1]");
+    assertThat(store.findOutage(DocumentKeys.encode(2, "k"))).isNull();
+
+    DocumentDatabase otherShard = mongo.getDatabase(ShardId.of(Role.DOCUMENT, 1));
+    otherShard.findForeignWrites(catalog, Set.of()).join();
+    otherShard.findForeignWrites(catalog, Set.of(1)).join();
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(read("/a")).isEqualTo("[7]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptedWriteIsServedOnlyOnceEarlierIntentsAreResolved(boolean changesLeader) {
+    writeAndFlushArray();
+    long version = compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
+    setArrayWithBypass("[7]");
+    awaitProblem("collection trips");
+    setAccepted();
+    if (changesLeader) {
+      restartNode();
+    }
+    world.runFor(5_000);
+    assertThat(store.findOutage(KEY)).contains("document shards [0]");
+
+    compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT, append("/a", "2"));
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+    assertThat(findBodies()).containsExactly(parseBody("a: [7, 2]"));
+  }
+
+  @Test
   void writeThatIsAcceptedDuringAnOutageRaisesTheCount() {
     writeAndFlushArray();
     failCommand("bulkWrite", 1, "errorCode: 8");
     world.runUntil("a call fails", 3_000, () -> store.findOutage(KEY) != null);
     setArrayWithBypass("[7]");
     try (MongoStore otherNode = createStore()) {
-      assertThat(otherNode.getDatabase(SHARD).findForeignWrites(catalog).join()).hasSize(1);
+      assertThat(otherNode.getDatabase(SHARD).findForeignWrites(catalog, Set.of()).join().stopped())
+          .hasSize(1);
     }
     acceptContents();
 
@@ -356,6 +402,50 @@ final class DeferredWritesTest extends MongoStoreContract {
 
     assertThat(read("/a")).isEqualTo("[1,2]");
     assertThat(findBodies()).containsExactly(parseBody("a: [1, 2]"));
+  }
+
+  @Test
+  void deleteWhileTheCollectionHasAnotherNameStopsIt() {
+    writeAndFlushArray();
+    MongoCollection<?> renamed = database.getCollection("renamed");
+    trips.renameCollection(renamed.getNamespace());
+    renamed.deleteMany(new BsonDocument());
+    renamed.renameCollection(trips.getNamespace());
+
+    awaitProblem("was renamed");
+    acceptContents();
+    assertThat(read("")).isNull();
+  }
+
+  @Test
+  void flushWhoseChangeEventIsTooLargeStopsNothingAfterTwoRestarts() {
+    for (int value = 0; value < 2; value++) {
+      write(KEY, replace(createBodyWithLongPaths(value)));
+      awaitFlush();
+    }
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      restartNode();
+      world.runFor(1_000);
+    }
+    assertThat(state.problem()).isNull();
+  }
+
+  @Test
+  void foreignWriteWhoseChangeEventIsTooLargeCanBeAccepted() {
+    write(KEY, replace(createBodyWithLongPaths(0)));
+    awaitFlush();
+    trips.updateOne(
+        new BsonDocument(),
+        List.of(
+            BsonDocument.parse(
+                "{$replaceWith: {$mergeObjects: ['$$ROOT', {$literal: "
+                    + createBodyWithLongPaths(1)
+                    + "}]}}")),
+        new UpdateOptions().bypassDocumentValidation(true));
+
+    awaitProblem("collection trips");
+    acceptContents();
+    assertThat(store.findOutage(KEY)).isNull();
   }
 
   @Test
@@ -479,6 +569,13 @@ final class DeferredWritesTest extends MongoStoreContract {
     }
   }
 
+  /** A change event names each changed value by its full path, which makes 100 MB here. */
+  private static String createBodyWithLongPaths(int value) {
+    String element = "{\"id\":\"%s\",\"state\":%d}".formatted("x".repeat(40), value);
+    return "{\"%s\":[%s]}"
+        .formatted("n".repeat(10_000), String.join(",", Collections.nCopies(10_000, element)));
+  }
+
   private static void scanBodies(ShardView view, List<Object> pages, List<String> failures) {
     byte[] firstKey =
         DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, DocumentKeys.MIN_KEY);
@@ -518,9 +615,13 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   private void acceptContents() {
+    setAccepted();
+    world.runUntil("the problem ends", 5_000, () -> state.isServing());
+  }
+
+  private void setAccepted() {
     runCommand(
         "{update: 'twofold.metadata', updates: [{q: {_id: 'changed/trips'}, u: {$set: {accepted: true}}}]}");
-    world.runUntil("the problem ends", 5_000, () -> state.isServing());
   }
 
   private BsonDocument runCommand(String json) {

@@ -15,7 +15,6 @@ import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.json.Edit;
-import io.twofold.document.json.EditException;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
@@ -60,9 +59,6 @@ import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
-  private static final MongoStore.Owner OWNER =
-      new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, 1));
-
   @AutoClose private static MongoReplicaSet server;
   @AutoClose static MongoClient client;
   private static int databaseCount;
@@ -310,6 +306,20 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   @Test
+  void attachedObjectInTheFormOfAWrapperIsReadAndReplacedButNotEdited() {
+    write(DocumentKeys.encode(1, "registers the database"));
+    replaceUndetected(
+        "trips",
+        BsonDocument.parse("{_id: '1234567/12', a: []}")
+            .append("b", new BsonDocument("$numberInt", new BsonString("5"))));
+
+    assertThat(read("/b")).isEqualTo("{\"$numberInt\":\"5\"}");
+    assertThat(validate(new Edit.Assign("/c", toBytes("1")))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(append("/a", "1"))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(replace("{}"))).isEmpty();
+  }
+
+  @Test
   void logInAnOlderStateDoesNotServeItsDatabase() {
     write(KEY, replace("1"));
     Map<ByteKey, byte[]> older = Map.copyOf(durableRecords);
@@ -406,7 +416,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     Catalog recreated =
         new Catalog(3, 3, Map.of(), Map.of("trips", new Catalog.DocumentCollection(2, "trips")));
     try (MongoConnection connection = MongoConnection.open(server.getUrl(database.getName()))) {
-      new ManagedDatabase(connection, OWNER, 0, List.of(0)).applyCatalog(recreated);
+      new ManagedDatabase(connection, createOwner(1), 0, List.of(0)).applyCatalog(recreated);
     }
 
     List<Document> answers = new ArrayList<>();
@@ -469,7 +479,15 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   final MongoStore createStore() {
-    return new MongoStore(List.of(server.getUrl(database.getName())), OWNER);
+    return createStore(1);
+  }
+
+  final MongoStore createStore(int shardCount) {
+    return new MongoStore(List.of(server.getUrl(database.getName())), createOwner(shardCount));
+  }
+
+  private static MongoStore.Owner createOwner(int shardCount) {
+    return new MongoStore.Owner("cluster", () -> "founding", new ShardCounts(1, 1, shardCount));
   }
 
   static void failCommand(String name, int failureCount, String failure) {
@@ -495,7 +513,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
                 version,
                 List.of(edit),
                 obstacle ->
-                    callback.accept(Optional.ofNullable(obstacle).map(EditException::getCode))));
+                    callback.accept(
+                        Optional.ofNullable(obstacle).map(found -> found.cause().getCode()))));
   }
 
   List<BsonDocument> findBodies() {

@@ -1,5 +1,6 @@
 package io.twofold.mongodb;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -20,9 +21,11 @@ import io.twofold.runtime.ByteKey;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
+import org.bson.RawBsonDocument;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -48,7 +51,7 @@ final class MongoStoreTest {
 
   @BeforeAll
   static void startServer(@TempDir Path directory) {
-    server = MongoReplicaSet.start(directory, 1);
+    server = MongoReplicaSet.start(directory, 1, "--setParameter=enableTestCommands=1");
     client = MongoClients.create(server.getUrl());
   }
 
@@ -85,10 +88,81 @@ final class MongoStoreTest {
           {insert: 'c', documents: [{_id: 7}]} | document 7 (INT32) has an _id that is not a string
           {insert: 'c', documents: [{_id: ''}]} | has an _id that is empty
           {insert: 'c', documents: [{_id: 'k', _twofold: 1}]} | starts with _twofold
+          {aggregate: 1, pipeline: [{$documents: [{_id: 'k', a: {$arrayToObject: {$literal: [['$numberInt', '5']]}}}]}, {$out: 'c'}], cursor: {}} | Extended JSON
           """)
   void attachNamesTheObstacle(String command, String expectedMessage) {
     runCommand(command);
     assertThatThrownBy(store.attach("c")::join).hasMessageContaining(expectedMessage);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"key, k\u00f6y", "value, valu\u00e9", "second, member"})
+  void documentWithInvalidUtf8OrARepeatedNameIsNeitherAttachedNorRead(
+      String text, String replacement) {
+    byte[] valid =
+        RecordFormat.toBytes(BsonDocument.parse("{_id: 'key', member: [], second: 'value'}"));
+    byte[] damaged = new String(valid, ISO_8859_1).replace(text, replacement).getBytes(ISO_8859_1);
+    database.getCollection("c", RawBsonDocument.class).insertOne(new RawBsonDocument(damaged));
+
+    assertThatThrownBy(store.attach("c")::join).hasMessageContainingAll("document \"k", "UTF-8");
+
+    // An earlier release may have attached the collection.
+    raiseFence(store, 0, CATALOG, 1);
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    ByteKey key = DocumentKeys.encode(1, "key");
+    if (text.equals("key")) {
+      assertThatThrownBy(
+              shard.scanKeys(
+                      CATALOG,
+                      key,
+                      null,
+                      DocumentStore.KeyFilter.WITH_BODY,
+                      1,
+                      DocumentDatabase.LATEST)
+                  ::join)
+          .hasMessageContaining("UTF-8");
+    } else {
+      assertThat(shard.read(CATALOG, List.of(key), DocumentDatabase.LATEST).join().defects())
+          .containsOnlyKeys(key);
+    }
+  }
+
+  @Test
+  void attachRefusesADocumentThatIsNestedBeyondTheLimit() {
+    runCommand(
+        "{insert: 'c', documents: [{_id: 'k', a: " + "[".repeat(120) + "]".repeat(120) + "}]}");
+    assertThatThrownBy(store.attach("c")::join).hasMessageContaining("levels of nesting");
+  }
+
+  @Test
+  void flushChecksTheStreamUpToAWriteThatIsNotMajorityCommitted() {
+    insertDocuments(1, 1);
+    List<Long> checkedTimes = new ArrayList<>();
+    try (MongoConnection connection = MongoConnection.open(url)) {
+      Registration.ManagedCollection collection = Registration.read(connection).getCollection("c");
+      setMajoritySnapshotFrozen(true);
+      BsonDocument foreignReply =
+          connection.runCommand(
+              BsonDocument.parse(
+                  "{update: 'c', updates: [{q: {}, u: {$set: {a: 7}}}], bypassDocumentValidation: true, writeConcern: {w: 1}}"));
+
+      new FlushSession(connection, new Findings(Registration.getCollection(connection), List.of(0)))
+          .write(
+              Map.of(1, collection),
+              List.of(new DocumentDatabase.Write(DocumentKeys.encode(1, "00"), 1, 2, null)),
+              Fences.createFilter("founding", 0),
+              2,
+              time -> {
+                checkedTimes.add(time);
+                setMajoritySnapshotFrozen(false);
+                return Map.of();
+              });
+
+      assertThat(checkedTimes.getLast())
+          .isGreaterThanOrEqualTo(foreignReply.getTimestamp("operationTime").getValue());
+    } finally {
+      setMajoritySnapshotFrozen(false);
+    }
   }
 
   @Test
@@ -254,7 +328,8 @@ final class MongoStoreTest {
   @Test
   void findingThatNamesAnEarlierCollectionOfTheSameNameIsReplaced() {
     Findings findings =
-        new Findings(database.getCollection(Registration.COLLECTION, BsonDocument.class));
+        new Findings(
+            database.getCollection(Registration.COLLECTION, BsonDocument.class), List.of(0));
     for (int collectionId : new int[] {1, 2, 1}) {
       findings.recordWrite(
           new Registration.ManagedCollection(
@@ -263,7 +338,7 @@ final class MongoStoreTest {
           new BsonTimestamp(7, 1));
     }
     findings.reload();
-    assertThat(findings.report(0)).containsOnlyKeys(2);
+    assertThat(findings.report(0).stopped()).containsOnlyKeys(2);
   }
 
   @Test
@@ -286,6 +361,16 @@ final class MongoStoreTest {
     }
     raiseFence(store, 0, CATALOG, 1);
     return keys;
+  }
+
+  /** Has the effect of secondaries that lag. */
+  private static void setMajoritySnapshotFrozen(boolean isFrozen) {
+    client
+        .getDatabase("admin")
+        .runCommand(
+            BsonDocument.parse(
+                "{configureFailPoint: 'disableSnapshotting', mode: '%s'}"
+                    .formatted(isFrozen ? "alwaysOn" : "off")));
   }
 
   private static void raiseFence(MongoStore store, int shardIndex, Catalog catalog, long fence) {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -189,8 +190,9 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     }
 
     @Override
-    public CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog) {
-      return call(Map::of);
+    public CompletableFuture<ForeignWrites> findForeignWrites(
+        Catalog catalog, Set<Integer> drainedIds) {
+      return call(() -> new ForeignWrites(Map.of(), Map.of()));
     }
 
     @Override

@@ -1,20 +1,24 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Countdown;
 import io.twofold.transaction.CommandCursor;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Rejects a request's last write to a document that the store could not hold afterwards (R9). */
+/** Rejects a request's write to a document that the store could not hold (R9). */
 final class PatchValidation {
   private final DocumentBranch branch;
   private final PatchValidator validator;
-  private final Map<ByteKey, Integer> lastWriteIndexes = new HashMap<>();
+  private final Map<ByteKey, List<Integer>> writeIndexes = new HashMap<>();
   private @Nullable TransactionError firstRejection;
 
   PatchValidation(DocumentBranch branch, PatchValidator validator) {
@@ -24,7 +28,9 @@ final class PatchValidation {
     CommandCursor commands = new CommandCursor().moveTo(branch.getCommands());
     for (commands.rewind(); commands.hasCommand(); commands.advance()) {
       if (command.wrap(commands.bytes()).isWrite()) {
-        lastWriteIndexes.put(command.copyKey(), commands.operationIndex());
+        writeIndexes
+            .computeIfAbsent(command.copyKey(), _ -> new ArrayList<>(1))
+            .add(commands.operationIndex());
       }
     }
   }
@@ -42,25 +48,32 @@ final class PatchValidation {
   }
 
   private void validateDraft(DocumentHold hold, Runnable onValidated) {
-    Integer index = lastWriteIndexes.get(hold.key);
-    if (index == null) {
+    List<Integer> indexes = writeIndexes.get(hold.key);
+    if (indexes == null) {
       onValidated.run();
       return;
     }
+    List<Edit> edits = hold.getDraft().getPatch().decodeEdits();
     validator.validatePatch(
         hold.key,
         hold.version,
-        hold.getDraft().getPatch().decodeEdits(),
+        edits,
         obstacle -> {
-          if (obstacle != null
-              && (firstRejection == null || index < firstRejection.operationIndex())) {
-            String message =
-                branch.participant.describeKey(hold.key)
-                    + " cannot be changed: "
-                    + obstacle.getMessage();
-            firstRejection = new TransactionError(obstacle.getCode(), message, index);
+          if (obstacle != null) {
+            // Both lists end with the same writes. A draft omits those before a replacement.
+            int laterCount = edits.size() - 1 - obstacle.editIndex();
+            int index = indexes.get(Math.max(0, indexes.size() - 1 - laterCount));
+            recordRejection(hold.key, obstacle.cause(), index);
           }
           onValidated.run();
         });
+  }
+
+  private void recordRejection(ByteKey key, EditException cause, int operationIndex) {
+    if (firstRejection == null || operationIndex < firstRejection.operationIndex()) {
+      String message =
+          branch.participant.describeKey(key) + " cannot be changed: " + cause.getMessage();
+      firstRejection = new TransactionError(cause.getCode(), message, operationIndex);
+    }
   }
 }

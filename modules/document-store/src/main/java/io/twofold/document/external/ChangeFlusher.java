@@ -100,7 +100,7 @@ final class ChangeFlusher {
               case PatchPlan.Ready ready ->
                   write(key, state, version, ready.patch(), ready.outline());
               case PatchPlan.NeedsBody _ -> session.read(key, true, read -> flush(key, read, true));
-              case PatchPlan.Invalid(EditException cause) -> {
+              case PatchPlan.Invalid(EditException cause, int _) -> {
                 store.problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
                 finish(key, version, Outcome.REJECTED);
               }

@@ -25,6 +25,9 @@ final class DataProblems {
   /** By the lowest possible key of each collection. */
   private final NavigableMap<ByteKey, String> foreignWrites = new TreeMap<>();
 
+  /** Has {@link #foreignWrites} and the collections that are resuming, by id. */
+  private final Map<Integer, String> refusals = new TreeMap<>();
+
   /** How often a foreign write has stopped each collection, by its id. */
   private final Int2IntOpenHashMap foreignWriteCounts = new Int2IntOpenHashMap();
 
@@ -61,6 +64,7 @@ final class DataProblems {
                 failures
                     .keySet()
                     .removeIf(key -> collections.isDropped(DocumentKeys.getCollectionId(key))));
+    refusals.putAll(problemsByCollectionId);
     Map<ByteKey, String> previous = new TreeMap<>(foreignWrites);
     foreignWrites.clear();
     problemsByCollectionId.forEach(
@@ -74,9 +78,16 @@ final class DataProblems {
     return !foreignWrites.equals(previous);
   }
 
+  /** Is {@link #updateForeignWrites(Map)}, and lets all other collections take transactions. */
+  boolean updateForeignWrites(DocumentDatabase.ForeignWrites found) {
+    refusals.clear();
+    refusals.putAll(found.resuming());
+    return updateForeignWrites(found.stopped());
+  }
+
   /** Returns a problem of any collection, or null. */
   @Nullable String findAny() {
-    return Stream.of(foreignWrites, readFailures, writeFailures)
+    return Stream.of(refusals, readFailures, writeFailures)
         .flatMap(problems -> problems.values().stream())
         .findFirst()
         .orElse(null);
@@ -84,7 +95,7 @@ final class DataProblems {
 
   /** Returns a problem of {@code key}'s collection, or null. */
   @Nullable String find(ByteKey key) {
-    String problem = findInCollection(foreignWrites, key);
+    String problem = refusals.isEmpty() ? null : refusals.get(DocumentKeys.getCollectionId(key));
     problem = problem != null ? problem : findInCollection(readFailures, key);
     return problem != null ? problem : findInCollection(writeFailures, key);
   }

@@ -19,8 +19,12 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,6 +81,7 @@ final class DatabaseSession {
   private final DatabaseHealth health;
   private final DataProblems problems;
   private final Consumer<byte[]> attachmentValidator;
+  private final Predicate<Integer> isDrained;
   private final Fence fence;
   private final RecordCache cache;
   private final Map<ByteKey, List<QueuedRead>> reads = new LinkedHashMap<>();
@@ -94,6 +99,12 @@ final class DatabaseSession {
   /** The catalog of the last committed write, which has created its collections. */
   private Catalog appliedCatalog = Catalog.EMPTY;
 
+  /** The collections in the last result of {@link #checkForeignWrites}. */
+  private final Set<Integer> reportedIds = new TreeSet<>();
+
+  /** Proves that no later leader had served a transaction at that result. */
+  private boolean hasRaisedFenceSinceReport;
+
   /** Halved after a failure, so that one write cannot fail the others for ever. */
   private int maxWriteCount;
 
@@ -109,7 +120,9 @@ final class DatabaseSession {
       CollectionDirectory collections,
       DatabaseHealth health,
       DataProblems problems,
-      Consumer<byte[]> attachmentValidator) {
+      Consumer<byte[]> attachmentValidator,
+      Predicate<Integer> isDrained) {
+    this.isDrained = isDrained;
     this.problems = problems;
     this.attachmentValidator = attachmentValidator;
     this.loop = log.loop();
@@ -219,19 +232,23 @@ final class DatabaseSession {
   }
 
   private void checkForeignWrites(Runnable onChecked) {
+    Set<Integer> drainedIds =
+        hasRaisedFenceSinceReport
+            ? reportedIds.stream().filter(isDrained).collect(Collectors.toSet())
+            : Set.of();
+    hasRaisedFenceSinceReport = false;
+    reportedIds.clear();
     await(
-        database.findForeignWrites(collections.getCatalog()),
+        database.findForeignWrites(collections.getCatalog(), drainedIds),
         found -> {
           nextForeignWriteCheckMs = loop.nowMs() + FOREIGN_WRITE_CHECK_INTERVAL_MS;
-          updateForeignWrites(found);
+          reportedIds.addAll(found.stopped().keySet());
+          reportedIds.addAll(found.resuming().keySet());
+          if (problems.updateForeignWrites(found)) {
+            cache.invalidateAll();
+          }
           onChecked.run();
         });
-  }
-
-  private void updateForeignWrites(Map<Integer, String> found) {
-    if (problems.updateForeignWrites(found)) {
-      cache.invalidateAll();
-    }
   }
 
   private boolean canSendReads() {
@@ -279,7 +296,9 @@ final class DatabaseSession {
       restart();
       return;
     }
-    updateForeignWrites(result.foreignWrites());
+    if (problems.updateForeignWrites(result.foreignWrites())) {
+      cache.invalidateAll();
+    }
     for (ByteKey key : keys) {
       StoredDocument document = result.documents().get(key);
       String defect = document == null ? result.defects().get(key) : findDefect(document);
@@ -406,6 +425,7 @@ final class DatabaseSession {
             : Math.min(2 * maxWriteCount, loop.getLimit(MAX_BATCH_COUNT));
     sentWrites = List.of();
     snapshotTime = commitTime;
+    hasRaisedFenceSinceReport = true;
     isVerified = true;
     isBusy = false;
     health.recordSuccess();

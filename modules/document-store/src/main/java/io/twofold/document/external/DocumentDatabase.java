@@ -7,6 +7,7 @@ import io.twofold.model.Catalog;
 import io.twofold.runtime.ByteKey;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +59,16 @@ public interface DocumentDatabase {
       Map<ByteKey, StoredDocument> documents,
       Map<ByteKey, String> defects,
       Map<Integer, String> foreignWrites) {}
+
+  /**
+   * The result of {@link #findForeignWrites}.
+   *
+   * @param stopped the collections that must not be read or written
+   * @param resuming the collections whose change is accepted, but which a shard has not drained.
+   *     They may finish prepared transactions, but confirm and prepare no other: that could have
+   *     seen the earlier state on such a shard.
+   */
+  record ForeignWrites(Map<Integer, String> stopped, Map<Integer, String> resuming) {}
 
   /** The result of {@link #write}. Only {@link Committed} has changed anything. */
   sealed interface WriteResult {
@@ -111,8 +122,11 @@ public interface DocumentDatabase {
    * Describes each collection that another program has changed, or that could not be created, by
    * its id. A change since {@link #readFence} is in at least one result, even if an operator has
    * accepted it.
+   *
+   * @param drainedIds the collections of the previous result in which the shard has no intent. The
+   *     caller must have raised its fence since that result.
    */
-  CompletableFuture<Map<Integer, String>> findForeignWrites(Catalog catalog);
+  CompletableFuture<ForeignWrites> findForeignWrites(Catalog catalog, Set<Integer> drainedIds);
 
   /**
    * Lists up to {@code limit} keys from {@code fromKey} on and below {@code toKey}, in order; fewer

@@ -74,7 +74,8 @@ public final class ExternalDocumentStore
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
     this.problems = new DataProblems(collections);
     this.session =
-        new DatabaseSession(log, database, collections, health, problems, attachmentValidator);
+        new DatabaseSession(
+            log, database, collections, health, problems, attachmentValidator, this::isDrained);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log);
     this.flusher = new ChangeFlusher(this, changes);
@@ -153,7 +154,7 @@ public final class ExternalDocumentStore
         (state, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
             compareAndLog.accept(ready);
-          } else if (plan instanceof PatchPlan.Invalid(var cause)
+          } else if (plan instanceof PatchPlan.Invalid(var cause, int _)
               && describe(key, state).hasAttachment()) {
             // The patch was validated before the vote (R9), so another program has changed the
             // record.
@@ -169,14 +170,18 @@ public final class ExternalDocumentStore
 
   @Override
   public void validatePatch(
-      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable EditException> callback) {
+      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable Obstacle> callback) {
     planPatch(
         key,
         version,
         patch,
         true,
         false,
-        (_, plan) -> callback.accept(plan instanceof PatchPlan.Invalid(var cause) ? cause : null),
+        (_, plan) ->
+            callback.accept(
+                plan instanceof PatchPlan.Invalid(var cause, int validCount)
+                    ? new Obstacle(cause, Math.min(validCount, patch.size() - 1))
+                    : null),
         () -> callback.accept(null));
   }
 
@@ -370,6 +375,10 @@ public final class ExternalDocumentStore
 
   boolean isDropped(ByteKey key) {
     return collections.isDropped(DocumentKeys.getCollectionId(key));
+  }
+
+  private boolean isDrained(int collectionId) {
+    return isReady && !changes.hasAttachment(collectionId);
   }
 
   private ClusterStatus.DatabaseState getState() {

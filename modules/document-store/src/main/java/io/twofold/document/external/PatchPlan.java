@@ -34,7 +34,8 @@ sealed interface PatchPlan {
 
   record NeedsBody() implements PatchPlan {}
 
-  record Invalid(EditException cause) implements PatchPlan {}
+  /** {@code validCount} edits of the patch precede the failure. */
+  record Invalid(EditException cause, int validCount) implements PatchPlan {}
 
   /** Plans the flush of edits that are in the log. */
   static PatchPlan compute(
@@ -63,6 +64,7 @@ sealed interface PatchPlan {
     if (document != null) {
       draft.loadBody(new JsonTree(document.text()));
     }
+    int validCount = 0;
     try {
       if (!unflushed.stream().allMatch(edit -> draft.tryApply(edit))) {
         return new NeedsBody();
@@ -76,7 +78,13 @@ sealed interface PatchPlan {
         if (!draft.tryApply(edit)) {
           return new NeedsBody();
         }
+        if (isVote && document != null && !document.isEditable() && draft.dependsOnOriginal()) {
+          throw new EditException(
+              ErrorCode.TYPE_MISMATCH,
+              "an edit would change the type of another value in the database; put the whole document");
+        }
         edits.add(edit);
+        validCount++;
       }
       if (!edits.isEmpty()
           && !edits.getLast().discardsBody()
@@ -98,7 +106,7 @@ sealed interface PatchPlan {
           database.encodePatch(draft.getPatch().decodeEdits(), state.storedSize(), document);
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
-      return new Invalid(e);
+      return new Invalid(e, validCount);
     }
   }
 

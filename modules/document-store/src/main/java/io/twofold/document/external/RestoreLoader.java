@@ -104,7 +104,11 @@ final class RestoreLoader {
         DocumentStore.NO_ATTACHMENT,
         result -> {
           if (result == DocumentStore.INVALID_PATCH) {
-            store.validatePatch(key, version, patch, obstacle -> reportFailure(key, obstacle));
+            store.validatePatch(
+                key,
+                version,
+                patch,
+                obstacle -> reportFailure(key, obstacle == null ? null : obstacle.cause()));
           } else if (result == DocumentStore.CONFLICT && !store.isDropped(key)) {
             writeIfAbsent(key, patch, onWritten);
           } else {

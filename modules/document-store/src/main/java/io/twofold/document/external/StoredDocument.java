@@ -12,14 +12,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param text the body as compact text, or null if it is absent
  * @param storedSize the size of the body in the database's format
+ * @param isEditable false if writing {@code text} back would change the type of a stored value
  */
 public record StoredDocument(
-    long version, byte[] attachment, byte @Nullable [] text, int storedSize, Outline outline) {
+    long version,
+    byte[] attachment,
+    byte @Nullable [] text,
+    int storedSize,
+    Outline outline,
+    boolean isEditable) {
   public static final StoredDocument MISSING =
       new StoredDocument(DocumentDatabase.NO_RECORD, DocumentStore.NO_ATTACHMENT, null, 0);
 
   public StoredDocument(long version, byte[] attachment, byte @Nullable [] text, int storedSize) {
-    this(version, attachment, text, storedSize, Outline.ofText(text));
+    this(version, attachment, text, storedSize, Outline.ofText(text), true);
+  }
+
+  /** Its outline has no arrays, so that an append needs the body too, and is refused. */
+  public StoredDocument toUneditable() {
+    return new StoredDocument(
+        version, attachment, text, storedSize, new Outline(outline.size(), List.of()), false);
   }
 
   /** Returns a copy of the body with {@code edits} applied. */

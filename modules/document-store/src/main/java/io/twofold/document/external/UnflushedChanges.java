@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.store.DocumentFormat;
+import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
@@ -74,6 +75,15 @@ final class UnflushedChanges {
     if (changes.isEmpty()) {
       changesByKey.remove(key);
     }
+  }
+
+  boolean hasAttachment(int collectionId) {
+    return changesByKey.values().stream()
+        .map(List::getLast)
+        .anyMatch(
+            last ->
+                last.result().hasAttachment()
+                    && DocumentKeys.getCollectionId(last.key()) == collectionId);
   }
 
   boolean isFull() {

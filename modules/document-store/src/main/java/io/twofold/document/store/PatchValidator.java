@@ -10,10 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** Implemented by a {@link DocumentStore} that cannot hold every JSON document. */
 public interface PatchValidator {
   /**
+   * Why the store cannot apply a patch.
+   *
+   * @param editIndex the edit at fault, which is the last one if only the result is invalid
+   */
+  record Obstacle(EditException cause, int editIndex) {}
+
+  /**
    * Checks that the store can attach {@code patch} to a version, and then apply it (R9).
    *
    * @param callback receives the obstacle; null if there is none, or if {@code version} is outdated
    */
   void validatePatch(
-      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable EditException> callback);
+      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable Obstacle> callback);
 }

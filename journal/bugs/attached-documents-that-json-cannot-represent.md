@@ -1,0 +1,19 @@
+# Attached documents that JSON cannot represent changed or vanished
+
+`reports-3`, found by a tester of earlier reports; `mongodb-5` and `mongodb-4`, found by a tester of MongoDB.
+
+**Symptom.** A document with a Latin-1 `_id` was missing from a successful backup, or made the scan loop for ever. An edit turned another program's object
+`{"$numberInt": "5"}` into a number. An acknowledged append to a repeated name was lost. A document past the limits of size or depth made an export that could not be imported.
+
+**Cause.** `collection attach` checked only what a server-side filter can express. The driver replaces invalid UTF-8 and merges repeated names without an error.
+
+**Fix.** The command decodes every document, and refuses one whose tree does not encode to the same bytes, whose JSON text does not parse to the same tree, or whose text
+is past a limit. Collections that are already attached get the first two checks at each read: a document that does not decode exactly is unreadable, a scan that meets an
+invalid `_id` fails, and an edit of a document with an ambiguous object is refused before the vote. Making that last kind unreadable too was tried and dropped, because its reads are correct.
+
+**Tests.** `documentWithInvalidUtf8OrARepeatedNameIsNeitherAttachedNorRead`, `attachRefusesADocumentThatIsNestedBeyondTheLimit` and `attachNamesTheObstacle` in
+`MongoStoreTest`; `MongoStoreContract.attachedObjectInTheFormOfAWrapperIsReadAndReplacedButNotEdited`.
+
+**Cost.** Attaching transfers the whole collection to one node. A read encodes each document once more. Neither was measured.
+
+**Left.** An ambiguous object in a document that an earlier release has appended to, or that a restore writes, still becomes its wrapper's type.

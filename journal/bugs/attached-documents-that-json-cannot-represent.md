@@ -7,13 +7,14 @@
 
 **Cause.** `collection attach` checked only what a server-side filter can express. The driver replaces invalid UTF-8 and merges repeated names without an error.
 
-**Fix.** The command decodes every document, and refuses one whose tree does not encode to the same bytes, whose JSON text does not parse to the same tree, or whose text
+**Fix.** The command reads every document, and refuses one whose tree does not encode to the same bytes, whose JSON text does not parse to the same tree, or whose text
 is past a limit. Collections that are already attached get the first two checks at each read: a document that does not decode exactly is unreadable, a scan that meets an
 invalid `_id` fails, and an edit of a document with an ambiguous object is refused before the vote. Making that last kind unreadable too was tried and dropped, because its reads are correct.
 
 **Tests.** `documentWithInvalidUtf8OrARepeatedNameIsNeitherAttachedNorRead`, `attachRefusesADocumentThatIsNestedBeyondTheLimit` and `attachNamesTheObstacle` in
 `MongoStoreTest`; `MongoStoreContract.attachedObjectInTheFormOfAWrapperIsReadAndReplacedButNotEdited`.
 
-**Cost.** Attaching transfers the whole collection to one node. A read encodes each document once more. Neither was measured.
+**Cost.** Attaching transfers the whole collection to one node: 11 s for 2,400 documents of 260 KB, in one run on four cores that the cluster and MongoDB shared.
+Decoding each of them took over 30 s, so `PlainBson` first passes the ordinary ones without a tree. The client waits as long as for a change of bounds. Each read makes that pass too.
 
 **Left.** An ambiguous object in a document that an earlier release has appended to, or that a restore writes, still becomes its wrapper's type.

@@ -15,4 +15,6 @@ and reads pause while bodies wait for the worker.
 **Tests.** `readDecodesOnlyThePrefixOfItsKeysThatFitsTheByteLimit` and `scanListsNoKeyPastItsUpperBound` in `MongoStoreTest`;
 `DeferredWritesTest.readsPauseWhileLargeBodiesWaitForTheWorker`.
 
+In one run on four cores, the same cluster then served 34 s after its start, and had flushed all 2,400 appends after 36 s.
+
 **Cost.** With a heap of 2 GiB, eight shards of a database read at once. The effect on throughput was not measured.

@@ -257,7 +257,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     Proto.SchemaChange request =
         SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
     CompletableFuture<Proto.Catalog> catalog =
-        change instanceof SchemaChange.SetBounds
+        change instanceof SchemaChange.SetBounds || change instanceof SchemaChange.AttachCollection
             ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
             : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
     return catalog.thenApply(SchemaProtos::fromProto);

@@ -17,6 +17,7 @@ import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonToJson;
+import io.twofold.mongodb.bson.PlainBson;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -40,6 +41,9 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   static final String INTENT_INDEX = "twofold_intents";
   private static final int NAMESPACE_EXISTS = 48;
   private static final int COLLECTION_UUID_MISMATCH = 361;
+
+  /** The JSON text of plain BSON is less than eight times as large. */
+  private static final int MAX_UNMEASURED_SIZE = Limits.MAX_DOCUMENT_BYTES / 8;
 
   /** The options that reject each insert, update and replacement that does not bypass them. */
   private static final BsonDocument GUARD =
@@ -210,6 +214,9 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
   }
 
   private static @Nullable String findDocumentDefect(RawBsonDocument record) {
+    if (RecordFormat.getSize(record) <= MAX_UNMEASURED_SIZE && PlainBson.isPlain(record)) {
+      return null;
+    }
     try {
       StoredDocument document = ReadLimiter.decodeRecord(record);
       ParsedJson.parse(new String(requireNonNull(document.text()), UTF_8), 0);

@@ -8,6 +8,7 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.JsonToBson;
+import io.twofold.mongodb.bson.PlainBson;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -58,7 +59,11 @@ final class RecordFormat {
 
   /** Throws if the record is unreadable. */
   static StoredDocument decodeRecord(RawBsonDocument encoded) {
-    BsonDocument record = decodeExactly(encoded);
+    if (!isDecodable(encoded)) {
+      throw TwofoldException.unavailable(
+          "its _id or another field has invalid UTF-8, a repeated name or other non-canonical BSON");
+    }
+    BsonDocument record = encoded.decode(CODEC);
     record.remove(ID);
     BsonDocument metadata =
         record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
@@ -84,18 +89,10 @@ final class RecordFormat {
     return isAmbiguous ? document.toUneditable() : document;
   }
 
-  /** Throws if decoding loses something, which the driver does silently. */
-  private static BsonDocument decodeExactly(RawBsonDocument encoded) {
-    BsonDocument decoded = encoded.decode(CODEC);
-    if (!isEncodingOf(encoded, decoded)) {
-      throw TwofoldException.unavailable(
-          "its _id or another field has invalid UTF-8, a repeated name or other non-canonical BSON");
-    }
-    return decoded;
-  }
-
-  static boolean isEncodingOf(RawBsonDocument encoded, BsonDocument document) {
-    return ByteBuffer.wrap(toBytes(document)).equals(encoded.getByteBuffer().asNIO());
+  /** Returns false if decoding loses something, which the driver does silently. */
+  static boolean isDecodable(RawBsonDocument encoded) {
+    return PlainBson.isPlain(encoded)
+        || ByteBuffer.wrap(toBytes(encoded.decode(CODEC))).equals(encoded.getByteBuffer().asNIO());
   }
 
   /** Joins a key, metadata and the encoded result of {@link #toFields}, without decoding that. */

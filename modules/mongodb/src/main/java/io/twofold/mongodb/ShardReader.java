@@ -44,7 +44,6 @@ record ShardReader(
     ReadLimiter limiter,
     long snapshotTime) {
   private static final int MAX_SCANNED_KEYS = 10_000;
-  private static final String REPLACEMENT_CHARACTER = Character.toString(0xFFFD);
 
   /** What a read has found so far. */
   private static final class PartialRead {
@@ -266,12 +265,10 @@ record ShardReader(
   /** A scan would omit an _id that is not UTF-8, and could not continue after it. */
   private static ByteKey decodeListedKey(int collectionId, RawBsonDocument idField) {
     ByteKey key = toKey(collectionId, idField);
-    String name = DocumentKeys.getName(key);
-    if (name.contains(REPLACEMENT_CHARACTER)
-        && !RecordFormat.isEncodingOf(
-            idField, new BsonDocument(RecordFormat.ID, new BsonString(name)))) {
+    if (!RecordFormat.isDecodable(idField)) {
       throw TwofoldException.unavailable(
-          "cannot read document '%s': its _id is not valid UTF-8".formatted(name));
+          "cannot read document '%s': its _id is not valid UTF-8"
+              .formatted(DocumentKeys.getName(key)));
     }
     return key;
   }

@@ -123,7 +123,7 @@ final class SnapshotSender {
     unacknowledged = chunk;
     ticksSinceSend = 0;
     byte[] data = chunk.data();
-    if (data != null && state.needsFragments(data.length)) {
+    if (data != null && state.needsFragments((long) chunk.metadata().length + data.length)) {
       state.sendFragmented(nodeId, chunk);
     } else {
       state.send(nodeId, chunk);

@@ -3,7 +3,7 @@ package io.twofold.runtime;
 /** A value that can be sent to another node. */
 public interface Message {
   /** The transport drops a larger message that {@link #keepsOrder}. */
-  InternalLimit MAX_ORDERED_BYTES = new InternalLimit("ordered_message_bytes", 4 << 20, 1 << 10);
+  InternalLimit MAX_ORDERED_BYTES = new InternalLimit("ordered_message_bytes", 4 << 20, 256);
 
   void encode(ByteWriter writer);
 

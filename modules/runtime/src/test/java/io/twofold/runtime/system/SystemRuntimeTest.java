@@ -16,8 +16,10 @@ import io.twofold.runtime.Message;
 import io.twofold.runtime.PeerIdentity;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.UrgentHandler;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -119,6 +121,38 @@ class SystemRuntimeTest {
     for (int size : new int[] {1, 2, 3 << 20, 2 << 20}) {
       assertThat(received.take().payload.length).isEqualTo(size);
     }
+  }
+
+  @Test
+  void smallMessageFollowsAtMostOneWindowOfUnacknowledgedFragments() throws Exception {
+    SystemRuntime sender = startNode(1);
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      sender.setPeerAddress(2, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      send(sender, 2, new byte[8 * FragmentWindow.MAX_UNACKNOWLEDGED_BYTES]);
+      try (Socket peer = server.accept()) {
+        DataInputStream input = new DataInputStream(peer.getInputStream());
+        Handshake answer =
+            new Handshake("test", 2, 1, Handshake.decode(readFrame(input)).identity());
+        ByteBuf frame = Frames.finish(Frames.begin(0).writeBytes(answer.toBytes()));
+        frame.readBytes(peer.getOutputStream(), frame.readableBytes()).release();
+        for (int byteCount = 0; byteCount < FragmentWindow.MAX_UNACKNOWLEDGED_BYTES; ) {
+          byteCount += readFrame(input).remaining();
+        }
+
+        send(sender, 2, new byte[1]);
+
+        ByteReader body = readFrame(input);
+        assertThat(body.remaining()).isLessThan(Fragments.FRAGMENT_BYTES);
+        assertThat(body.readInt()).isEqualTo(ADDRESS);
+      }
+    }
+  }
+
+  /** Returns the body of the next frame that is no heartbeat. */
+  private static ByteReader readFrame(DataInputStream input) throws IOException {
+    int length = input.readInt();
+    input.skipNBytes(Integer.BYTES);
+    return length == 0 ? readFrame(input) : new ByteReader(input.readNBytes(length));
   }
 
   @Test

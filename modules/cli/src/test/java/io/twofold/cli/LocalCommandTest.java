@@ -76,7 +76,7 @@ class LocalCommandTest {
     assertThat(runSuccessfully("status")).contains("outcome_retention: 60s");
     runSuccessfully("cluster set outcome_retention=7d");
     assertThat(runSuccessfully("status"))
-        .contains("outcome_retention: 7d", "cluster version: 3")
+        .contains("outcome_retention: 7d", "cluster version: 4")
         .containsPattern("STATE +VERSION +ROLES");
   }
 

@@ -56,6 +56,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
@@ -317,6 +318,23 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     assertThat(validate(new Edit.Assign("/c", toBytes("1")))).contains(ErrorCode.TYPE_MISMATCH);
     assertThat(validate(append("/a", "1"))).contains(ErrorCode.TYPE_MISMATCH);
     assertThat(validate(replace("{}"))).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a record with a version cannot be told from one that release 0.2.0 wrote")
+  void editKeepsAnObjectInTheFormOfAWrapperAfterAnAppendOfAnEarlierRelease() {
+    write(DocumentKeys.encode(1, "registers the database"));
+    BsonDocument object = new BsonDocument("$numberInt", new BsonString("5"));
+    replaceUndetected(
+        "trips",
+        BsonDocument.parse("{_id: '1234567/12', _twofold: {version: 2}}").append("b", object));
+    Edit edit = new Edit.Assign("/c", toBytes("1"));
+
+    if (validate(edit).isEmpty()) {
+      write(KEY, edit);
+    }
+
+    assertThat(findBodies().getFirst().get("b")).isEqualTo(object);
   }
 
   @Test

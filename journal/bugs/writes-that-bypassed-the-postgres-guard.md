@@ -8,11 +8,12 @@
 `REASSIGN OWNED` looks like a restore of the whole database, after which every enabled guard was recorded as unchanged.
 
 **Fix.** Two replica row triggers reject a subscription's writes. One has a transition table, so PostgreSQL refuses to give the table a parent. Format version 3 of `twofold_internal` adds them to existing tables.
-Each read also checks for the three states. An inspection records a changed guard in the database, and only `table attach` clears that.
+Each read also checks for the three states. An inspection records a changed guard in the database, and only `table attach` clears that. A change of owner is told from a restore, and keeps the check of each trigger.
 Attaching now also refuses a table whose replica identity index was dropped, and works with `quote_all_identifiers = on`.
 
 **Tests.** `ForeignChangesTest`: `postgresRefusesToGiveATableAParent`, `unloggedTableIsNotReadUntilItIsAttachedAgain`, `changeOfOwnershipDoesNotAcceptAnUnguardedUpdate`, `releasedTableKeepsNoTrigger`; two cases in `AttachTableTest`.
 
 **Cost.** Three more lookups in the system catalogs for each read; not measured. `SET UNLOGGED` now needs `table attach` after it is undone. The migration takes a short `SHARE ROW EXCLUSIVE` lock on each table.
 
-**Left.** No inspection runs while the cluster is stopped. `SET UNLOGGED`, a crash and `SET LOGGED`, or an unguarded write and `REASSIGN OWNED`, go unseen if all of it happens then.
+**Left.** No inspection runs while the cluster is stopped. `SET UNLOGGED`, a crash and `SET LOGGED` go unseen if all three happen then; the table's new file looks like that of a `VACUUM FULL`.
+`unloggedTableThatACrashEmptiedWhileTheNodesWereStoppedIsNotRead` shows it, and is expected to fail.

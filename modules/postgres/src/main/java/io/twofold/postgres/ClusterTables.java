@@ -308,6 +308,15 @@ final class ClusterTables {
   private void recordGuardVersions() throws SQLException {
     session.update(
         """
+        UPDATE twofold_internal.tables t SET guard_version = ? FROM twofold_internal.clusters c
+        WHERE t.founding_id = ? AND c.founding_id = t.founding_id AND split_part(creation_xid, '/', -1) = %s
+          AND split_part(guard_version, '/', 1) <> split_part(%s, '/', 1)
+        """
+            .formatted(InternalSchema.ORIGINAL_XID, TableGuard.VERSION),
+        TableGuard.CHANGED_VERSION,
+        foundingId);
+    session.update(
+        """
         UPDATE twofold_internal.tables SET column_signature = coalesce(column_signature, %s),
           guard_version = CASE WHEN guard_version = ? OR starts_with(guard_version, ?) THEN guard_version END
         WHERE founding_id = ?

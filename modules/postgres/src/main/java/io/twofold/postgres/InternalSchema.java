@@ -11,8 +11,16 @@ final class InternalSchema {
    * The transaction that created the schema in this server's system catalogs. A restore of the
    * whole database, or {@code pg_upgrade}, changes it together with each guard's version.
    */
+  static final String ORIGINAL_XID =
+      "(SELECT xmin::text FROM pg_attribute WHERE attrelid = 'twofold_internal.tables'::regclass AND attnum = 1)";
+
+  /**
+   * {@link #ORIGINAL_XID}, preceded by the transaction that last changed the owner, if any. That
+   * changes only the function's part of each guard's version.
+   */
   static final String CREATION_XID =
-      "(SELECT xmin::text FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)";
+      "(SELECT concat_ws('/', nullif(xmin::text, %1$s), %1$s) FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)"
+          .formatted(ORIGINAL_XID);
 
   private static final String VERSION_1 =
       """

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -134,9 +135,27 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  void changeOfOwnershipDoesNotAcceptAnUnguardedUpdate() {
+  @ExpectedToFail(
+      value = "no inspection runs while the nodes are stopped",
+      withExceptions = AssertionError.class)
+  void unloggedTableThatACrashEmptiedWhileTheNodesWereStoppedIsNotRead() {
+    cluster.restartNodes(
+        () -> {
+          runSql(url, "ALTER TABLE bills SET UNLOGGED");
+          server.kill();
+          server.start();
+          runSql(url, "ALTER TABLE bills SET LOGGED");
+        });
+    cluster.cluster.waitUntilHealthy();
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "bills");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, DETECTION_TIMEOUT_MS})
+  void changeOfOwnershipDoesNotAcceptAnUnguardedUpdate(int delayMs) {
     runSql(url, UPDATE_WITHOUT_GUARD);
-    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    cluster.world.runFor(delayMs);
     runSql(
         adminUrl,
         "CREATE ROLE %1$s_owner ROLE %1$s; REASSIGN OWNED BY %1$s TO %1$s_owner"

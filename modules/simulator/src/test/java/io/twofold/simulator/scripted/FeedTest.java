@@ -12,7 +12,6 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
@@ -439,14 +438,6 @@ final class FeedTest extends ScriptedCluster {
     reader.readVarint(); // The response address.
     reader.readLong(); // The call id.
     return reader.readOptional(ClusterMetadata::decode);
-  }
-
-  private String createIdOn(ShardId shard) {
-    ShardCounts counts = new ShardCounts(coordinatorShardCount, 1, 1);
-    return Stream.generate(this::createId)
-        .filter(id -> counts.locateId(id).equals(shard))
-        .findFirst()
-        .orElseThrow();
   }
 
   private String commitOn(ShardId shard, Operation... operations) {

@@ -5,6 +5,7 @@ import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.document.participant.DocumentSettings;
+import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -49,6 +50,11 @@ abstract class ScriptedCluster {
   SimulatedCluster cluster;
   StoreKind store;
   int coordinatorShardCount = 1;
+  int replicationFactor = 3;
+  List<List<Role>> nodeRoles =
+      Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)
+          .flatMap(role -> Collections.nCopies(3, List.of(role)).stream())
+          .toList();
 
   /** Tallies at 0, on two shards of the store under test. */
   Tally first;
@@ -72,16 +78,15 @@ abstract class ScriptedCluster {
       settings = settings.with(override.split("=", 2)[0], override.split("=", 2)[1]);
     }
     settings = settings.with(LogSettings.RETENTION_SIZE.key(), "256KiB");
-    List<List<Role>> nodeRoles =
-        Stream.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT)
-            .flatMap(role -> Collections.nCopies(3, List.of(role)).stream())
-            .toList();
     store = kind;
     cluster =
         new SimulatedCluster(
             world,
             SimulatedCluster.createConfig(
-                nodeRoles, new ShardCounts(coordinatorShardCount, 2, 2), 3, settings),
+                nodeRoles,
+                new ShardCounts(coordinatorShardCount, 2, 2),
+                replicationFactor,
+                settings),
             1);
   }
 
@@ -129,12 +134,34 @@ abstract class ScriptedCluster {
     return waitFor(submit(request));
   }
 
+  final Reply callGateway(Host gateway, Request request) {
+    return waitFor(gateway.node().transactions().submit(request));
+  }
+
+  /** Starts {@code count} nodes with {@code roles}, adds them and waits for the replica moves. */
+  final void addNodes(int count, List<Role> roles) {
+    List<ClusterChange.NewNode> nodes =
+        Stream.generate(() -> cluster.startJoiningHost(roles).config().toNewNode())
+            .limit(count)
+            .toList();
+    waitFor(getGateway().node().cluster().changeCluster(new ClusterChange.AddNodes(nodes)));
+    cluster.waitUntilSettled();
+  }
+
   final <T> T waitFor(CompletableFuture<T> future) {
     return cluster.waitFor("a reply arrives", future);
   }
 
   final String createId() {
     return "other-" + nextIdNumber++;
+  }
+
+  final String createIdOn(ShardId shard) {
+    ShardCounts counts = new ShardCounts(coordinatorShardCount, 1, 1);
+    return Stream.generate(this::createId)
+        .filter(id -> counts.locateId(id).equals(shard))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Commits a transaction under a new id, and lets its second phase finish. */

@@ -1,0 +1,182 @@
+package io.twofold.simulator.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.BufferBudgets;
+import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.system.RuntimeSettings;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** The memory that a request makes a node hold is reserved from {@code buffer_budget}. */
+final class BufferAccountingTest {
+  /** What the row participant reserves for each lock. */
+  private static final int LOCK_BYTES = 256;
+
+  private final OneNodeCluster node =
+      new OneNodeCluster(1, Settings.DEFAULTS.with(RuntimeSettings.BUFFER_BUDGET.key(), "96MiB"));
+
+  @Test
+  @ExpectedToFail(
+      value = "a step releases the reservation of earlier results that are still retained",
+      withExceptions = MultipleFailuresError.class)
+  void retainedResultsStayReservedWhileTheNextStepWaits() {
+    int documentBytes = 60_000;
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    putDocument("large", documentBytes);
+    List<Operation> read = List.of(new Operation.DocumentGet("c", "large", "", false));
+    List<Operation> lock = List.of(new Operation.DocumentGet("c", "locked", "", true));
+    String holder = beginWith("holder", lock);
+    String waiter = beginWith("waiter", read);
+
+    CompletableFuture<Reply> step = node.submit(new Request.Execute(waiter, 2, lock, 0));
+    node.world.runFor(100);
+    assertThat(step).isNotDone();
+    long reservedBytes = node.getHost().node().budgets().replies().getUsedBytes();
+    node.call(new Request.Rollback(holder));
+    assertThat(node.cluster.waitFor("step 2 is answered", step).error()).isNull();
+
+    boolean isRetained = !node.call(new Request.Execute(waiter, 1, read, 0)).results().isEmpty();
+    assertReserved(reservedBytes, isRetained ? documentBytes : 0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the after-images of rows are not reserved",
+      withExceptions = MultipleFailuresError.class)
+  void defaultValuesOfWrittenRowsAreReserved() {
+    int columnCount = 20;
+    int defaultBytes = 1_000;
+    int rowCount = 100;
+    createTable(
+        IntStream.range(0, columnCount)
+            .mapToObj(
+                index ->
+                    Column.of("c" + index, ColumnType.STRING)
+                        .withDefault(Value.of("x".repeat(defaultBytes)))));
+
+    beginWith("writer", createRowPuts(rowCount, Map.of()));
+
+    assertReserved(sumReservedBytes(), (long) rowCount * columnCount * defaultBytes);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the document participant reserves only the bytes of commands",
+      withExceptions = MultipleFailuresError.class)
+  void documentLocksAreReserved() {
+    int documentCount = 5_000;
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+
+    beginWith(
+        "writer",
+        IntStream.range(0, documentCount)
+            .<Operation>mapToObj(key -> new Operation.DocumentPut("c", "k" + key, "1"))
+            .toList());
+
+    assertReserved(sumReservedBytes(), (long) documentCount * LOCK_BYTES);
+  }
+
+  /** The feed's copy of a write has the column names, whereas a command has column indexes. */
+  @Test
+  @ExpectedToFail(
+      value = "the feed's copy of an open transaction's writes is not reserved",
+      withExceptions = MultipleFailuresError.class)
+  void feedWritesOfAnOpenTransactionAreReserved() {
+    int rowCount = 200;
+    List<String> names =
+        IntStream.range(100, 200).mapToObj(index -> "c".repeat(50) + index).toList();
+    createTable(names.stream().map(name -> Column.of(name, ColumnType.INT64)));
+    enableFeed();
+
+    beginWith(
+        "writer",
+        createRowPuts(
+            rowCount, names.stream().collect(Collectors.toMap(name -> name, _ -> Value.of(1)))));
+
+    assertReserved(sumReservedBytes(), rowCount * names.stream().mapToLong(String::length).sum());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "reads of the feed are limited by count, not by bytes",
+      withExceptions = MultipleFailuresError.class)
+  void feedEntryIsReservedWhileItIsRead() {
+    int documentBytes = 1_000_000;
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    String cursor = enableFeed();
+    putDocument("large", documentBytes);
+
+    CompletableFuture<Reply> reply = node.submit(new Request.ReadFeed(cursor, 0));
+    AtomicLong peakBytes = new AtomicLong();
+    node.world.runUntil(
+        "the page arrives",
+        5_000,
+        () -> {
+          peakBytes.accumulateAndGet(sumReservedBytes(), Math::max);
+          return reply.isDone();
+        });
+
+    assertThat(reply.join().findFeedPage().transactions()).hasSize(1);
+    assertReserved(peakBytes.get(), documentBytes);
+  }
+
+  private static void assertReserved(long reservedBytes, long minBytes) {
+    assertSoftly(softly -> softly.assertThat(reservedBytes).isGreaterThanOrEqualTo(minBytes));
+  }
+
+  private long sumReservedBytes() {
+    BufferBudgets budgets = node.getHost().node().budgets();
+    return Stream.of(budgets.requests(), budgets.participants(), budgets.replies())
+        .mapToLong(ByteBudget::getUsedBytes)
+        .sum();
+  }
+
+  private String enableFeed() {
+    return node.call(new Request.EnableFeed(null)).findFeedPage().cursor();
+  }
+
+  private void putDocument(String key, int byteCount) {
+    Operation put = new Operation.DocumentPut("c", key, '"' + "x".repeat(byteCount) + '"');
+    assertThat(node.call(new Request.OneShot("put-" + key, List.of(put))).error()).isNull();
+    node.world.runFor(1_000);
+  }
+
+  private void createTable(Stream<Column> valueColumns) {
+    List<Column> columns =
+        Stream.concat(Stream.of(Column.of("id", ColumnType.INT64)), valueColumns).toList();
+    node.cluster.changeSchema(
+        new SchemaChange.CreateTable(new TableSchema("t", List.of("id"), List.of(), columns)));
+  }
+
+  private static List<Operation> createRowPuts(int rowCount, Map<String, Value> values) {
+    return IntStream.range(0, rowCount)
+        .<Operation>mapToObj(key -> new Operation.RowPut("t", Map.of("id", Value.of(key)), values))
+        .toList();
+  }
+
+  private String beginWith(String id, List<Operation> operations) {
+    String handle = node.call(new Request.Begin(id, Limits.MAX_TIMEOUT_MS, null)).handle();
+    assertThat(node.call(new Request.Execute(handle, 1, operations, 0)).error()).isNull();
+    return handle;
+  }
+}

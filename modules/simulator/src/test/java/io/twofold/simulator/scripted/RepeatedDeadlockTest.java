@@ -1,0 +1,49 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** One-shot readers and writers of one row and one document, at 1,000 transactions a second. */
+final class RepeatedDeadlockTest extends ScriptedCluster {
+  private static final int STALL_MS = 1_000;
+  private static final int DURATION_MS = 4_000;
+
+  /** Without the stall, or without the readers, about 20 transactions are pending. */
+  private static final int MAX_PENDING_COUNT = 200;
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "queued readers and writers deadlock, and each victim locks its shards in parallel again",
+      withExceptions = MultipleFailuresError.class)
+  void backlogDrainsAfterAStall() {
+    coordinatorShardCount = 3;
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Tally document = createTallyInOtherStore();
+    String holder = beginWith(ID, first.readForUpdate(), document.readForUpdate());
+
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int elapsedMs = 1; elapsedMs <= DURATION_MS; elapsedMs++) {
+      replies.add(
+          elapsedMs % 3 == 0
+              ? submit(createId(), first.read(), document.read())
+              : submit(createId(), first.increment(), document.increment()));
+      world.runFor(1);
+      if (elapsedMs == STALL_MS) {
+        replies.add(submit(new Request.Rollback(holder)));
+      }
+    }
+
+    long pendingCount = replies.stream().filter(reply -> !reply.isDone()).count();
+    assertSoftly(softly -> softly.assertThat(pendingCount).isLessThan(MAX_PENDING_COUNT));
+  }
+}

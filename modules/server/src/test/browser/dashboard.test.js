@@ -116,6 +116,17 @@ test("an id's outcome is looked up without changing it", async () => {
   await page.locator("#outcome").getByText(/COMMITTED at \d{4}-/).waitFor();
 });
 
+test("an id with surrounding whitespace is also looked up without it", async () => {
+  const id = `order@${Date.now()}`;
+  await post("/v1/transactions", { id, operations: [{ op: "row.put", table: "browser", key: { id: "lookup" } }] });
+  const page = await openDashboard();
+  await page.getByLabel("Transaction id").fill(` ${id} `);
+  await page.getByRole("button", { name: "Look up" }).click();
+
+  await page.locator("#outcome").getByText(`"${id}": COMMITTED`).waitFor();
+  await page.locator("#outcome .bad").getByText("whitespace").waitFor();
+});
+
 test("one timeout at low traffic shows in the latency, the chart's scale and the header", async () => {
   const holder = await holdDocument("slow", "slow");
   const page = await openDashboard();

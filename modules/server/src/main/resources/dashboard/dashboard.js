@@ -199,16 +199,23 @@ function explainOutcome(reply) {
     : "No attempt is running: the id has not arrived, or was refused. `twofold transaction resolve` aborts it for good.";
 }
 
-getElement("lookup").addEventListener("submit", async (event) => {
-  event.preventDefault();
-  const output = getElement("outcome");
-  const id = getElement("lookup-id").value;
-  output.replaceChildren();
+async function lookUpOutcome(id) {
   const answer = await fetchJson(`v1/outcomes?id=${encodeURIComponent(id)}`).then(
     (reply) => [createElement("strong", "", reply.status), ` ${explainOutcome(reply)}`],
     (error) => createElement("span", "bad", `no answer: ${error.message}`),
   );
-  output.replaceChildren(createElement("p", "", createElement("span", "id", id), ": ", answer));
+  return createElement("p", "", '"', createElement("span", "id", id), '": ', answer);
+}
+
+getElement("lookup").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const output = getElement("outcome");
+  const id = getElement("lookup-id").value;
+  // Surrounding whitespace is valid in an id, but usually comes from copying one.
+  const ids = [...new Set([id.trim() || id, id])];
+  const warnings = ids.length > 1 ? [createElement("p", "bad", "The id starts or ends with whitespace, which makes it another id. Both were looked up.")] : [];
+  output.replaceChildren();
+  output.replaceChildren(...warnings, ...(await Promise.all(ids.map(lookUpOutcome))));
 });
 
 getElement("login").addEventListener("submit", (event) => {

@@ -87,6 +87,7 @@ record NodeProcess(
     ApiServer server =
         ApiServer.start(
             new ServerOptions(
+                config.clusterId(),
                 bindHost,
                 self.grpcPort(),
                 self.httpPort(),

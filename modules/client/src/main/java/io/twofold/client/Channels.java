@@ -17,7 +17,9 @@ final class Channels {
   /** Returns a channel to {@code host:port} whose I/O and callbacks run on {@code loop}. */
   static ManagedChannel open(String address, EventLoop loop, ClientOptions options) {
     return NettyChannelBuilder.forTarget("dns:///" + address, options.credentials())
-        .intercept(MetadataUtils.newAttachHeadersInterceptor(options.headers()))
+        .intercept(
+            MetadataUtils.newAttachHeadersInterceptor(options.headers()),
+            options.clusterIdInterceptor())
         .eventLoopGroup(loop)
         .channelType(NioSocketChannel.class)
         .directExecutor()

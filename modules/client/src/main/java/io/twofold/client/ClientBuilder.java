@@ -120,7 +120,8 @@ public final class ClientBuilder {
             maxInFlight,
             maxBurstInFlight,
             credentials,
-            headers));
+            headers,
+            new ClusterIdInterceptor()));
   }
 
   private static void require(boolean condition, String message) {

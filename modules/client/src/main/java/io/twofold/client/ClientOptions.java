@@ -16,4 +16,5 @@ record ClientOptions(
     int maxInFlight,
     int maxBurstInFlight,
     ChannelCredentials credentials,
-    Metadata headers) {}
+    Metadata headers,
+    ClusterIdInterceptor clusterIdInterceptor) {}

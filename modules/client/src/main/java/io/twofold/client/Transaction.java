@@ -28,6 +28,7 @@ public final class Transaction implements AutoCloseable {
   private final TwofoldClient client;
   private final String handle;
   private int stepCount;
+  private boolean isAbandoned;
   private @Nullable Reply lastReply;
 
   /** The last failed step or commit that left the transaction open. */
@@ -101,6 +102,7 @@ public final class Transaction implements AutoCloseable {
    */
   @Override
   public void close() {
+    isAbandoned |= lastReply == null;
     Request abandon = new Request.Abandon(handle);
     Reply reply = send(() -> abandon);
     if (reply.status() == Status.RETRY) {
@@ -117,9 +119,14 @@ public final class Transaction implements AutoCloseable {
     return lastReply == null && failure != null ? failure : commit();
   }
 
-  /** Returns the reply that ended the transaction, or null while it is open. */
-  @Nullable Reply getLastReply() {
-    return lastReply;
+  /** Returns whether {@link #close} ended the transaction. */
+  boolean isAbandoned() {
+    return isAbandoned;
+  }
+
+  /** Returns whether the transaction has ended, or {@code exception} reports its INVALID step. */
+  boolean hasReplyFor(TwofoldException exception) {
+    return lastReply != null || (failure != null && exception.getError().equals(failure.error()));
   }
 
   static TwofoldException toException(Reply reply) {

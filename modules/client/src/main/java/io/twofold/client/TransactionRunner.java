@@ -17,6 +17,7 @@ final class TransactionRunner {
   private final Request.Begin begin;
   private final Consumer<Transaction> body;
   private @Nullable Reply unknownReply;
+  private boolean isAbandonedByBody;
 
   TransactionRunner(TwofoldClient client, Request.Begin begin, Consumer<Transaction> body) {
     this.client = client;
@@ -35,6 +36,7 @@ final class TransactionRunner {
       }
       long backoffNanos = Backoff.computeNanos(retryCount, reply.error());
       if (System.nanoTime() + backoffNanos - deadlineNanos >= 0
+          || isAbandonedByBody
           || client.isClosed()
           || Thread.currentThread().isInterrupted()) {
         return unknownReply != null ? unknownReply : reply;
@@ -54,10 +56,11 @@ final class TransactionRunner {
       try {
         body.accept(transaction);
       } catch (TwofoldException e) {
-        if (transaction.getLastReply() == null) {
+        if (!transaction.hasReplyFor(e)) {
           throw e;
         }
       }
+      isAbandonedByBody = transaction.isAbandoned();
       return transaction.commitUnlessFailed();
     }
   }

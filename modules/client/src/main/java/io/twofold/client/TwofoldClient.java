@@ -41,7 +41,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +63,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TwofoldClient implements TransactionService, ClusterService, AutoCloseable {
   private static final int MEMBERSHIP_REFRESH_SECONDS = 10;
-  private static final int MAX_TOKENS_PER_CHANGE = 100;
   private static final TransactionError INTERRUPTED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the calling thread was interrupted");
 
@@ -214,7 +212,8 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
    * <p>After a deadlock or a failover {@code body} runs again, so it must have no effect outside
    * the transaction. At most one run commits, and if {@code id} already has an outcome, that is
    * returned without a run. An exception of {@code body}'s own propagates, writes nothing and
-   * leaves the id open. Only {@link Transaction#rollback} makes it ABORTED.
+   * leaves the id open. So does {@link Transaction#close}, after which this returns RETRY without
+   * another run. Only {@link Transaction#rollback} makes the id ABORTED.
    *
    * <p>Once a step or a commit has been INVALID, only {@code body} itself can commit. If it does
    * not, nothing is written and that INVALID reply is returned.
@@ -251,16 +250,19 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
 
   @Override
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
-    if (token == null) {
-      return sendWithNewToken(issued -> changeSchema(change, issued));
-    }
+    return new ChangeCall<Proto.Catalog, Catalog>(
+            this, issued -> sendSchemaChange(change, issued), SchemaProtos::fromProto)
+        .start(token, change.isAdditive());
+  }
+
+  private CompletableFuture<Proto.Catalog> sendSchemaChange(
+      SchemaChange change, ChangeToken token) {
     Proto.SchemaChange request =
         SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
-    CompletableFuture<Proto.Catalog> catalog =
-        change instanceof SchemaChange.SetBounds || change instanceof SchemaChange.AttachCollection
-            ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
-            : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
-    return catalog.thenApply(SchemaProtos::fromProto);
+    return change instanceof SchemaChange.SetBounds
+            || change instanceof SchemaChange.AttachCollection
+        ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
+        : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
   }
 
   @Override
@@ -273,14 +275,16 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public CompletableFuture<ClusterStatus> changeCluster(
       ClusterChange change, @Nullable ChangeToken token) {
-    if (token == null) {
-      return sendWithNewToken(issued -> changeCluster(change, issued));
-    }
-    return unaryCaller
-        .call(
-            TwofoldGrpc.getChangeClusterMethod(),
-            TopologyProtos.toProto(change).toBuilder().setChangeToken(token.format()).build())
-        .thenApply(TopologyProtos::fromProto);
+    return new ChangeCall<Proto.ClusterStatus, ClusterStatus>(
+            this, issued -> sendClusterChange(change, issued), TopologyProtos::fromProto)
+        .start(token, false);
+  }
+
+  private CompletableFuture<Proto.ClusterStatus> sendClusterChange(
+      ClusterChange change, ChangeToken token) {
+    return unaryCaller.call(
+        TwofoldGrpc.getChangeClusterMethod(),
+        TopologyProtos.toProto(change).toBuilder().setChangeToken(token.format()).build());
   }
 
   @Override
@@ -324,7 +328,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
           : new CompletionException(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new TwofoldException(Status.UNKNOWN, INTERRUPTED);
+      TwofoldException interrupted = new TwofoldException(Status.UNKNOWN, INTERRUPTED);
+      if (future instanceof ChangeCall) {
+        future.completeExceptionally(interrupted);
+      }
+      throw interrupted;
     }
   }
 
@@ -339,22 +347,6 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
       dispatchers.close();
       stopIoThreads(unaryCaller, ioThreads);
     }
-  }
-
-  /** No copy of a change with a stale token can apply, so the change may take a new one. */
-  private <T> CompletableFuture<T> sendWithNewToken(
-      Function<ChangeToken, CompletableFuture<T>> sender) {
-    CompletableFuture<T> result = issueChangeToken().thenCompose(sender);
-    for (int count = 1; count < MAX_TOKENS_PER_CHANGE; count++) {
-      result =
-          result.exceptionallyCompose(
-              failure ->
-                  failure.getCause() instanceof TwofoldException cause
-                          && cause.getError().code() == ErrorCode.STALE_CHANGE
-                      ? issueChangeToken().thenCompose(sender)
-                      : CompletableFuture.failedFuture(failure));
-    }
-    return result;
   }
 
   void addObserver(BiConsumer<Request, CompletableFuture<Reply>> observer) {

@@ -10,6 +10,7 @@ import io.grpc.stub.ClientCalls;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.GrpcErrors;
 import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
@@ -142,6 +143,9 @@ final class UnaryCaller {
     }
 
     void send() {
+      if (result.isDone()) {
+        return;
+      }
       Target target = chooseTarget();
       if (target == null) {
         fail(createClosedException());
@@ -170,11 +174,19 @@ final class UnaryCaller {
           });
     }
 
-    /** A change is RETRY only if none of its sends can have applied. */
+    /**
+     * A change is RETRY, or INVALID for an unknown name, only if none of its sends can have
+     * applied. The name may have been changed after an earlier send.
+     */
     void fail(TwofoldException cause) {
       boolean isInDoubt = CHANGE_METHODS.contains(method) && inDoubtCount.get() > 0;
+      ErrorCode code = cause.getError().code();
+      boolean refusesOneSend =
+          cause.getStatus() == Status.RETRY
+              || code == ErrorCode.UNKNOWN_COLUMN
+              || code == ErrorCode.UNKNOWN_TABLE;
       result.completeExceptionally(
-          isInDoubt && cause.getStatus() == Status.RETRY
+          isInDoubt && refusesOneSend
               ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())
               : cause);
     }
@@ -185,7 +197,7 @@ final class UnaryCaller {
       }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
       if (cause.getStatus() == Status.INVALID || result.isDone()) {
-        result.completeExceptionally(cause);
+        fail(cause);
         return;
       }
       skipTarget(target);

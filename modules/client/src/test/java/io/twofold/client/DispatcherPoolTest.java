@@ -58,6 +58,7 @@ class DispatcherPoolTest {
         100,
         100,
         InsecureChannelCredentials.create(),
-        new Metadata());
+        new Metadata(),
+        new ClusterIdInterceptor());
   }
 }

@@ -2,14 +2,17 @@ package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
+import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.RequestView;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
@@ -39,6 +42,12 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   /** The failures of schema changes, in order. The last one repeats. */
   final Queue<Throwable> changeFailures = new ConcurrentLinkedQueue<>();
 
+  final Queue<String> changeTokens = new ConcurrentLinkedQueue<>();
+
+  /** Requests for change tokens are answered once this completes. */
+  volatile CompletableFuture<?> tokenGate = CompletableFuture.completedFuture(null);
+
+  final AtomicInteger tokenRequestCount = new AtomicInteger();
   final AtomicInteger pingCount = new AtomicInteger();
   volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
   volatile int shardCount = 4;
@@ -52,9 +61,15 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   private final Server server;
 
   FakeNode() throws IOException {
+    this(new Metadata());
+  }
+
+  /** Sends {@code headers} with each response. */
+  FakeNode(Metadata headers) throws IOException {
     server =
         NettyServerBuilder.forAddress(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0))
             .addService(this)
+            .intercept(MetadataUtils.newAttachMetadataServerInterceptor(headers))
             .build()
             .start();
     advertisedPorts = List.of(getPort());
@@ -107,6 +122,10 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
     return received.stream().map(request -> request.getClass().getSimpleName()).toList();
   }
 
+  int countStreams() {
+    return streams.size();
+  }
+
   void sendRequestLimit(long limit) {
     streams.forEach(stream -> stream.send(Proto.ReplyBatch.newBuilder().setRequestLimit(limit)));
   }
@@ -134,7 +153,29 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   }
 
   @Override
+  public void issueChangeToken(
+      Proto.IssueChangeTokenRequest request, StreamObserver<Proto.ChangeToken> observer) {
+    String token = new ChangeToken(tokenRequestCount.incrementAndGet(), 1, 1).format();
+    tokenGate.thenRun(
+        () -> {
+          observer.onNext(Proto.ChangeToken.newBuilder().setChangeToken(token).build());
+          observer.onCompleted();
+        });
+  }
+
+  @Override
   public void changeSchema(Proto.SchemaChange request, StreamObserver<Proto.Catalog> observer) {
+    failChange(request.getChangeToken(), observer);
+  }
+
+  @Override
+  public void changeCluster(
+      Proto.ClusterChange request, StreamObserver<Proto.ClusterStatus> observer) {
+    failChange(request.getChangeToken(), observer);
+  }
+
+  private void failChange(String token, StreamObserver<?> observer) {
+    changeTokens.add(token);
     observer.onError(
         changeFailures.size() > 1 ? changeFailures.remove() : changeFailures.element());
   }

@@ -131,6 +131,29 @@ class TransactionRunnerTest {
   }
 
   @Test
+  void bodyThatClosesItsTransactionDoesNotRunAgain() {
+    Reply reply =
+        client.runInTransaction(
+            "id",
+            transaction -> {
+              if (node.received.size() == 1) {
+                transaction.close();
+              }
+            });
+
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(node.listReceivedKinds()).containsExactly("Begin", "Abandon");
+  }
+
+  @Test
+  void invalidStepThatTheBodyDoesNotCatchIsReturned() {
+    Reply reply = client.runInTransaction("id", transaction -> transaction.execute(MALFORMED));
+
+    assertThat(reply.status()).isEqualTo(Status.INVALID);
+    assertThat(node.listReceivedKinds()).containsExactly("Begin", "Execute", "Abandon");
+  }
+
+  @Test
   void explicitRollbackIsFinal() {
     assertThat(client.runInTransaction("id", Transaction::rollback).status())
         .isEqualTo(Status.ABORTED);

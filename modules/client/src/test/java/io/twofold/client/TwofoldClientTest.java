@@ -4,9 +4,11 @@ import static io.twofold.client.FakeNode.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.grpc.Metadata;
 import io.micrometer.core.instrument.search.Search;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.api.GrpcErrors;
+import io.twofold.api.GrpcHeaders;
 import io.twofold.api.Requests;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ErrorCode;
@@ -206,6 +208,22 @@ class TwofoldClientTest {
                 () -> client.await(client.changeSchema(new SchemaChange.DropTable("t"), TOKEN)))
             .isInstanceOfSatisfying(
                 TwofoldException.class, e -> assertThat(e.getStatus()).isEqualTo(expected));
+      }
+    }
+  }
+
+  @Test
+  void advertisedNodeThatSendsNoClusterIdGetsNoRequest() throws IOException {
+    Metadata headers = new Metadata();
+    headers.put(GrpcHeaders.CLUSTER_ID, "own");
+    try (FakeNode ownNode = new FakeNode(headers)) {
+      ownNode.advertisedPorts = List.of(node.getPort());
+      try (TwofoldClient client = ownNode.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {
+        // A second stream shows that the client has rejected the first.
+        waitUntil(() -> node.countStreams() > 1);
+
+        assertThat(client.transact("id", WRITE).status()).isEqualTo(Status.COMMITTED);
+        assertThat(node.received).isEmpty();
       }
     }
   }

@@ -77,7 +77,8 @@ public final class EmbeddedNodes implements AutoCloseable {
       // The loops must stop before the node closes its stores.
       resources.push(runtime::close);
     }
-    ServerOptions options = new ServerOptions(self.host(), self.grpcPort(), self.httpPort());
+    ServerOptions options =
+        new ServerOptions(config.clusterId(), self.host(), self.grpcPort(), self.httpPort());
     ApiServer server =
         ApiServer.start(options, node.transactions(), node.cluster(), node.budgets(), meters);
     resources.push(server::close);

@@ -3,6 +3,7 @@ package io.twofold.embedded;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.UnknownFieldSet;
 import io.grpc.CallOptions;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
@@ -120,6 +121,29 @@ class RawGrpcTest {
             .isEqualTo(Proto.Reply.Status.INVALID);
       }
     }
+  }
+
+  @Test
+  void fieldOfAnotherMessageIsInvalid() {
+    UnknownFieldSet fields =
+        UnknownFieldSet.newBuilder()
+            .addField(5, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+            .build();
+    Proto.TransactRequest.Builder row = Proto.TransactRequest.newBuilder();
+    row.addOperationsBuilder().getRowDeleteBuilder().setUnknownFields(fields);
+    Proto.TransactRequest.Builder document = Proto.TransactRequest.newBuilder();
+    document.addOperationsBuilder().getDocumentDeleteBuilder().setUnknownFields(fields);
+
+    for (Proto.TransactRequest.Builder request :
+        List.of(row, document, Proto.TransactRequest.newBuilder().setUnknownFields(fields))) {
+      assertThat(stub.transact(request.build()).getError().getMessage())
+          .contains("unknown field 5");
+    }
+    assertThatThrownBy(
+            () ->
+                stub.transactBatch(
+                    Proto.TransactBatchRequest.newBuilder().setUnknownFields(fields).build()))
+        .hasMessageContaining("unknown field 5");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.twofold.node;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import java.util.concurrent.CompletableFuture;
@@ -9,7 +10,9 @@ import java.util.function.Function;
 final class RecordedChanges {
   private RecordedChanges() {}
 
-  /** Reports a refusal of {@code steps} as UNKNOWN, since RETRY would deny the change. */
+  /**
+   * Reports a refusal of {@code steps} as UNKNOWN, since RETRY or INVALID would deny the change.
+   */
   static <T, R> CompletableFuture<R> finishChange(
       T recorded, Function<T, CompletableFuture<R>> steps) {
     return CompletableFuture.completedFuture(recorded)
@@ -17,9 +20,15 @@ final class RecordedChanges {
         .exceptionallyCompose(
             failure ->
                 CompletableFuture.failedFuture(
-                    failure.getCause() instanceof TwofoldException cause
-                            && cause.getStatus() == Status.RETRY
+                    failure.getCause() instanceof TwofoldException cause && deniesChange(cause)
                         ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())
                         : failure));
+  }
+
+  private static boolean deniesChange(TwofoldException failure) {
+    ErrorCode code = failure.getError().code();
+    boolean isUndone = code == ErrorCode.BOUND_VIOLATED || code == ErrorCode.CHANGE_UNDONE;
+    return failure.getStatus() == Status.RETRY
+        || (failure.getStatus() == Status.INVALID && !isUndone);
   }
 }

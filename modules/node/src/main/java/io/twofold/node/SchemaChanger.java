@@ -91,7 +91,7 @@ record SchemaChanger(
             isChanged ->
                 isChanged
                     ? commitChange(request, new SchemaChange.AttachTable(name))
-                    : CompletableFuture.completedFuture(catalog));
+                    : request.applyOnce(metadata -> metadata).thenApply(_ -> catalog));
   }
 
   private CompletableFuture<Catalog> fetchCatalog() {
@@ -113,13 +113,12 @@ record SchemaChanger(
             ? new BoundsCheck(gateway, table.schema(), column).run()
             : CompletableFuture.allOf())
         .thenCompose(_ -> recordChange(request, change))
-        .thenApply(recorded -> requireBounds(recorded, change))
-        .thenCompose(
-            recorded ->
-                finishChange(
-                    recorded,
-                    pending ->
-                        pendingBounds.settleColumn(pending, change.table(), change.column())))
+        .thenCompose(recorded -> finishChange(recorded, pending -> settleBounds(pending, change)));
+  }
+
+  private CompletableFuture<Catalog> settleBounds(Catalog recorded, SchemaChange.SetBounds change) {
+    return pendingBounds
+        .settleColumn(requireBounds(recorded, change), change.table(), change.column())
         .thenApply(settled -> requireBounds(settled, change));
   }
 

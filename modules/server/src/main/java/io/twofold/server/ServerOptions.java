@@ -10,18 +10,20 @@ import org.jspecify.annotations.Nullable;
  * @param certificate the identity for TLS, or null for plain text
  */
 public record ServerOptions(
+    String clusterId,
     String bindHost,
     int grpcPort,
     int httpPort,
     Authenticator authenticator,
     @Nullable NodeCertificate certificate) {
   /** Returns options for plain text. */
-  public ServerOptions(String bindHost, int grpcPort, int httpPort, Authenticator authenticator) {
-    this(bindHost, grpcPort, httpPort, authenticator, null);
+  public ServerOptions(
+      String clusterId, String bindHost, int grpcPort, int httpPort, Authenticator authenticator) {
+    this(clusterId, bindHost, grpcPort, httpPort, authenticator, null);
   }
 
   /** Returns options that grant every caller every right, which suits loopback only. */
-  public ServerOptions(String bindHost, int grpcPort, int httpPort) {
-    this(bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
+  public ServerOptions(String clusterId, String bindHost, int grpcPort, int httpPort) {
+    this(clusterId, bindHost, grpcPort, httpPort, Authenticator.TRUST_ALL);
   }
 }

@@ -92,6 +92,24 @@ class ClientFailoverTest {
   }
 
   @Test
+  void ignoresANodeOfAnotherClusterAtAnAdvertisedAddress() throws IOException {
+    try (StubCluster foreign = new StubCluster(1)) {
+      cluster.advertisedPorts.put(1, foreign.servers.getFirst().getGrpcPort());
+      String address = "127.0.0.1:" + cluster.servers.getFirst().getGrpcPort();
+      try (TwofoldClient client =
+          TwofoldClient.builder(List.of(address)).timeout(Duration.ofSeconds(5)).connect()) {
+        cluster.servers.getFirst().close();
+        CompletableFuture<?> status = client.getStatus();
+        CompletableFuture<Reply> reply = client.transactAsync("id", WRITE);
+
+        assertThat(reply.join().status()).isIn(Status.RETRY, Status.UNKNOWN);
+        assertThatThrownBy(status::join).hasCauseInstanceOf(TwofoldException.class);
+        assertThat(foreign.received).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void followsALeaderChange() {
     try (TwofoldClient client = cluster.createClientBuilder().connect()) {
       waitUntilRoutedTo(client, 0);

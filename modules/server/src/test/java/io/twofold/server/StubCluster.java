@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -58,6 +59,7 @@ final class StubCluster implements ClusterService, AutoCloseable {
   private Catalog catalog = Catalog.EMPTY;
 
   StubCluster(int nodeCount) throws IOException {
+    String clusterId = UUID.randomUUID().toString();
     for (int i = 0; i < nodeCount; i++) {
       int nodeIndex = i;
       CallService transactions =
@@ -83,7 +85,8 @@ final class StubCluster implements ClusterService, AutoCloseable {
           };
       servers.add(
           ApiServer.start(
-              new ServerOptions("127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
+              new ServerOptions(
+                  clusterId, "127.0.0.1", 0, 0, token -> authenticator.authenticate(token)),
               transactions,
               this,
               budgets,

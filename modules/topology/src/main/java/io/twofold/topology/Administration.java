@@ -13,6 +13,7 @@ import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class Administration {
   /** One subject for all nodes, because whether one may leave depends on the others. */
   private static final String NODES = "the set of nodes";
+
+  private static final int TOKEN_FETCH_TIMEOUT_MS = 1_000;
 
   private final EventLoop loop;
   private final Topology topology;
@@ -43,9 +46,16 @@ public final class Administration {
     this.sharedSettings = sharedSettings;
   }
 
-  /** Needs no other node. A stale version only makes the token stricter. */
+  /**
+   * Returns a token that follows every acknowledged change. Vouching must work without a metadata
+   * leader, so after a timeout the local version serves, which only makes the token stricter.
+   */
   public CompletableFuture<ChangeToken> issueToken() {
-    return CompletableFuture.supplyAsync(this::createToken, loop);
+    CompletableFuture<ClusterMetadata> newest = new CompletableFuture<>();
+    var _ = topology.fetchMetadata().thenAccept(newest::complete);
+    loop.execute(
+        () -> loop.schedule(TOKEN_FETCH_TIMEOUT_MS, () -> newest.complete(topology.getMetadata())));
+    return newest.thenApplyAsync(this::createToken, loop);
   }
 
   /** A received request, which may need other work before it is applied. */
@@ -88,7 +98,9 @@ public final class Administration {
   private record Condition(
       long requestId, long knownVersion, String subject, @Nullable ChangeToken token) {
     UnaryOperator<ClusterMetadata> guard(UnaryOperator<ClusterMetadata> update) {
+      AtomicLong firstReadVersion = new AtomicLong(Long.MAX_VALUE);
       return current -> {
+        long arrivalVersion = firstReadVersion.accumulateAndGet(current.version(), Math::min);
         ChangeLog log = current.changeLog();
         if (log.find(requestId).isPresent()) {
           return current;
@@ -103,7 +115,10 @@ public final class Administration {
         }
         ClusterMetadata changed = update.apply(current);
         if (changed.equals(current)) {
-          return current;
+          // R34: this request fences earlier tokens too, unless a concurrent one has done so.
+          return log.hasChangedSince(arrivalVersion, subject)
+              ? current
+              : current.withChangeLog(log.appendFence(current.version() + 1, subject));
         }
         if (log.hasChangedSince(knownVersion, subject)) {
           throw createStaleError(token, subject);
@@ -159,12 +174,14 @@ public final class Administration {
   }
 
   private CompletableFuture<ChangeToken> resolveToken(@Nullable ChangeToken token) {
-    return token != null ? CompletableFuture.completedFuture(token) : issueToken();
+    return token != null
+        ? CompletableFuture.completedFuture(token)
+        : CompletableFuture.supplyAsync(() -> createToken(topology.getMetadata()), loop);
   }
 
-  private ChangeToken createToken() {
+  private ChangeToken createToken(ClusterMetadata metadata) {
     return new ChangeToken(
-        loop.random().nextLong(), topology.getMetadata().version(), peers.computeStartsDigest());
+        loop.random().nextLong(), metadata.version(), peers.computeStartsDigest());
   }
 
   private static TwofoldException createStaleError(@Nullable ChangeToken token, String subject) {
@@ -172,6 +189,7 @@ public final class Administration {
         token == null ? Status.RETRY : Status.INVALID,
         new TransactionError(
             ErrorCode.STALE_CHANGE,
-            subject + " changed while the request was under way, so the request was not applied"));
+            subject
+                + " changed while the request was under way, or a later request confirmed its state, so the request was not applied"));
   }
 }

@@ -16,6 +16,9 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   public static final ChangeLog EMPTY = new ChangeLog(0, List.of());
   private static final int MAX_ENTRIES = 256;
 
+  /** The request id of an entry for requests that altered nothing. */
+  private static final long FENCE_REQUEST_ID = 0;
+
   /** A change, with the metadata version that it created and the name of what it changed. */
   public record Entry(long requestId, long version, String subject) {}
 
@@ -34,6 +37,17 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
     long forgotten =
         appended.size() > MAX_ENTRIES ? appended.removeFirst().version : forgottenVersion;
     return new ChangeLog(forgotten, List.copyOf(appended));
+  }
+
+  /**
+   * Fences tokens older than {@code version}. It replaces the previous fence of {@code subject}.
+   */
+  ChangeLog appendFence(long version, String subject) {
+    List<Entry> retained = new ArrayList<>(entries);
+    retained.removeIf(
+        entry -> entry.requestId == FENCE_REQUEST_ID && entry.subject.equals(subject));
+    return new ChangeLog(forgottenVersion, retained)
+        .append(new Entry(FENCE_REQUEST_ID, version, subject));
   }
 
   @Override

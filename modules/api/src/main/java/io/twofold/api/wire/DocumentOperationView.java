@@ -122,7 +122,8 @@ public final class DocumentOperationView implements OperationView {
     };
   }
 
-  void read(WireReader reader) throws IOException {
+  /** Returns a bit for the number of each field that was present. */
+  int read(WireReader reader) throws IOException {
     boolean hasCollection = false;
     boolean hasPath = false;
     key.clear();
@@ -136,7 +137,9 @@ public final class DocumentOperationView implements OperationView {
     to.clear();
     limit = 0;
     cursor = null;
+    int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
+      fieldMask |= 1 << field;
       switch (field) {
         case DocumentOperationWire.COLLECTION -> {
           collection.read(reader);
@@ -162,6 +165,7 @@ public final class DocumentOperationView implements OperationView {
     }
     collection.clearUnless(hasCollection);
     path.clearUnless(hasPath);
+    return fieldMask;
   }
 
   private static Operation.ArraySlice readSlice(WireReader reader) throws IOException {

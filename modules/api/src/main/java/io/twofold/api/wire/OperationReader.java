@@ -17,6 +17,7 @@ final class OperationReader {
   private static final int MAX_KEYED_BYTES = 2048;
 
   private final WireReader reader;
+  private final @Nullable KnownFields knownFields;
 
   /** For each view, a hash of the name above the kind's field number. */
   private final int[] keys = new int[MAX_VIEWS];
@@ -24,7 +25,13 @@ final class OperationReader {
   private final @Nullable OperationView[] views = new OperationView[MAX_VIEWS];
   private int nextEvictedIndex;
 
+  /** Ignores the fields of other kinds, which feed entries of earlier releases may have. */
   OperationReader(WireReader reader) {
+    this(reader, null);
+  }
+
+  OperationReader(WireReader reader, @Nullable KnownFields knownFields) {
+    this.knownFields = knownFields;
     this.reader = reader;
   }
 
@@ -47,10 +54,12 @@ final class OperationReader {
     int limit = reader.beginMessage();
     int nameHash = reader.getRemainingBytes() > MAX_KEYED_BYTES ? 0 : reader.hashNextField();
     OperationView operation = getView(nameHash << Byte.SIZE | kind, kind);
-    if (operation instanceof RowOperationView row) {
-      row.read(reader);
-    } else {
-      ((DocumentOperationView) operation).read(reader);
+    int fieldMask =
+        operation instanceof RowOperationView row
+            ? row.read(reader)
+            : ((DocumentOperationView) operation).read(reader);
+    if (knownFields != null) {
+      knownFields.requireFields(kind, fieldMask);
     }
     reader.endKind(limit, "Operation");
     reader.endMessage(outerLimit);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +43,13 @@ public final class RequestView {
   private static final int MAX_REUSED_BYTES = 16 << 10;
 
   private static final Kind[] KINDS = Kind.values();
+  private static final KnownFields REQUEST_FIELDS = new KnownFields(Proto.Request.getDescriptor());
+  private static final KnownFields OPERATION_FIELDS =
+      new KnownFields(Proto.Operation.getDescriptor());
   private static final ThreadLocal<RequestView> VIEWS = ThreadLocal.withInitial(RequestView::new);
 
   private final WireReader reader = new WireReader();
-  private final OperationReader operationReader = new OperationReader(reader);
+  private final OperationReader operationReader = new OperationReader(reader, OPERATION_FIELDS);
   private final TextView id = new TextView(reader);
   private int kindIndex;
   private int timeoutMs;
@@ -141,6 +145,23 @@ public final class RequestView {
     }
   }
 
+  /** Returns the CRC-32C of the operations' wire bytes. Outcomes store it. */
+  public int computeOperationsChecksum() {
+    CRC32C checksum = new CRC32C();
+    try {
+      for (int index = 0; index < operationCount; index++) {
+        int start = operationStarts[index];
+        reader.seek(start);
+        reader.nextField();
+        reader.skipMessage();
+        checksum.update(reader.getBytes(), start, reader.getPosition() - start);
+      }
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    }
+    return (int) checksum.getValue();
+  }
+
   public Request toRequest() {
     List<Operation> operations = new ArrayList<>(operationCount);
     for (int index = 0; index < operationCount; index++) {
@@ -182,17 +203,14 @@ public final class RequestView {
     if (kind == Kind.FEED) {
       feedRequest = FeedWire.readRequest(reader, field);
     } else {
-      readFields();
+      REQUEST_FIELDS.requireFields(field, readFields());
     }
     reader.endKind(limit, "Request");
-    if (kind != Kind.TRANSACT && kind != Kind.EXECUTE && kind != Kind.COMMIT) {
-      operationCount = 0;
-      step = 0;
-      timeoutMs = 0;
-    }
   }
 
-  private void readFields() throws IOException {
+  /** Returns a bit for the number of each field that was present. */
+  private int readFields() throws IOException {
+    int fieldMask = 0;
     int start = reader.getPosition();
     for (int field; (field = reader.nextField()) != 0; start = reader.getPosition()) {
       switch (field) {
@@ -206,7 +224,9 @@ public final class RequestView {
         case RequestWire.SNAPSHOT -> snapshot = reader.readString();
         default -> throw reader.createUnknownFieldException("the request");
       }
+      fieldMask |= 1 << field;
     }
+    return fieldMask;
   }
 
   private void skipOperation(int start) throws IOException {

@@ -120,7 +120,8 @@ public final class RowOperationView implements OperationView {
     return key.isChangedByConversion() || values.isChangedByConversion();
   }
 
-  void read(WireReader reader) throws IOException {
+  /** Returns a bit for the number of each field that was present. */
+  int read(WireReader reader) throws IOException {
     boolean hasTable = false;
     key.clear();
     values.clear();
@@ -131,7 +132,9 @@ public final class RowOperationView implements OperationView {
     limit = 0;
     cursor = null;
     reverse = false;
+    int fieldMask = 0;
     for (int field; (field = reader.nextField()) != 0; ) {
+      fieldMask |= 1 << field;
       switch (field) {
         case RowOperationWire.TABLE -> {
           table.read(reader);
@@ -150,5 +153,6 @@ public final class RowOperationView implements OperationView {
       }
     }
     table.clearUnless(hasTable);
+    return fieldMask;
   }
 }

@@ -100,6 +100,7 @@ public final class GrpcServer implements AutoCloseable {
                     .createDefinition())
             .intercept(new UploadAdmission(services.budgets().requests()))
             .intercept(new SessionInterceptor(services))
+            .intercept(new ClusterIdCheck(options.clusterId()))
             .build();
   }
 
@@ -156,6 +157,12 @@ public final class GrpcServer implements AutoCloseable {
     return TlsServerCredentials.newBuilder().keyManager(keyManager).build();
   }
 
+  static <Q> ServerCall.Listener<Q> refuseCall(ServerCall<Q, ?> call, TwofoldException cause) {
+    StatusRuntimeException refusal = GrpcErrors.toGrpc(cause);
+    call.close(refusal.getStatus(), refusal.getTrailers());
+    return new ServerCall.Listener<>() {};
+  }
+
   private record SessionInterceptor(GuardedServices services) implements ServerInterceptor {
     @Override
     public <Q, R> ServerCall.Listener<Q> interceptCall(
@@ -164,9 +171,7 @@ public final class GrpcServer implements AutoCloseable {
       try {
         session = services.openSession(headers.get(AUTHORIZATION), CallMemory.REPLY_BUFFER.get());
       } catch (TwofoldException e) {
-        StatusRuntimeException refusal = GrpcErrors.toGrpc(e);
-        call.close(refusal.getStatus(), refusal.getTrailers());
-        return new ServerCall.Listener<>() {};
+        return refuseCall(call, e);
       }
       return Contexts.interceptCall(
           Context.current().withValue(SESSION, session), call, headers, next);

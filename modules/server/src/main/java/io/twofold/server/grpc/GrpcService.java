@@ -21,14 +21,18 @@ import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.StreamWire;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ChangeToken;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
+import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -93,7 +97,7 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         observer,
         session ->
             session.submitBatch(
-                request.getTransactionsList(),
+                listTransactions(request),
                 (batch, transaction) ->
                     submit(
                         batch,
@@ -168,6 +172,16 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         observer,
         session -> session.exchangeBackupMessage(request.getPayload().toByteArray()),
         answer -> Proto.BackupMessage.newBuilder().setPayload(ByteString.copyFrom(answer)).build());
+  }
+
+  private static List<Proto.TransactRequest> listTransactions(Proto.TransactBatchRequest request) {
+    Set<Integer> unknownNumbers = request.getUnknownFields().asMap().keySet();
+    if (!unknownNumbers.isEmpty()) {
+      throw TwofoldException.invalid(
+          ErrorCode.MALFORMED,
+          "TransactBatchRequest has the unknown field " + Collections.min(unknownNumbers));
+    }
+    return request.getTransactionsList();
   }
 
   private StreamObserver<InputStream> openStream(StreamObserver<InputStream> observer) {

@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,13 @@ public final class JsonInput {
   /** The levels around a document in a batch: body, list, transaction, list and operation. */
   private static final int ENVELOPE_DEPTH = 5;
 
+  /**
+   * Bounds the parser's memory. A document's own limit is checked with its operation, so that it
+   * fails only its transaction of a batch.
+   */
+  private static final int MAX_PARSER_DEPTH = 10_000;
+
+  private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?([eE].*)?");
   private static final int MAX_EXPANDED_VALUES = 2_000_000;
   private static final int MAX_QUOTED_CHARS = 60;
 
@@ -47,7 +55,7 @@ public final class JsonInput {
           .disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES)
           .streamReadConstraints(
               StreamReadConstraints.builder()
-                  .maxNestingDepth(Limits.MAX_NESTING_DEPTH + ENVELOPE_DEPTH)
+                  .maxNestingDepth(MAX_PARSER_DEPTH)
                   .maxStringLength(Limits.MAX_REQUEST_BYTES)
                   .maxNameLength(Limits.MAX_REQUEST_BYTES)
                   .maxNumberLength(Limits.MAX_REQUEST_BYTES)
@@ -210,7 +218,13 @@ public final class JsonInput {
             && (decimal.value().signum() != 0 || !text.startsWith("-"))
             && decimal.format().length() <= Value.Decimal.MAX_TEXT_CHARS
         ? decimal
-        : Value.of(Double.parseDouble(text));
+        : toFloat64();
+  }
+
+  /** A decimal column takes -0.0 as an exact zero, so an underflow must not give that. */
+  private Value toFloat64() {
+    double number = Double.parseDouble(text);
+    return Value.of(number == 0 && !NEGATIVE_ZERO.matcher(text).matches() ? 0.0 : number);
   }
 
   private void requireType(boolean matches, String expected) {
@@ -244,6 +258,9 @@ public final class JsonInput {
         value.text = parser.getText();
       } else if (name.equals("value")) {
         parser.skipChildren();
+      } else if (parser.getParsingContext().getNestingDepth()
+          > Limits.MAX_NESTING_DEPTH + ENVELOPE_DEPTH) {
+        throw new StreamConstraintsException("the nesting outside documents is too deep");
       } else if (token == JsonToken.START_OBJECT) {
         value.fields = readFields();
       } else {

@@ -9,6 +9,8 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
@@ -20,6 +22,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.topology.NodeConfig;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -162,5 +165,88 @@ final class DelayedChangeTest extends ScriptedCluster {
               assertThat(e.getStatus()).isEqualTo(expected);
               assertThat(e.getError().code()).isEqualTo(ErrorCode.STALE_CHANGE);
             });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void creationThatAltersNothingFencesAnEarlierDrop(StoreKind kind) {
+    startCluster(kind);
+    ClusterService service = getGateway().node().cluster();
+    for (boolean hasToken : List.of(true, false)) {
+      ChangeToken delayed = waitFor(service.issueChangeToken());
+      ChangeToken later = hasToken ? waitFor(service.issueChangeToken()) : null;
+      waitFor(service.changeSchema(store.getCreation(), later));
+
+      assertRefused(service.changeSchema(store.getDrop(), delayed), Status.INVALID);
+    }
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  @Test
+  void columnOrClusterChangeThatAltersNothingFencesEarlierTokens() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    NodeConfig node = cluster.startJoiningHost(List.of(Role.ROW)).config();
+    Column column = Column.of("note", ColumnType.BOOL).withNullable();
+    Runnable applyChanges =
+        () -> {
+          waitFor(service.changeSchema(new SchemaChange.AddColumn(StoreKind.TABLE, column)));
+          waitFor(service.changeCluster(new ClusterChange.AddNodes(List.of(node.toNewNode()))));
+          waitFor(service.changeCluster(new ClusterChange.SetSetting("outcome_retention", "40d")));
+        };
+    applyChanges.run();
+    ChangeToken delayed = waitFor(service.issueChangeToken());
+    applyChanges.run();
+
+    assertRefused(
+        service.changeSchema(new SchemaChange.DropColumn(StoreKind.TABLE, "note"), delayed),
+        Status.INVALID);
+    for (ClusterChange change :
+        List.of(
+            new ClusterChange.RemoveNodes(List.of(node.name())),
+            new ClusterChange.SetSetting("outcome_retention", "1d"))) {
+      assertRefused(service.changeCluster(change, delayed), Status.INVALID);
+    }
+  }
+
+  @Test
+  void repeatedCreationsExpireNoToken() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    for (int index = 0; index < 300; index++) {
+      waitFor(service.changeSchema(store.getCreation()));
+    }
+
+    assertThat(waitFor(service.changeSchema(store.getOther().getDrop(), token)).collections())
+        .isEmpty();
+  }
+
+  @Test
+  void concurrentRepeatedCreationsAllSucceed() {
+    startCluster(StoreKind.ROWS);
+    List<CompletableFuture<Catalog>> replies = new ArrayList<>();
+    for (int index = 0; index < 1_500; index++) {
+      Host gateway = cluster.listGateways().get(index % 3);
+      replies.add(gateway.node().cluster().changeSchema(store.getCreation()));
+    }
+
+    assertThat(replies).allMatch(reply -> waitFor(reply).tables().containsKey(StoreKind.TABLE));
+  }
+
+  @Test
+  void tokenOfANodeWithStaleMetadataFollowsEveryAcknowledgedChange() {
+    startCluster(StoreKind.ROWS);
+    Host lagging = findGatewayWithoutLeadership();
+    int metadataCopyAddress = Endpoint.FIRST_NODE_ADDRESS + 2;
+    network.drop(
+        envelope ->
+            envelope.receiverNodeId() == lagging.id() && envelope.address() == metadataCopyAddress);
+    recreateStoreWithData();
+
+    ClusterService service = lagging.node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+
+    assertThat(waitFor(service.changeSchema(store.getDrop(), token)).tables()).isEmpty();
   }
 }

@@ -17,6 +17,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
@@ -146,6 +147,33 @@ final class SchemaChangeTest extends ScriptedCluster {
     world.runUntil("the change ends", 5_000, change::isDone);
     assertThat(change.isCompletedExceptionally()).isEqualTo(count < 10);
     assertThat(waitFor(submit("after", second.add(100))).isCommitted()).isEqualTo(count >= 10);
+  }
+
+  @Test
+  void renameDuringTheSecondScanDoesNotMakeRecordedBoundsInvalid() {
+    startCluster(StoreKind.ROWS);
+    Interceptor replication =
+        network.hold(
+            matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
+                .and(envelope -> envelope.payload().length > 200));
+    CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
+    waitUntilCaptured(replication);
+    Interceptor secondScan =
+        network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
+    replication.release();
+    waitUntilCaptured(secondScan);
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    secondScan.release();
+
+    assertThatThrownBy(() -> waitFor(change))
+        .cause()
+        .isInstanceOfSatisfying(
+            TwofoldException.class, e -> assertThat(e.getStatus()).isEqualTo(Status.UNKNOWN));
+    world.runFor(15_000);
+    Catalog.Table table =
+        waitFor(getGateway().node().cluster().getCatalog()).getTable(StoreKind.TABLE);
+    assertThat(table.schema().getColumn("total").max()).isEqualTo(Value.of(1));
+    assertThat(table.checkedColumns()).isEmpty();
   }
 
   @Test

@@ -1,0 +1,77 @@
+package io.twofold.client;
+
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The future of a schema or cluster change. Once it completes, as by a cancellation, nothing more
+ * is sent (R34).
+ *
+ * @param <R> the response message
+ */
+final class ChangeCall<R, T> extends CompletableFuture<T> {
+  private static final int MAX_TOKENS_PER_ADDITIVE_CHANGE = 100;
+
+  private final TwofoldClient client;
+  private final Function<ChangeToken, CompletableFuture<R>> sender;
+  private final Function<R, T> decoder;
+
+  /**
+   * {@code sender} must return the {@link UnaryCaller}'s own future, so that it can be cancelled.
+   */
+  ChangeCall(
+      TwofoldClient client,
+      Function<ChangeToken, CompletableFuture<R>> sender,
+      Function<R, T> decoder) {
+    this.client = client;
+    this.sender = sender;
+    this.decoder = decoder;
+  }
+
+  /**
+   * Sends the change, with a new token if {@code token} is null. Only an additive change replaces
+   * that after STALE_CHANGE, since any other could undo the later change.
+   */
+  CompletableFuture<T> start(@Nullable ChangeToken token, boolean isAdditive) {
+    if (token != null) {
+      sendChange(token, 0);
+    } else {
+      sendWithNewToken(isAdditive ? MAX_TOKENS_PER_ADDITIVE_CHANGE : 1);
+    }
+    return this;
+  }
+
+  private void sendWithNewToken(int remainingTokenCount) {
+    client
+        .issueChangeToken()
+        .thenAccept(token -> sendChange(token, remainingTokenCount - 1))
+        .exceptionally(failure -> handleFailure(failure, 0));
+  }
+
+  private void sendChange(ChangeToken token, int remainingTokenCount) {
+    if (isDone()) {
+      return;
+    }
+    CompletableFuture<R> response = sender.apply(token);
+    whenComplete((result, failure) -> response.cancel(false));
+    response
+        .thenApply(decoder)
+        .thenAccept(this::complete)
+        .exceptionally(failure -> handleFailure(failure, remainingTokenCount));
+  }
+
+  private @Nullable Void handleFailure(Throwable failure, int remainingTokenCount) {
+    if (remainingTokenCount > 0
+        && failure.getCause() instanceof TwofoldException cause
+        && cause.getError().code() == ErrorCode.STALE_CHANGE) {
+      sendWithNewToken(remainingTokenCount);
+    } else {
+      completeExceptionally(failure);
+    }
+    return null;
+  }
+}

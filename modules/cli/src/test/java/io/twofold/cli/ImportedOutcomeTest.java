@@ -154,6 +154,38 @@ class ImportedOutcomeTest {
   }
 
   @Test
+  void attemptThatAnImportEndedDoesNotGetTheImportedCommit() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      // One of these attempts has the same name as the imported one.
+      List<String> handles =
+          Stream.generate(
+                  () -> submit(cluster, new Request.Begin("steps", 60_000, "other work")).handle())
+              .limit(10)
+              .toList();
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+      assertThat(handles)
+          .map(handle -> submit(cluster, new Request.Commit(handle, 0, List.of(), 0)).status())
+          .containsOnly(Status.RETRY);
+    }
+  }
+
+  @Test
+  void resentCommitHasItsOutcomeUnderAnotherShardCount() throws IOException {
+    ShardCounts shardCounts = new ShardCounts(5, 1, 1);
+    assertThat(shardCounts.locateId("steps").index()).isNotZero();
+    try (EmbeddedCluster cluster =
+        new EmbeddedCluster(
+            EmbeddedCluster.writeConfig(directory, shardCounts, Settings.DEFAULTS), true)) {
+      assertThat(submit(cluster, new Request.Rollback(commit.handle())).status())
+          .isEqualTo(Status.INVALID);
+      run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+      assertThat(submit(cluster, commit).results()).hasSize(2).isEqualTo(commitReply.results());
+    }
+  }
+
+  @Test
   void exportWithOutcomesNeedsTheDataFileOfEachTable() throws IOException {
     Path copy = directory.resolve("copy");
     Directories.copyRecursively(export, copy);

@@ -39,6 +39,8 @@ final class Attempt implements AttemptRef {
     AWAITING_LEADERS,
     EXECUTING,
     CONFIRMING,
+    /** The step has run, and its result awaits the confirmation of the coordinator's term. */
+    CONFIRMING_TERM,
     /** A commit record is proposed or the locks are released, and no event changes that (R2). */
     ENDED
   }
@@ -390,7 +392,26 @@ final class Attempt implements AttemptRef {
     return !isStepConfirmed && participants.hasFlagOnAny(READ);
   }
 
+  /**
+   * Only the current leader's {@link CatalogFence} shows that the step's schemas still hold (R32).
+   * A logged decision proves the term, and any other result needs a confirmation after its reads.
+   */
   private void finishStep() {
+    if (transaction.key != null && (rejection != null || transaction.isCommitting())) {
+      reportStep();
+      return;
+    }
+    phase = Phase.CONFIRMING_TERM;
+    coordinator.confirmTerm(
+        () -> {
+          if (phase == Phase.CONFIRMING_TERM) {
+            reportStep();
+            coordinator.admission.startQueuedCalls();
+          }
+        });
+  }
+
+  private void reportStep() {
     phase = Phase.IDLE;
     if (results != null) {
       results.collect(work, participants);

@@ -41,6 +41,10 @@ public final class Coordinator {
       CoordinatorReply.ofError(
           Status.RETRY, ErrorCode.UNAVAILABLE, "a schema changed while the request was under way");
 
+  private static final CoordinatorReply INVALID_HANDLE =
+      CoordinatorReply.ofError(
+          Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
+
   static final int TICK_MS = 25;
 
   final EventLoop loop;
@@ -201,6 +205,16 @@ public final class Coordinator {
     return wallClockMs;
   }
 
+  /** Runs {@code onConfirmed} once a quorum shows that no later term had begun at this call. */
+  void confirmTerm(Runnable onConfirmed) {
+    store.confirmTerm(
+        () -> {
+          if (!isClosed) {
+            onConfirmed.run();
+          }
+        });
+  }
+
   void handle(Call call) {
     handle(call, false);
   }
@@ -232,10 +246,18 @@ public final class Coordinator {
     if (hasOutcome ? !decisionLog.isRetained(key) : decisionLog.isExpired(key)) {
       replyExpired(key, call::reply);
     } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
-      store.whenDurable(() -> call.reply(outcome.replyTo(call.getRequest())));
+      store.whenDurable(() -> call.reply(createReply(outcome, call.getRequest())));
     } else {
       handleUndecided(call, table.findByKey(key, call.keyHash));
     }
+  }
+
+  /** An attempt that has ended here may have the same name as that of an imported outcome. */
+  private CoordinatorReply createReply(Outcome outcome, CoordinatorRequest request) {
+    AttemptId attempt = request.attempt();
+    return outcome.origin() != null && attempt != null && table.hasRefusal(attempt)
+        ? CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt))
+        : outcome.replyTo(request);
   }
 
   void replyExpired(byte[] key, Consumer<CoordinatorReply> responder) {
@@ -287,7 +309,7 @@ public final class Coordinator {
           catalogFence.raise(version, () -> call.reply(CoordinatorReply.COMMITTED));
       case CoordinatorRequest.OneShot _, CoordinatorRequest.Begin _ ->
           startTransaction(call, running);
-      case CoordinatorRequest.Step _ -> continueTransaction(call);
+      case CoordinatorRequest.Step step -> continueTransaction(call, step);
       case CoordinatorRequest.Resolve _ -> resolve(call, running);
       case CoordinatorRequest.GetOutcome _ -> replyUndecided(call, running);
       case CoordinatorRequest.ImportOutcome imported ->
@@ -354,8 +376,7 @@ public final class Coordinator {
     if (refusal != null) {
       call.reply(refusal);
     } else if (call.getRequest() instanceof CoordinatorRequest.Begin begin) {
-      AttemptId attempt = new InteractiveTransaction(this, call, begin).attempt.attempt();
-      call.reply(new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt, null));
+      new InteractiveTransaction(this, call, begin).answerBegin(call);
     } else {
       writeGroups.start(new OneShotTransaction(this, call));
     }
@@ -363,8 +384,7 @@ public final class Coordinator {
 
   /** Returns why a call may not start a transaction, or null if it may. */
   private @Nullable CoordinatorReply findRefusal(Call call) {
-    boolean isPreemptible =
-        call.getRequest() instanceof CoordinatorRequest.Begin begin && begin.isPreemptible();
+    boolean isPreemptible = call.getRequest().isPreemptible();
     int limit = isPreemptible ? maxRunningTransactions / 2 : maxRunningTransactions;
     int freeCount = limit - table.size() - admission.getQueueLength();
     if (freeCount <= 0) {
@@ -386,16 +406,24 @@ public final class Coordinator {
     return CoordinatorReply.ofError(Status.RETRY, ErrorCode.OVERLOADED, message);
   }
 
-  private void continueTransaction(Call call) {
-    AttemptId attempt = requireNonNull(call.getRequest().attempt());
+  private void continueTransaction(Call call, CoordinatorRequest.Step step) {
+    AttemptId attempt = step.attempt();
     Attempt running = table.findAttempt(attempt);
-    if (running != null && running.transaction instanceof InteractiveTransaction transaction) {
+    if (attempt.coordinatorShard() != shardIndex) {
+      call.reply(INVALID_HANDLE);
+    } else if (running != null
+        && running.transaction instanceof InteractiveTransaction transaction) {
       if (Objects.equals(call.getRequest().id(), transaction.id)) {
         transaction.onCall(call);
       } else {
-        call.replyWithError(
-            Status.INVALID, ErrorCode.MALFORMED, "handle is not one that begin returned");
+        call.reply(INVALID_HANDLE);
       }
+    } else if (running != null
+        && running.transaction instanceof OneShotTransaction read
+        && read.id == null
+        && step.id() == null
+        && step.action() == CoordinatorRequest.Action.ROLLBACK) {
+      read.rollBack(call);
     } else if (attempt.term() > store.term()) {
       call.reply(NOT_LEADER);
     } else {
@@ -411,7 +439,7 @@ public final class Coordinator {
             "id " + call.getRequest().id() + " was resolved before it committed");
     Runnable reply = () -> call.reply(CoordinatorReply.ofError(Status.ABORTED, error));
     if (running == null) {
-      decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error), reply);
+      decisionLog.logOutcome(key, Outcome.ofAbort(null, new byte[0], error, List.of()), reply);
     } else {
       running.abort(error);
       store.whenDurable(reply);

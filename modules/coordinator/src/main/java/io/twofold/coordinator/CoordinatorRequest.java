@@ -42,6 +42,16 @@ public sealed interface CoordinatorRequest extends Message {
     return false;
   }
 
+  /** Returns whether the transaction that this starts loses its locks to a waiting writer. */
+  default boolean isPreemptible() {
+    return false;
+  }
+
+  /** Returns null unless the request is, or stands for, a commit step with operations. */
+  default @Nullable CommitStep commitStep() {
+    return null;
+  }
+
   /** Returns a copy whose work, if it has any, stops after {@code newTimeoutMs}. */
   default CoordinatorRequest withTimeoutMs(int newTimeoutMs) {
     return this;
@@ -61,8 +71,18 @@ public sealed interface CoordinatorRequest extends Message {
     };
   }
 
-  /** A whole transaction. One that only reads has no {@code id}. */
-  record OneShot(@Nullable String id, int timeoutMs, Work work, boolean isBatched)
+  /**
+   * A whole transaction. One that only reads has no {@code id}.
+   *
+   * @param callId equal in all copies that a gateway sends for one client request
+   */
+  record OneShot(
+      @Nullable String id,
+      int timeoutMs,
+      Work work,
+      boolean isBatched,
+      boolean isPreemptible,
+      int callId)
       implements CoordinatorRequest {
     @Override
     public byte[] fingerprint() {
@@ -71,13 +91,13 @@ public sealed interface CoordinatorRequest extends Message {
 
     @Override
     public OneShot withTimeoutMs(int newTimeoutMs) {
-      return new OneShot(id, newTimeoutMs, work, isBatched);
+      return new OneShot(id, newTimeoutMs, work, isBatched, isPreemptible, callId);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       work.encode(writeHeader(writer, 0, id).writeVarint(timeoutMs));
-      writer.writeBoolean(isBatched);
+      writer.writeBoolean(isBatched).writeBoolean(isPreemptible).writeInt(callId);
     }
   }
 
@@ -103,19 +123,26 @@ public sealed interface CoordinatorRequest extends Message {
 
   /** A request with the handle of an interactive transaction. */
   record Step(
-      @Nullable String id, AttemptId attempt, Action action, int number, int timeoutMs, Work work)
+      @Nullable String id,
+      AttemptId attempt,
+      Action action,
+      int number,
+      int timeoutMs,
+      Work work,
+      @Nullable CommitStep commitStep)
       implements CoordinatorRequest {
     private static final Action[] ACTIONS = Action.values();
 
     @Override
     public Step withTimeoutMs(int newTimeoutMs) {
-      return new Step(id, attempt, action, number, newTimeoutMs, work);
+      return new Step(id, attempt, action, number, newTimeoutMs, work, commitStep);
     }
 
     @Override
     public void encode(ByteWriter writer) {
       attempt.encode(writeHeader(writer, 2, id));
       work.encode(writer.writeEnum(action).writeVarint(number).writeVarint(timeoutMs));
+      writer.writeOptional(commitStep, CommitStep::encode);
     }
   }
 
@@ -142,7 +169,11 @@ public sealed interface CoordinatorRequest extends Message {
    * @param attempt null for a one-shot request, which then conflicts with every logged request
    * @param stepNumber that of an {@link Action#EXECUTE} step, or 0
    */
-  record CheckId(@Nullable String id, @Nullable AttemptId attempt, int stepNumber)
+  record CheckId(
+      @Nullable String id,
+      @Nullable AttemptId attempt,
+      int stepNumber,
+      @Nullable CommitStep commitStep)
       implements CoordinatorRequest {
     private static final byte[] UNMATCHED_FINGERPRINT = {1};
 
@@ -153,7 +184,10 @@ public sealed interface CoordinatorRequest extends Message {
 
     @Override
     public void encode(ByteWriter writer) {
-      writeHeader(writer, 5, id).writeOptional(attempt, AttemptId::encode).writeVarint(stepNumber);
+      writeHeader(writer, 5, id)
+          .writeOptional(attempt, AttemptId::encode)
+          .writeVarint(stepNumber)
+          .writeOptional(commitStep, CommitStep::encode);
     }
   }
 
@@ -199,7 +233,12 @@ public sealed interface CoordinatorRequest extends Message {
     return switch (type) {
       case 0 ->
           new OneShot(
-              readId(reader), reader.readVarintAsInt(), Work.decode(reader), reader.readBoolean());
+              readId(reader),
+              reader.readVarintAsInt(),
+              Work.decode(reader),
+              reader.readBoolean(),
+              reader.readBoolean(),
+              reader.readInt());
       case 1 ->
           new Begin(
               readId(reader), reader.readVarintAsInt(), reader.readBytes(), reader.readBoolean());
@@ -210,12 +249,16 @@ public sealed interface CoordinatorRequest extends Message {
               reader.readEnum(Step.ACTIONS),
               reader.readVarintAsInt(),
               reader.readVarintAsInt(),
-              Work.decode(reader));
+              Work.decode(reader),
+              reader.readOptional(CommitStep::decode));
       case 3 -> new Resolve(reader.readString());
       case 4 -> new GetOutcome(reader.readString());
       case 5 ->
           new CheckId(
-              readId(reader), reader.readOptional(AttemptId::decode), reader.readVarintAsInt());
+              readId(reader),
+              reader.readOptional(AttemptId::decode),
+              reader.readVarintAsInt(),
+              reader.readOptional(CommitStep::decode));
       case 6 -> new RequireCatalogVersion(reader.readVarint());
       case 7 ->
           new ImportOutcome(

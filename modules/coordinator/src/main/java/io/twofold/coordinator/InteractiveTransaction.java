@@ -13,8 +13,11 @@ import io.twofold.runtime.InternalLimit;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A transaction that the client drives in numbered steps, under a lease (R14). */
 final class InteractiveTransaction extends Transaction {
@@ -32,11 +35,14 @@ final class InteractiveTransaction extends Transaction {
   /** How long a reply with large results can be repeated, however long the lease is. */
   private static final int LARGE_RESULT_RETENTION_MS = 10_000;
 
-  private record CompletedStep(int number, byte[] workFingerprint, List<ShardResult> results) {}
+  private record CompletedStep(int number, byte[] workFingerprint) {}
 
   private final int leaseMs;
   private final boolean isPreemptible;
   private final ArrayDeque<CompletedStep> completedSteps = new ArrayDeque<>();
+
+  /** The results of the latest {@link #completedSteps}, by step number. */
+  private final SequencedMap<Integer, List<ShardResult>> retainedResults = new LinkedHashMap<>();
 
   /** The tables and collections that steps have named. */
   private final Set<Integer> storeIds = new HashSet<>();
@@ -61,6 +67,22 @@ final class InteractiveTransaction extends Transaction {
     leaseMs = begin.leaseMs();
     isPreemptible = begin.isPreemptible();
     renewLease();
+  }
+
+  /** Returns the handle. That says that the id has no outcome, so the term must be confirmed. */
+  void answerBegin(Call call) {
+    CoordinatorReply reply =
+        new CoordinatorReply(Status.ACTIVE, List.of(), null, false, attempt.attempt(), null);
+    if (id == null) {
+      call.reply(reply);
+      return;
+    }
+    leaseEndMs = Long.MAX_VALUE;
+    coordinator.confirmTerm(
+        () -> {
+          renewLease();
+          call.reply(reply);
+        });
   }
 
   /** Handles an EXECUTE, COMMIT, ROLLBACK or ABANDON request with this transaction's handle. */
@@ -140,11 +162,17 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
-  List<Integer> listStepDigests() {
-    return completedSteps.reversed().stream()
-        .limit(coordinator.loop.getLimit(MAX_STEP_DIGESTS))
-        .map(step -> Outcome.computeStepDigest(step.number, step.workFingerprint))
-        .toList();
+  List<Integer> listStepDigests(boolean isCommitted) {
+    if (!isCommitted) {
+      return List.of();
+    }
+    List<Integer> header =
+        StepDigests.createHeader(lastStep + 1, requireNonNull(activeCall).getRequest());
+    Stream<Integer> earlierSteps =
+        completedSteps.reversed().stream()
+            .limit(coordinator.loop.getLimit(MAX_STEP_DIGESTS))
+            .map(step -> StepDigests.computeStepDigest(step.number, step.workFingerprint));
+    return Stream.concat(header.stream(), earlierSteps).toList();
   }
 
   @Override
@@ -152,7 +180,7 @@ final class InteractiveTransaction extends Transaction {
     if (activeCall == null
         && retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES
         && coordinator.loop.nowMs() - lastStepEndMs >= LARGE_RESULT_RETENTION_MS) {
-      completedSteps.clear();
+      retainedResults.clear();
       retainedResultBytes = 0;
       attempt.releaseResults();
     }
@@ -176,8 +204,8 @@ final class InteractiveTransaction extends Transaction {
     }
     List<ShardResult> results = attempt.getResults();
     retainStep(
-        new CompletedStep(
-            ++lastStep, requireNonNull(activeCall).getRequest().work().fingerprint(), results));
+        new CompletedStep(++lastStep, requireNonNull(activeCall).getRequest().work().fingerprint()),
+        results);
     renewLease();
     finishCall(CoordinatorReply.ofResults(Status.ACTIVE, results));
   }
@@ -231,7 +259,7 @@ final class InteractiveTransaction extends Transaction {
     for (CompletedStep step : completedSteps) {
       if (step.number == request.number()
           && Arrays.equals(step.workFingerprint, request.work().fingerprint())) {
-        call.reply(CoordinatorReply.ofResults(Status.ACTIVE, step.results));
+        repeatReply(call, step.number);
         return;
       }
     }
@@ -244,6 +272,24 @@ final class InteractiveTransaction extends Transaction {
             + (lastStep + 1));
   }
 
+  /**
+   * The client may still need the results of the latest step, so their loss ends the attempt. A
+   * copy of an earlier step is only delayed, and must not end it.
+   */
+  private void repeatReply(Call call, int stepNumber) {
+    List<ShardResult> results = retainedResults.get(stepNumber);
+    if (results == null && stepNumber == lastStep) {
+      activeCall = call;
+      refuse(
+          new TransactionError(
+              ErrorCode.LOCK_LOST,
+              "the results of step %d were discarded after %d ms; begin again with the same id"
+                  .formatted(stepNumber, LARGE_RESULT_RETENTION_MS)));
+    } else {
+      call.reply(new CoordinatorReply(Status.ACTIVE, results, null, false, null, null));
+    }
+  }
+
   private void rollBack(Call call) {
     if (activeCall == null) {
       activeCall = call;
@@ -254,14 +300,20 @@ final class InteractiveTransaction extends Transaction {
   }
 
   /** Keeps a reply for repetition. The newest one is always kept. */
-  private void retainStep(CompletedStep step) {
-    while (completedSteps.size() >= coordinator.loop.getLimit(MAX_RETAINED_STEPS)
+  private void retainStep(CompletedStep step, List<ShardResult> results) {
+    int maxStepCount = coordinator.loop.getLimit(MAX_RETAINED_STEPS);
+    if (completedSteps.size() >= maxStepCount) {
+      completedSteps.removeFirst();
+    }
+    while (retainedResults.size() >= maxStepCount
         || retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES) {
-      retainedResultBytes -= ShardResult.countBytes(completedSteps.removeFirst().results);
+      retainedResultBytes -=
+          ShardResult.countBytes(retainedResults.sequencedValues().removeFirst());
     }
     completedSteps.addLast(step);
+    retainedResults.put(step.number, results);
     lastStepEndMs = coordinator.loop.nowMs();
-    retainedResultBytes += ShardResult.countBytes(step.results);
+    retainedResultBytes += ShardResult.countBytes(results);
   }
 
   private void renewLease() {

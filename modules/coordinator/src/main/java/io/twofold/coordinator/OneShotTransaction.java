@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,11 @@ import java.util.List;
 /** A transaction that arrives whole, so that the coordinator can retry it by itself. */
 final class OneShotTransaction extends Transaction {
   private static final int MAX_RETRY_DELAY_MS = 20;
+  private static final TransactionError ROLLED_BACK =
+      new TransactionError(
+          ErrorCode.ROLLED_BACK, "a rollback request named the attempt of this read");
 
+  private final CoordinatorRequest.OneShot request;
   private final Work work;
   private final long admissionPermit;
   private int retryCount;
@@ -29,7 +34,8 @@ final class OneShotTransaction extends Transaction {
 
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call, call.getRequest().fingerprint());
-    this.work = call.getRequest().work();
+    this.request = (CoordinatorRequest.OneShot) call.getRequest();
+    this.work = request.work();
     this.activeCall = call;
     this.admissionPermit =
         coordinator.participantLoad.needsSlowShard(work)
@@ -142,6 +148,28 @@ final class OneShotTransaction extends Transaction {
   @Override
   boolean isCommitting() {
     return true;
+  }
+
+  @Override
+  boolean isPreemptible() {
+    return request.isPreemptible();
+  }
+
+  @Override
+  List<Integer> listStepDigests(boolean isCommitted) {
+    return List.of(request.callId());
+  }
+
+  /** Aborts a transaction without an id, and the copies of it that its gateway has resent. */
+  void rollBack(Call call) {
+    for (Attempt other : coordinator.table.listAttempts().toList()) {
+      if (other.transaction instanceof OneShotTransaction copy
+          && copy.id == null
+          && copy.request.callId() == request.callId()) {
+        copy.abort(ROLLED_BACK);
+      }
+    }
+    call.reply(CoordinatorReply.ofError(Status.ABORTED, ROLLED_BACK));
   }
 
   /** Any change counts, since the gateway binds the request again unseen by the client. */

@@ -17,13 +17,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The stored, final outcome of a transaction id (R15).
  *
- * @param attempt the attempt that ended it, or null for an id that was resolved while unseen
+ * @param attempt the attempt that ended it, or null for an id that was resolved while unseen, or
+ *     that a release up to 0.3.0 imported
  * @param fingerprint that of the deciding request; empty matches any request
  * @param error why it aborted, or null if it committed
  * @param results those of the last step, or null if there were none
  * @param commitTimeMs the Unix time of the commit decision; 0 for an abort, and in outcomes of
  *     release 0.1.0
- * @param stepDigests identify the steps that preceded an interactive commit
+ * @param stepDigests identify the requests that decided it; see {@link StepDigests}
  * @param origin null unless another cluster decided it
  */
 public record Outcome(
@@ -65,17 +66,17 @@ public record Outcome(
     }
   }
 
-  static Outcome ofAbort(@Nullable AttemptId attempt, byte[] fingerprint, TransactionError error) {
-    return new Outcome(attempt, fingerprint, error, null, 0, List.of(), null);
+  static Outcome ofAbort(
+      @Nullable AttemptId attempt,
+      byte[] fingerprint,
+      TransactionError error,
+      List<Integer> stepDigests) {
+    return new Outcome(attempt, fingerprint, error, null, 0, stepDigests, null);
   }
 
-  static int computeStepDigest(int step, byte[] workFingerprint) {
-    return Arrays.hashCode(workFingerprint) + step;
-  }
-
-  /** Returns the outcome for another cluster, where the attempt's name means something else. */
+  /** Returns the outcome for another cluster, where only the deciding attempt's handle gets it. */
   Outcome withOrigin(Origin newOrigin) {
-    return new Outcome(null, fingerprint, error, results, commitTimeMs, List.of(), newOrigin);
+    return new Outcome(attempt, fingerprint, error, results, commitTimeMs, stepDigests, newOrigin);
   }
 
   /** Returns whether this outcome is pending, and {@code request} imports the same commit again. */
@@ -107,6 +108,12 @@ public record Outcome(
           "id %s belongs to an import that has not finished; if that has stopped, run it again"
               .formatted(request.id()));
     }
+    if (request.attempt() != null && attempt != null && !attempt.equals(request.attempt())) {
+      return CoordinatorReply.ofError(
+          Status.RETRY,
+          ErrorCode.LOCK_LOST,
+          "another attempt has decided id " + request.id() + "; begin again to get its outcome");
+    }
     if (origin == null || fingerprint.length == 0 || request.work().isEmpty()) {
       return replyUnderOwnCatalog(request);
     }
@@ -124,12 +131,16 @@ public record Outcome(
         && !Arrays.equals(fingerprint, request.fingerprint())) {
       return createConflict(request);
     }
+    StepDigests digests = new StepDigests(stepDigests);
+    if (digests.isDifferentCommit(request)) {
+      return createConflict(request);
+    }
     boolean isSameAttempt = attempt != null && attempt.equals(request.attempt());
     if (isSameAttempt
         && error == null
         && request instanceof CoordinatorRequest.Step step
         && step.action() == CoordinatorRequest.Action.EXECUTE) {
-      if (stepDigests.contains(computeStepDigest(step.number(), request.work().fingerprint()))) {
+      if (digests.containsStep(step)) {
         return new CoordinatorReply(Status.COMMITTED, null, null, true, null, null);
       }
       return CoordinatorReply.ofError(
@@ -142,8 +153,9 @@ public record Outcome(
       return new CoordinatorReply(
           getStatus(), List.of(), error, false, null, null, commitTimeMs, false, null);
     }
+    boolean isDuplicate = origin != null || !(isSameAttempt || digests.isSameCall(request));
     return new CoordinatorReply(
-        getStatus(), getResults(request.work()), error, !isSameAttempt, null, null);
+        getStatus(), getResults(request, digests), error, isDuplicate, null, null);
   }
 
   private CoordinatorReply createConflict(CoordinatorRequest request) {
@@ -158,9 +170,14 @@ public record Outcome(
         getStatus());
   }
 
-  private @Nullable List<ShardResult> getResults(Work work) {
-    if (results == null || work.isEmpty()) {
+  private @Nullable List<ShardResult> getResults(CoordinatorRequest request, StepDigests digests) {
+    Work work = request.work();
+    if (error != null || work.isEmpty()) {
       return List.of();
+    }
+    if (results == null) {
+      // An empty list reports every read as absent, which holds only for the committed operations.
+      return request.attempt() == null || digests.hasHeader() ? List.of() : null;
     }
     return Arrays.equals(results.workFingerprint, work.fingerprint()) ? results.values : null;
   }

@@ -71,9 +71,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   }
 
   /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
-  boolean isPreemptible() {
-    return false;
-  }
+  abstract boolean isPreemptible();
 
   /** Returns whether the client has asked to commit, after which no other request supersedes it. */
   abstract boolean isCommitting();
@@ -84,10 +82,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   /** Appends what the attempt commits to the enabled feed. Returns the last stamp, or 0. */
   abstract long appendToFeed(long commitTimeMs);
 
-  /** Returns what lets the outcome recognize a repeated step. */
-  List<Integer> listStepDigests() {
-    return List.of();
-  }
+  /** Returns the {@link StepDigests} of the transaction's commit, or of its abort. */
+  abstract List<Integer> listStepDigests(boolean isCommitted);
 
   /** Starts again if the voted attempt holds writes that must no longer commit. */
   boolean restartIfInvalidated() {
@@ -225,7 +221,7 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
             ? null
             : Outcome.StoredResults.of(requireNonNull(activeCall).getRequest().work(), results);
     coordinator.decisionLog.logCommit(
-        outcomeKey, attempt, fingerprint, stored, commitTimeMs, listStepDigests());
+        outcomeKey, attempt, fingerprint, stored, commitTimeMs, listStepDigests(true));
     coordinator.committing.add(this);
   }
 
@@ -241,7 +237,9 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
       onAborted.run();
     } else {
       coordinator.decisionLog.logOutcome(
-          key, Outcome.ofAbort(attempt.attempt(), fingerprint, error), onAborted);
+          key,
+          Outcome.ofAbort(attempt.attempt(), fingerprint, error, listStepDigests(false)),
+          onAborted);
     }
   }
 

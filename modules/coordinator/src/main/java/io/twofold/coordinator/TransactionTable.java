@@ -209,6 +209,10 @@ final class TransactionTable {
     }
   }
 
+  boolean hasRefusal(AttemptId attempt) {
+    return refusals.containsKey(attempt);
+  }
+
   /** Returns why an interactive attempt that no longer runs has ended. */
   TransactionError getRefusal(AttemptId attempt) {
     TransactionError error = refusals.get(attempt);

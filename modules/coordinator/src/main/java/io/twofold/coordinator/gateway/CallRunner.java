@@ -22,6 +22,7 @@ import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -45,6 +46,9 @@ final class CallRunner {
   private final CallResponder responder;
   private final ResultWorker resultWorker;
 
+  /** Starts at a random value, so that nodes and their restarts use different ids. */
+  private final AtomicInteger nextCallId;
+
   CallRunner(
       EventLoop timerLoop,
       Executor worker,
@@ -59,11 +63,13 @@ final class CallRunner {
     this.binder = new RequestBinder(codec, context.shardCounts(), context.router());
     this.responder = new CallResponder(codec, context.meters());
     this.resultWorker = new ResultWorker(worker);
+    this.nextCallId = new AtomicInteger(timerLoop.random().nextInt());
   }
 
   /** {@code request} is the view of the call's request. */
   void start(ClientCall call, RequestView request) {
     call.runner = this;
+    call.callId = nextCallId.getAndIncrement();
     call.bindTimeMs = timerLoop.readClockMs();
     call.catalog = context.catalog().get();
     TransactionError refusal = findRefusal(call, request);
@@ -121,7 +127,7 @@ final class CallRunner {
       timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
-      CoordinatorRequest check = new CoordinatorRequest.CheckId(call.id, null, 0);
+      CoordinatorRequest check = RequestBinder.createIdCheck(request);
       checkId(call, check, () -> router.deliver(call), UnaryOperator.identity());
     } else if (request.id().isPresent() && bound.attempt() == null) {
       TextView id = request.id();
@@ -204,7 +210,7 @@ final class CallRunner {
     } else {
       checkId(
           call,
-          RequestBinder.createIdCheck(request),
+          RequestBinder.createIdCheck(call.openRequest()),
           () -> responder.refuse(call, Status.INVALID, error),
           conflict ->
               new TransactionError(

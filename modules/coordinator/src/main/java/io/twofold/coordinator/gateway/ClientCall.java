@@ -30,6 +30,9 @@ public abstract class ClientCall extends RoutedCall {
   Catalog catalog = Catalog.EMPTY;
   boolean isCatalogFetched;
 
+  /** Tells the copies that the gateway sends for this call from those of any other call. */
+  int callId;
+
   /** Whether an earlier delivery of this call has an outcome, or may still get one. */
   boolean isInDoubt;
 

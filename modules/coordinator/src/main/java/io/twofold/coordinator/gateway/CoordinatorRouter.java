@@ -84,7 +84,7 @@ final class CoordinatorRouter {
     return backlog.admitsTransaction(isBatched);
   }
 
-  /** Delivers a request to the shard of its handle or id, or to any shard if it has neither. */
+  /** Delivers a request to the shard of its id or handle, or to any shard if it has neither. */
   void deliver(RoutedCall call) {
     deliver(chooseShard(call.getRequest()), call);
   }
@@ -125,11 +125,11 @@ final class CoordinatorRouter {
   }
 
   private ShardId chooseShard(CoordinatorRequest request) {
-    if (request.attempt() != null) {
-      return request.attempt().getCoordinator();
-    }
     if (request.id() != null) {
       return context.shardCounts().locateId(request.id());
+    }
+    if (request.attempt() != null) {
+      return request.attempt().getCoordinator();
     }
     // Any shard can run a transaction without an id. A local leader saves a round trip.
     int shardCount = localLeaders.length();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.twofold.api.Requests;
 import io.twofold.api.wire.RequestView;
+import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.Work;
@@ -63,17 +64,26 @@ final class RequestBinder {
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
-  static CoordinatorRequest createIdCheck(Request request) {
-    return switch (request) {
-      case Request.OneShot oneShot -> new CoordinatorRequest.CheckId(oneShot.id(), null, 0);
-      case Request.Execute execute -> createIdCheck(Handle.parse(execute.handle()), execute.step());
-      case Request.Commit commit -> createIdCheck(Handle.parse(commit.handle()), 0);
-      default -> throw new IllegalArgumentException("request has no operations: " + request);
+  static CoordinatorRequest createIdCheck(RequestView request) {
+    return switch (request.kind()) {
+      case TRANSACT ->
+          new CoordinatorRequest.CheckId(request.id().toOptionalString(), null, 0, null);
+      case EXECUTE -> createIdCheck(request, request.step());
+      case COMMIT -> createIdCheck(request, 0);
+      default -> throw new IllegalArgumentException("request has no operations: " + request.kind());
     };
   }
 
-  private static CoordinatorRequest createIdCheck(Handle handle, int step) {
-    return new CoordinatorRequest.CheckId(handle.id(), toAttemptId(handle), step);
+  private static CoordinatorRequest createIdCheck(RequestView request, int step) {
+    Handle handle = Handle.parse(request.handle());
+    return new CoordinatorRequest.CheckId(
+        handle.id(), toAttemptId(handle), step, readCommitStep(request));
+  }
+
+  private static @Nullable CommitStep readCommitStep(RequestView request) {
+    return request.kind() == RequestView.Kind.COMMIT && request.getOperationCount() > 0
+        ? new CommitStep(request.step(), request.computeOperationsChecksum())
+        : null;
   }
 
   private static AttemptId toAttemptId(Handle handle) {
@@ -86,7 +96,12 @@ final class RequestBinder {
     Work work = bindWork(id, request, catalog);
     int timeoutMs = computeRemainingMs(request, call);
     return new CoordinatorRequest.OneShot(
-        work.writes() ? id : null, timeoutMs, work, call.isBatched());
+        work.writes() ? id : null,
+        timeoutMs,
+        work,
+        call.isBatched(),
+        call.isPreemptible(),
+        call.callId);
   }
 
   private static CoordinatorRequest bindBegin(RequestView request, boolean isPreemptible) {
@@ -116,14 +131,21 @@ final class RequestBinder {
           Status.UNKNOWN,
           new TransactionError(ErrorCode.UNAVAILABLE, "this node has not heard from its cluster"));
     }
-    require(isOfThisCluster, "handle is not one that begin returned");
+    // After a restore or an import to another shard count, the id may have the handle's outcome.
+    require(isOfThisCluster || id != null, "handle is not one that begin returned");
     require(request.step() >= (action == Action.EXECUTE ? 1 : 0), "step counts from 1");
     int timeoutMs = computeRemainingMs(request, call);
     if (id != null) {
       validateIdLength(id.getBytes(UTF_8).length);
     }
     return new CoordinatorRequest.Step(
-        id, toAttemptId(handle), action, request.step(), timeoutMs, bindWork(id, request, catalog));
+        id,
+        toAttemptId(handle),
+        action,
+        request.step(),
+        timeoutMs,
+        bindWork(id, request, catalog),
+        readCommitStep(request));
   }
 
   private Work bindWork(@Nullable String id, RequestView request, Catalog catalog) {

@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
+import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static io.twofold.simulator.scripted.Messages.matchSender;
 import static io.twofold.simulator.scripted.StoreKind.COLLECTION;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +19,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest;
+import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.ScannedRanges;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -126,13 +128,25 @@ final class DocumentScanTest extends ScriptedCluster {
       commit(new Operation.DocumentDelete(COLLECTION, key));
     }
 
+    Interceptor firstConfirmation =
+        network.record(
+            matchResponses(ParticipantResponse.Confirmed.class, first.shard())
+                .and(matchSender(staleHost)));
+    Interceptor secondConfirmation =
+        network.record(
+            matchResponses(ParticipantResponse.Confirmed.class, second.shard())
+                .and(matchSender(staleHost)));
     staleHost.machine().resume();
     confirms.release();
     world.runFor(50);
 
     assertThat(world.getCounter("twofold.document.version.conflicts") == 0).isEqualTo(isConfirmed);
     if (isConfirmed) {
-      assertThat(getPage(waitFor(reply)).documents()).isEmpty();
+      // The participants have confirmed, but the deposed coordinator cannot confirm its term.
+      assertThat(firstConfirmation.messages()).isNotEmpty();
+      assertThat(secondConfirmation.messages()).isNotEmpty();
+      assertThat(world.getCounter("twofold.coordinator.retries")).isZero();
+      assertThat(waitFor(reply).status()).isEqualTo(Status.RETRY);
     }
   }
 

@@ -452,4 +452,23 @@ final class OutcomeTest extends ScriptedCluster {
     assertThat(resent.duplicate()).isTrue();
     assertThat(resent.resultsOmitted()).isTrue();
   }
+
+  @Test
+  void onlySendIsNoDuplicateAfterTheGatewayResentIt() {
+    startCluster(StoreKind.ROWS);
+    Host gateway = findFollowerGateway();
+    Interceptor replies =
+        network.hold(
+            matchReceiver(gateway)
+                .and(envelope -> envelope.address() == Endpoint.FIRST_GATEWAY_NODE_ADDRESS + 1));
+    Request request = createOneShot(ID, LONG_TIMEOUT_MS, first.increment());
+    CompletableFuture<Reply> reply = gateway.node().transactions().submit(request);
+    waitUntilCaptured(replies);
+    replies.cancel();
+    pauseLeader(COORDINATOR);
+
+    assertThat(waitFor(reply).isCommitted()).isTrue();
+    assertThat(reply.join().duplicate()).as("duplicate").isFalse();
+    assertThat(waitFor(gateway.node().transactions().submit(request)).duplicate()).isTrue();
+  }
 }

@@ -2,12 +2,17 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.wire.RequestWire;
+import io.twofold.coordinator.gateway.ClientCall;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
+import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -37,6 +42,52 @@ class PreemptionTest extends ScriptedCluster {
             call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment(), second.increment()))
                 .isCommitted())
         .isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void writerPreemptsAOneShotReadThatWaitsAndThenRunsAgain(StoreKind kind) {
+    startCluster(kind);
+    Tally sameShard = createTally(second.shard());
+    String holder = beginWith(createId(), second.increment());
+    Request read =
+        new Request.OneShot(
+            null, List.of(first.read(), sameShard.read(), second.read()), LONG_TIMEOUT_MS);
+    CompletableFuture<Reply> readReply = new CompletableFuture<>();
+    ClientCall readCall =
+        new ClientCall(RequestWire.encode(read)) {
+          @Override
+          protected void onReply(Reply reply) {
+            readReply.complete(reply);
+          }
+        };
+    readCall.markPreemptible();
+    getGateway().node().transactions().start(readCall);
+    world.runFor(50);
+
+    assertThat(call(createOneShot(ID, 500, first.increment(), sameShard.increment())).status())
+        .isEqualTo(Status.COMMITTED);
+    assertThat(call(createCommit(holder)).isCommitted()).isTrue();
+    assertThat(waitFor(readReply).results()).map(Tally::parseCount).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void rollbackAbortsAOneShotReadAndTheCopiesThatItsGatewayResent() {
+    startCluster(StoreKind.ROWS);
+    beginWith(createId(), second.increment());
+    Request read = new Request.OneShot(null, List.of(first.read(), second.read()), LONG_TIMEOUT_MS);
+    CompletableFuture<Reply> readReply = findFollowerGateway().node().transactions().submit(read);
+    world.runFor(2_500);
+    String attempt =
+        waitFor(getGateway().node().cluster().inspect()).transactions().stream()
+            .filter(transaction -> transaction.id() == null)
+            .findFirst()
+            .orElseThrow()
+            .attempt();
+
+    assertThat(call(new Request.Rollback(attempt + ".")).status()).isEqualTo(Status.ABORTED);
+    assertThat(waitFor(readReply).error().code()).isEqualTo(ErrorCode.ROLLED_BACK);
+    assertThat(call(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment())).isCommitted()).isTrue();
   }
 
   private String beginPreemptible(Operation read) {

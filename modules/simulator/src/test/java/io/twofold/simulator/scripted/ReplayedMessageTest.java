@@ -164,7 +164,8 @@ final class ReplayedMessageTest extends ScriptedCluster {
     assertThat(call(new Request.Rollback(earlierHandle)).status()).isEqualTo(Status.RETRY);
 
     assertThat(call(createCommit(handle)).isCommitted()).isTrue();
-    assertThat(call(createCommit(earlierHandle)).duplicate()).isTrue();
+    assertThat(call(createCommit(earlierHandle)).status()).isEqualTo(Status.RETRY);
+    assertThat(call(new Request.Begin(ID, 0, null)).isCommitted()).isTrue();
     assertThat(readCounts(first, second)).containsExactly(0L, 1L);
   }
 

@@ -20,6 +20,7 @@ import io.twofold.simulator.Host;
 import io.twofold.transaction.ParticipantRequest.Commit;
 import io.twofold.transaction.ParticipantRequest.Execute;
 import io.twofold.transaction.ParticipantResponse.Inquire;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -175,5 +176,40 @@ final class StaleLeaderTest extends ScriptedCluster {
         staleLeader.node().transactions().submit(createStep(handle, 2, second.read()));
     resumeStaleLeader();
     assertThat(waitFor(step).status()).isIn(Status.RETRY, Status.UNKNOWN);
+  }
+
+  @Test
+  void staleCoordinatorDoesNotBeginACommittedId() {
+    startCluster(StoreKind.ROWS);
+    replaceLeader(COORDINATOR);
+    assertThat(waitFor(submit(ID, first.increment())).isCommitted()).isTrue();
+
+    CompletableFuture<Reply> begin =
+        staleLeader.node().transactions().submit(new Request.Begin(ID, 0, "other work"));
+    resumeStaleLeader();
+
+    assertThat(waitFor(begin).status()).isIn(Status.ID_CONFLICT, Status.RETRY);
+  }
+
+  /** A successor may have dropped the store, which the participants need not know. */
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void coordinatorReturnsNoUnloggedResultBeforeItsTermIsConfirmed(StoreKind kind) {
+    startCluster(kind);
+    List<Request> requests =
+        List.of(
+            new Request.OneShot(null, List.of(first.read())),
+            createStep(beginWith(ID), 2, first.read()),
+            createStep(beginWith(null), 2, first.read()),
+            createCommit(beginWith(null), first.read()));
+    Interceptor replication = holdReplication();
+
+    List<CompletableFuture<Reply>> replies = requests.stream().map(this::submit).toList();
+    world.runFor(100);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+    replication.release();
+    assertThat(replies)
+        .allMatch(reply -> Tally.parseCount(waitFor(reply).results().getFirst()) == 0);
   }
 }

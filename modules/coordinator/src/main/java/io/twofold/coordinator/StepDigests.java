@@ -1,0 +1,69 @@
+package io.twofold.coordinator;
+
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The layout of {@link Outcome#stepDigests}, which recognizes the requests of the deciding attempt.
+ *
+ * <p>A one-shot transaction stores only its call id. An interactive commit stores a header, which
+ * describes its commit step, and then a digest of each earlier step. Releases up to 0.3.0 stored
+ * neither call ids nor headers.
+ */
+record StepDigests(List<Integer> values) {
+  /** The first value of a header, which is also its format version. */
+  private static final int HEADER_MARKER = 0xC0D1_5701;
+
+  private static final int STEP_NUMBER_INDEX = 1;
+  private static final int FINGERPRINT_INDEX = 2;
+  private static final int CHECKSUM_INDEX = 3;
+  private static final int HEADER_LENGTH = 4;
+
+  /** Describes {@code commit}, which ran as step {@code stepNumber}. */
+  static List<Integer> createHeader(int stepNumber, CoordinatorRequest commit) {
+    CommitStep step = commit.commitStep();
+    return List.of(
+        HEADER_MARKER,
+        stepNumber,
+        Arrays.hashCode(commit.work().fingerprint()),
+        step == null ? 0 : step.operationsChecksum());
+  }
+
+  static int computeStepDigest(int stepNumber, byte[] workFingerprint) {
+    return Arrays.hashCode(workFingerprint) + stepNumber;
+  }
+
+  boolean hasHeader() {
+    return values.size() >= HEADER_LENGTH && values.getFirst() == HEADER_MARKER;
+  }
+
+  /** Returns whether {@code request} is a copy of the gateway call that decided the id. */
+  boolean isSameCall(CoordinatorRequest request) {
+    return request instanceof CoordinatorRequest.OneShot oneShot
+        && values.equals(List.of(oneShot.callId()));
+  }
+
+  /** Returns whether {@code step} ran before the commit step. */
+  boolean containsStep(CoordinatorRequest.Step step) {
+    return values
+        .subList(hasHeader() ? HEADER_LENGTH : 0, values.size())
+        .contains(computeStepDigest(step.number(), step.work().fingerprint()));
+  }
+
+  /**
+   * Returns whether {@code request} is a commit with operations that the attempt did not commit.
+   * The fingerprint recognizes a resend in another encoding, and the checksum a resend under other
+   * schemas.
+   */
+  boolean isDifferentCommit(CoordinatorRequest request) {
+    CommitStep step = request.commitStep();
+    if (step == null || !hasHeader()) {
+      return false;
+    }
+    boolean hasSameNumber = step.number() == 0 || step.number() == values.get(STEP_NUMBER_INDEX);
+    boolean hasSameOperations =
+        step.operationsChecksum() == values.get(CHECKSUM_INDEX)
+            || Arrays.hashCode(request.work().fingerprint()) == values.get(FINGERPRINT_INDEX);
+    return !(hasSameNumber && hasSameOperations);
+  }
+}

@@ -6,9 +6,11 @@
 
 **Cause.** The scan follows the column by name. After a change is recorded, `RecordedChanges` turned only RETRY into UNKNOWN.
 
-**Fix.** It does so for INVALID too, unless the code says that the change was undone. The metadata leader finishes the check, as after any UNKNOWN. The Java client's resend
-then misses the old name, so the client keeps UNKNOWN if an earlier send is in doubt.
+**Fix.** `SchemaChanger` finds the renamed column by its value index and finishes the check. Any other INVALID after the record becomes UNKNOWN, unless its code says that the
+change was undone. That holds for a resend too, which the change log identifies. The Java client reports that UNKNOWN without resending.
+
+**What failed.** Answering only the first send with UNKNOWN. The caller resent it, as documented, and got INVALID for the old name.
 
 **Tests.** `SchemaChangeTest.renameDuringTheSecondScanDoesNotMakeRecordedBoundsInvalid` and `ChangeCallTest.resendThatMissesItsColumnDoesNotDenyAnEarlierSend`.
 
-**Cost.** The caller must read the schema to learn how the change ended.
+**Cost.** A resend that follows the rename gets UNKNOWN, and its caller must read the schema to learn how the change ended.

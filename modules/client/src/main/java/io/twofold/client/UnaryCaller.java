@@ -119,6 +119,11 @@ final class UnaryCaller {
     return TwofoldException.unavailable("the client is closed");
   }
 
+  private static boolean isUnknownName(TwofoldException failure) {
+    ErrorCode code = failure.getError().code();
+    return code == ErrorCode.UNKNOWN_COLUMN || code == ErrorCode.UNKNOWN_TABLE;
+  }
+
   private final class UnaryCall<Q, R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final MethodDescriptor<Q, R> method;
@@ -180,11 +185,9 @@ final class UnaryCaller {
      */
     void fail(TwofoldException cause) {
       boolean isInDoubt = CHANGE_METHODS.contains(method) && inDoubtCount.get() > 0;
-      ErrorCode code = cause.getError().code();
       boolean refusesOneSend =
           cause.getStatus() == Status.RETRY
-              || code == ErrorCode.UNKNOWN_COLUMN
-              || code == ErrorCode.UNKNOWN_TABLE;
+              || (cause.getStatus() == Status.INVALID && isUnknownName(cause));
       result.completeExceptionally(
           isInDoubt && refusesOneSend
               ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())
@@ -196,7 +199,7 @@ final class UnaryCaller {
         inDoubtCount.decrementAndGet();
       }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
-      if (cause.getStatus() == Status.INVALID || result.isDone()) {
+      if (cause.getStatus() == Status.INVALID || isUnknownName(cause) || result.isDone()) {
         fail(cause);
         return;
       }

@@ -2,6 +2,7 @@ package io.twofold.node;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -21,7 +22,7 @@ final class RecordedChanges {
             failure ->
                 CompletableFuture.failedFuture(
                     failure.getCause() instanceof TwofoldException cause && deniesChange(cause)
-                        ? new TwofoldException(Status.UNKNOWN, cause.getError().toInDoubtError())
+                        ? new TwofoldException(Status.UNKNOWN, describeDoubt(cause))
                         : failure));
   }
 
@@ -30,5 +31,13 @@ final class RecordedChanges {
     boolean isUndone = code == ErrorCode.BOUND_VIOLATED || code == ErrorCode.CHANGE_UNDONE;
     return failure.getStatus() == Status.RETRY
         || (failure.getStatus() == Status.INVALID && !isUndone);
+  }
+
+  /** An INVALID failure keeps its code, which tells a client whether a resend can succeed. */
+  private static TransactionError describeDoubt(TwofoldException failure) {
+    TransactionError doubt = failure.getError().toInDoubtError();
+    return failure.getStatus() == Status.RETRY
+        ? doubt
+        : new TransactionError(failure.getError().code(), doubt.message());
   }
 }

@@ -13,7 +13,9 @@ import io.twofold.model.TwofoldException;
 import io.twofold.topology.Administration;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Records a schema change in the metadata, and then fences out older bindings. Thread-safe. */
@@ -28,7 +30,9 @@ record SchemaChanger(
         topology.getAdministration().receive(token, change, describeSubject(change));
     return switch (change) {
       case SchemaChange.SetBounds bounds ->
-          fetchCatalog().thenCompose(catalog -> setBounds(request, bounds, catalog));
+          topology
+              .fetchMetadata()
+              .thenCompose(metadata -> setOrResumeBounds(request, bounds, metadata));
       case SchemaChange.AttachTable(String name) -> attach(request, Role.ROW, name);
       case SchemaChange.AttachCollection(String name) -> attach(request, Role.DOCUMENT, name);
       default -> recordChange(request, change);
@@ -98,6 +102,22 @@ record SchemaChanger(
     return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
   }
 
+  /** A resend of recorded bounds skips their validation, which a later change could fail. */
+  private CompletableFuture<Catalog> setOrResumeBounds(
+      Administration.Change request, SchemaChange.SetBounds change, ClusterMetadata metadata) {
+    return request
+        .isRecordedIn(metadata)
+        .thenCompose(
+            isRecorded ->
+                isRecorded
+                    ? finishChange(
+                        metadata.catalog(),
+                        recorded ->
+                            activateCatalog(recorded)
+                                .thenCompose(active -> settleBounds(active, change)))
+                    : setBounds(request, change, metadata.catalog()));
+  }
+
   /**
    * Narrower bounds are checked against all rows twice. The first scan keeps a wrong bound from
    * ever aborting a transaction. The second finds what was written before the bound took effect.
@@ -119,7 +139,33 @@ record SchemaChanger(
   private CompletableFuture<Catalog> settleBounds(Catalog recorded, SchemaChange.SetBounds change) {
     return pendingBounds
         .settleColumn(requireBounds(recorded, change), change.table(), change.column())
-        .thenApply(settled -> requireBounds(settled, change));
+        .thenApply(settled -> requireBounds(settled, change))
+        .exceptionallyCompose(
+            failure ->
+                fetchCatalog()
+                    .thenCompose(
+                        current ->
+                            findRenamedChange(change, recorded, current)
+                                .map(renamed -> settleBounds(current, renamed))
+                                .orElseGet(() -> CompletableFuture.failedFuture(failure))));
+  }
+
+  /** Returns {@code change} with its column's current name, if that differs. */
+  private static Optional<SchemaChange.SetBounds> findRenamedChange(
+      SchemaChange.SetBounds change, Catalog recorded, Catalog current) {
+    Catalog.Table before = recorded.getTable(change.table());
+    Integer valueIndex = before.mapValueIndexes().get(change.column());
+    return Stream.ofNullable(current.tables().get(change.table()))
+        .filter(table -> table.id() == before.id())
+        .flatMap(table -> table.mapValueIndexes().entrySet().stream())
+        .filter(
+            column ->
+                column.getValue().equals(valueIndex) && !column.getKey().equals(change.column()))
+        .map(
+            column ->
+                new SchemaChange.SetBounds(
+                    change.table(), column.getKey(), change.min(), change.max()))
+        .findAny();
   }
 
   private static Catalog requireBounds(Catalog catalog, SchemaChange.SetBounds change) {

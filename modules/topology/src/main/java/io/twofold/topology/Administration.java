@@ -64,6 +64,9 @@ public final class Administration {
      * Applies {@code update}, and completes with the newest metadata, also for a repeated request.
      */
     CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update);
+
+    /** Completes with whether {@code metadata} has recorded a copy of the request. */
+    CompletableFuture<Boolean> isRecordedIn(ClusterMetadata metadata);
   }
 
   /**
@@ -82,8 +85,18 @@ public final class Administration {
                 known ->
                     new Condition(
                         known.requestId() + requestHash, known.metadataVersion(), subject, token));
-    return update ->
-        arrival.thenCompose(condition -> topology.updateMetadata(condition.guard(update)));
+    return new Change() {
+      @Override
+      public CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update) {
+        return arrival.thenCompose(condition -> topology.updateMetadata(condition.guard(update)));
+      }
+
+      @Override
+      public CompletableFuture<Boolean> isRecordedIn(ClusterMetadata metadata) {
+        return arrival.thenApply(
+            condition -> metadata.changeLog().find(condition.requestId).isPresent());
+      }
+    };
   }
 
   /** Receives a request and applies it at once. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -156,7 +157,9 @@ final class SchemaChangeTest extends ScriptedCluster {
         network.hold(
             matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
                 .and(envelope -> envelope.payload().length > 200));
-    CompletableFuture<Catalog> change = getGateway().node().cluster().changeSchema(MAX_OF_ONE);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    CompletableFuture<Catalog> change = service.changeSchema(MAX_OF_ONE, token);
     waitUntilCaptured(replication);
     Interceptor secondScan =
         network.hold(matchRequests(ParticipantRequest.Execute.class, first.shard()));
@@ -165,15 +168,13 @@ final class SchemaChangeTest extends ScriptedCluster {
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
     secondScan.release();
 
-    assertThatThrownBy(() -> waitFor(change))
+    Catalog.Table table = waitFor(change).getTable(StoreKind.TABLE);
+    assertThat(table.schema().getColumn("total").max()).isEqualTo(Value.of(1));
+    assertThat(table.checkedColumns()).isEmpty();
+    assertThatThrownBy(() -> waitFor(service.changeSchema(MAX_OF_ONE, token)))
         .cause()
         .isInstanceOfSatisfying(
             TwofoldException.class, e -> assertThat(e.getStatus()).isEqualTo(Status.UNKNOWN));
-    world.runFor(15_000);
-    Catalog.Table table =
-        waitFor(getGateway().node().cluster().getCatalog()).getTable(StoreKind.TABLE);
-    assertThat(table.schema().getColumn("total").max()).isEqualTo(Value.of(1));
-    assertThat(table.checkedColumns()).isEmpty();
   }
 
   @Test

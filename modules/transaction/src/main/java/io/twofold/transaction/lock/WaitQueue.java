@@ -212,10 +212,9 @@ final class WaitQueue {
     if (blocker == null) {
       return false;
     }
-    int factor = blocker.hasPassedWaiters ? LATE_HOLDER_STALL_FACTOR : 1;
-    // Grows with the wait, so holders of any one duration stop admitting each other.
-    long delayMs = 2 * (blocker.grantTimeMs - blocked.startTimeMs);
-    return nowMs - blocker.grantTimeMs >= Math.max(factor * stallTimeoutMs, delayMs);
+    return blocker.hasPassedWaiters
+        ? blocked.detectStall(blocker, nowMs, LATE_HOLDER_STALL_FACTOR * stallTimeoutMs)
+        : nowMs - blocker.grantTimeMs >= stallTimeoutMs;
   }
 
   /** Returns the first waiter that a new holder in {@code mode} would delay. */

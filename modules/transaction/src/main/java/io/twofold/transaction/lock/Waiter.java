@@ -20,6 +20,11 @@ final class Waiter {
   /** Refuses the request at its deadline. */
   @Nullable Cancellable timeout;
 
+  /** The grant time of the latest holder that passed this request and then stalled. */
+  private long stalledGrantTimeMs = Long.MIN_VALUE;
+
+  private long stallFactor = 1;
+
   Waiter(
       Lock lock,
       LockOwner owner,
@@ -35,5 +40,18 @@ final class Waiter {
     this.continuation = continuation;
     this.sequence = sequence;
     this.startTimeMs = startTimeMs;
+  }
+
+  /**
+   * Returns whether {@code blocker}, which was granted past a waiter, is stalled. Each such holder
+   * triples the timeout of the next, so slow holders of any one duration stop admitting each other.
+   */
+  boolean detectStall(Hold blocker, long nowMs, long firstTimeoutMs) {
+    if (blocker.grantTimeMs > stalledGrantTimeMs
+        && nowMs - blocker.grantTimeMs >= stallFactor * firstTimeoutMs) {
+      stalledGrantTimeMs = blocker.grantTimeMs;
+      stallFactor *= 3;
+    }
+    return blocker.grantTimeMs <= stalledGrantTimeMs;
   }
 }

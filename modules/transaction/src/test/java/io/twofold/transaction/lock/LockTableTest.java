@@ -197,6 +197,19 @@ class LockTableTest {
     assertThat(locks.request("depot", ESCROW).isGranted).isTrue();
   }
 
+  @Test
+  void idleAdderThatJoinedDuringALongWaitDelaysNoOtherAdder() {
+    Owner firstAdder = locks.request("depot", ESCROW);
+    locks.request("depot", SHARED);
+    locks.world.runFor(4_000);
+    assertThat(locks.request("depot", ESCROW).isGranted).isTrue();
+    firstAdder.release();
+
+    locks.world.runFor(250);
+
+    assertThat(locks.request("depot", ESCROW).isGranted).isTrue();
+  }
+
   /** Starts four requests in each {@code holdMs}, and returns the live list of the holders. */
   private List<Owner> startOverlappingHolders(LockMode mode, int holdMs) {
     List<Owner> requesters = new ArrayList<>();

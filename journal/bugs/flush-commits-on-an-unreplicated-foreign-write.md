@@ -12,4 +12,4 @@ transaction reads the latest data.
 
 **Test.** `MongoStoreTest.flushChecksTheStreamUpToAWriteThatIsNotMajorityCommitted` holds the majority snapshot back with a fail point.
 
-**Cost.** A flush waits for earlier writes to reach a majority before it commits. That was not measured.
+**Cost.** A flush waits for earlier writes to reach a majority before it commits. That was measured only [with other fixes](mongodb-reads-exhaust-the-heap.md).

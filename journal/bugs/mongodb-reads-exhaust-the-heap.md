@@ -17,4 +17,6 @@ and reads pause while bodies wait for the worker.
 
 In one run on four cores, the same cluster then served 34 s after its start, and had flushed all 2,400 appends after 36 s.
 
-**Cost.** With a heap of 2 GiB, eight shards of a database read at once. The effect on throughput was not measured.
+**Cost.** With a heap of 2 GiB, eight shards of a database read at once. Three alternating runs of `bench checkin` at 500/s for 10 s compared 0.3.0 with this and the other fixes of that day.
+The cluster and three MongoDB members shared four cores. The mean document vote took 309, 148 and 217 ms before, and 229, 358 and 307 ms after. The ranges overlap, so
+a slowdown is possible but not established.

@@ -55,10 +55,14 @@ public final class BackupWriter {
    * @param executor copies the shards, as many at a time as it has threads
    */
   public static Manifest takeBackup(
-      UnaryOperator<byte[]> transport, Path directory, Executor executor, Progress progress)
+      UnaryOperator<byte[]> transport,
+      Path directory,
+      Executor executor,
+      RenewalTimer timer,
+      Progress progress)
       throws IOException {
     try (var _ = OutputDirectory.claim(directory);
-        CutReader reader = new CutReader(transport)) {
+        CutReader reader = new CutReader(transport, timer)) {
       return new BackupWriter(reader, directory, progress).writeFiles(executor);
     }
   }

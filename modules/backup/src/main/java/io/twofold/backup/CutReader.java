@@ -10,27 +10,28 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.KeyValue;
 import io.twofold.topology.CatalogCodec;
 import io.twofold.transaction.ScanPage;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 
 /** Reads the views of one cut through a node. Thread-safe. */
 final class CutReader implements AutoCloseable {
-  /** Views that wait for their turn need their leases renewed. */
-  private static final int PAGES_PER_RENEWAL = 32;
 
   private final UnaryOperator<byte[]> transport;
   private final Cut cut;
-  private final AtomicLong pageCount = new AtomicLong();
+  private final Cancellable renewals;
 
   /** Takes the cut. */
-  CutReader(UnaryOperator<byte[]> transport) {
+  CutReader(UnaryOperator<byte[]> transport, RenewalTimer timer) {
     this.transport = transport;
     this.cut = Cut.decode(call(new DriverRequest.TakeCut()));
+    this.renewals =
+        timer.scheduleRepeating(
+            cut.lease().getRenewalIntervalMs(), () -> broadcastRequest(Kind.RENEW));
   }
 
   Catalog readCatalog() {
@@ -45,9 +46,7 @@ final class CutReader implements AutoCloseable {
   void readKeyspace(ViewAddress view, int keyspace, EntryHandler handler) throws IOException {
     KeyRange range = KeyRange.ofKeyspace(keyspace);
     for (byte[] fromKey = range.from(); fromKey != null; ) {
-      if (pageCount.incrementAndGet() % PAGES_PER_RENEWAL == 0) {
-        call(new DriverRequest.Broadcast(cut.views(), cut.createRequest(Kind.RENEW)));
-      }
+
       ScanPage page = readPage(view, fromKey, range.to());
       for (ReplicatedStore.Entry entry : page.entries()) {
         handler.accept(new KeyValue(entry.key(), entry.value()));
@@ -57,12 +56,17 @@ final class CutReader implements AutoCloseable {
   }
 
   void closeView(ViewAddress view) {
-    sendClose(new DriverRequest.Call(view, cut.createRequest(Kind.CLOSE)));
+    sendBestEffort(new DriverRequest.Call(view, cut.createRequest(Kind.CLOSE)));
   }
 
   @Override
   public void close() {
-    sendClose(new DriverRequest.Broadcast(cut.views(), cut.createRequest(Kind.CLOSE)));
+    renewals.cancel();
+    broadcastRequest(Kind.CLOSE);
+  }
+
+  private void broadcastRequest(Kind kind) {
+    sendBestEffort(new DriverRequest.Broadcast(cut.views(), cut.createRequest(kind)));
   }
 
   private ScanPage readPage(ViewAddress view, byte[] fromKey, byte[] toKey) {
@@ -76,11 +80,11 @@ final class CutReader implements AutoCloseable {
     return ShardResponse.decodeBody(call(new DriverRequest.Call(view, request)));
   }
 
-  private void sendClose(DriverRequest request) {
+  private void sendBestEffort(DriverRequest request) {
     try {
       call(request);
     } catch (TwofoldException _) {
-      // The view's lease ends it.
+      // After a failed CLOSE the lease ends the view, and a failed RENEW is repeated.
     }
   }
 

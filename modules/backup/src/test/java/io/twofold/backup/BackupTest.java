@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.twofold.backup.cut.DriverRequest;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.coordinator.Retention;
 import io.twofold.model.Column;
@@ -16,6 +17,7 @@ import io.twofold.model.Value;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Checksums;
 import java.io.IOException;
@@ -131,10 +133,34 @@ class BackupTest {
           return cluster.apply(message);
         };
 
-    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> {});
+    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> () -> {}, (_, _) -> {});
 
     assertThat(secondFailures).hasSize(1);
     assertThat(readRows(Backup.open(directory))).hasSize(100);
+  }
+
+  @Test
+  void waitingViewsAreRenewedWhileEachPageTakesAWholeLease() throws IOException {
+    List<Runnable> timerTasks = new ArrayList<>();
+    UnaryOperator<byte[]> transport =
+        message -> {
+          if (DriverRequest.decode(new ByteReader(message)) instanceof DriverRequest.Call) {
+            cluster.renewedViews.clear();
+            timerTasks.forEach(Runnable::run);
+            cluster.openViews.retainAll(cluster.renewedViews);
+          }
+          return cluster.apply(message);
+        };
+    RenewalTimer timer =
+        (_, task) -> {
+          timerTasks.add(task);
+          return timerTasks::clear;
+        };
+
+    BackupWriter.takeBackup(transport, directory, Runnable::run, timer, (_, _) -> {});
+
+    assertThat(readRows(Backup.open(directory))).hasSize(100);
+    assertThat(timerTasks).isEmpty();
   }
 
   @Test
@@ -176,7 +202,7 @@ class BackupTest {
   }
 
   private Backup takeBackup() throws IOException {
-    BackupWriter.takeBackup(cluster, directory, Runnable::run, (_, _) -> {});
+    BackupWriter.takeBackup(cluster, directory, Runnable::run, (_, _) -> () -> {}, (_, _) -> {});
     return Backup.open(directory);
   }
 

@@ -30,6 +30,7 @@ final class FakeCluster implements UnaryOperator<byte[]> {
   private static final int PAGE_ENTRIES = 2;
 
   final Set<ShardId> openViews = new HashSet<>();
+  final Set<ShardId> renewedViews = new HashSet<>();
   Catalog catalog = Catalog.EMPTY;
   @Nullable ShardId failingShard;
   private final Map<ShardId, NavigableMap<byte[], byte[]>> shards = new TreeMap<>();
@@ -66,6 +67,8 @@ final class FakeCluster implements UnaryOperator<byte[]> {
   private ShardResponse answer(ShardId shard, ShardRequest request) {
     if (request.kind() == ShardRequest.Kind.CLOSE) {
       openViews.remove(shard);
+    } else if (request.kind() == ShardRequest.Kind.RENEW) {
+      renewedViews.add(shard);
     }
     if (shard.equals(failingShard) || !openViews.contains(shard)) {
       return ShardResponse.ofFailure(

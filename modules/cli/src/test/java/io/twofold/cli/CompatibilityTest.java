@@ -151,6 +151,7 @@ class CompatibilityTest {
           message -> cluster.getService().exchangeBackupMessage(message).join(),
           release.resolve("backup"),
           Runnable::run,
+          (_, _) -> () -> {},
           (_, _) -> {});
       Thread.sleep(2000);
       ShardRequest holdDecisions = new ShardRequest(ShardRequest.Kind.OPEN, 1, 0);

@@ -304,7 +304,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   @Override
   public CompletableFuture<byte[]> exchangeBackupMessage(byte[] message) {
     return unaryCaller
-        .call(
+        .callWithLargeMessage(
             TwofoldGrpc.getExchangeBackupMessageMethod(),
             Proto.BackupMessage.newBuilder().setPayload(ByteString.copyFrom(message)).build())
         .thenApply(answer -> answer.getPayload().toByteArray());

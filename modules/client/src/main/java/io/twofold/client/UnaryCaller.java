@@ -31,6 +31,12 @@ final class UnaryCaller {
 
   private static final Duration LONG_FIRST_TRY_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration TABLE_READ_TIMEOUT = Duration.ofMinutes(15);
+
+  /** Half of a backup's lease, so that a renewal fails over before the lease ends. */
+  private static final Duration TRANSFER_FIRST_TRY_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int TRANSFER_TRY_COUNT = 5;
+
   private static final Set<MethodDescriptor<?, ?>> CHANGE_METHODS =
       Set.of(TwofoldGrpc.getChangeSchemaMethod(), TwofoldGrpc.getChangeClusterMethod());
 
@@ -64,6 +70,17 @@ final class UnaryCaller {
     return start(
         new UnaryCall<>(
             method, request, LONG_FIRST_TRY_TIMEOUT, options.timeout().plus(TABLE_READ_TIMEOUT)));
+  }
+
+  /**
+   * Like {@link #call}, for a request or response that may take minutes on a slow link. The
+   * client's timeout bounds only the retries after failures other than a try's timeout.
+   */
+  <Q, R> CompletableFuture<R> callWithLargeMessage(MethodDescriptor<Q, R> method, Q request) {
+    UnaryCall<Q, R> call =
+        new UnaryCall<>(method, request, TRANSFER_FIRST_TRY_TIMEOUT, options.timeout());
+    call.remainingTransferTryCount = TRANSFER_TRY_COUNT;
+    return start(call);
   }
 
   private <Q, R> CompletableFuture<R> start(UnaryCall<Q, R> call) {
@@ -128,7 +145,10 @@ final class UnaryCaller {
     final CompletableFuture<R> result = new CompletableFuture<>();
     private final MethodDescriptor<Q, R> method;
     private final Q request;
-    private final long deadlineNanos;
+    private long deadlineNanos;
+
+    /** The number of tries that may still run to their own timeout, past {@link #deadlineNanos}. */
+    private int remainingTransferTryCount;
 
     /** The sends that are in flight, or that failed without a refusal. */
     private final AtomicInteger inDoubtCount = new AtomicInteger();
@@ -156,7 +176,10 @@ final class UnaryCaller {
         fail(createClosedException());
         return;
       }
-      long timeoutNanos = Math.min(tryTimeoutNanos, deadlineNanos - System.nanoTime());
+      long timeoutNanos =
+          remainingTransferTryCount > 0
+              ? tryTimeoutNanos
+              : Math.min(tryTimeoutNanos, deadlineNanos - System.nanoTime());
       CallOptions callOptions =
           CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
       inDoubtCount.incrementAndGet();
@@ -206,6 +229,9 @@ final class UnaryCaller {
       skipTarget(target);
       if (io.grpc.Status.fromThrowable(failure).getCode()
           == io.grpc.Status.Code.DEADLINE_EXCEEDED) {
+        if (remainingTransferTryCount > 0 && --remainingTransferTryCount > 0) {
+          deadlineNanos += tryTimeoutNanos;
+        }
         tryTimeoutNanos *= 2;
       } else {
         lastRefusal = cause;

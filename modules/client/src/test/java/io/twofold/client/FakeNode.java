@@ -22,6 +22,7 @@ import io.twofold.model.TransactionError;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 
 /** A node on loopback with scripted replies, built from the generated gRPC classes. */
 final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseable {
+  static final Duration BACKUP_REPLY_DELAY = Duration.ofMillis(3_500);
   private static final String HOST = "127.0.0.1";
 
   final Queue<Request> received = new ConcurrentLinkedQueue<>();
@@ -191,6 +193,18 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
         .forEach(greeting.getLeadershipBuilder()::addCoordinatorShards);
     stream.send(greeting);
     return stream;
+  }
+
+  /** Echoes the message after {@link #BACKUP_REPLY_DELAY}. */
+  @Override
+  public void exchangeBackupMessage(
+      Proto.BackupMessage request, StreamObserver<Proto.BackupMessage> observer) {
+    CompletableFuture.delayedExecutor(BACKUP_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              observer.onNext(request);
+              observer.onCompleted();
+            });
   }
 
   @Override

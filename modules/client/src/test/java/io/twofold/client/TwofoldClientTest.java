@@ -70,6 +70,14 @@ class TwofoldClientTest {
   }
 
   @Test
+  void backupPageMayTakeLongerThanTheTimeout() {
+    Duration timeout = FakeNode.BACKUP_REPLY_DELAY.minusMillis(500);
+    try (TwofoldClient client = node.createClientBuilder().timeout(timeout).connect()) {
+      assertThat(client.await(client.exchangeBackupMessage(new byte[] {7}))).containsExactly(7);
+    }
+  }
+
+  @Test
   void onlyNewTransactionsWaitForTheRequestLimit() {
     node.initialRequestLimit = 1;
     try (TwofoldClient client = node.createClientBuilder().timeout(LONG_TIMEOUT).connect()) {

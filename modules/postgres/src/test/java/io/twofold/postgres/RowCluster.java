@@ -183,7 +183,7 @@ final class RowCluster implements AutoCloseable {
           beforeEachMessage.run();
           return cluster.waitFor("the node answers", getService().exchangeBackupMessage(message));
         };
-    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> {});
+    BackupWriter.takeBackup(transport, directory, Runnable::run, (_, _) -> () -> {}, (_, _) -> {});
     return Backup.open(directory);
   }
 

@@ -18,6 +18,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.node.Node;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
@@ -36,6 +37,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,7 @@ class BackupSimulationTest {
   private SimulatedCluster cluster;
   private TransferWorkload workload;
   private int backupCount;
+  private Runnable renewIfDue = () -> {};
 
   static LongStream listSeeds() {
     long firstSeed = Long.getLong("backup.first-seed", 0);
@@ -155,6 +158,7 @@ class BackupSimulationTest {
         message -> exchange(message, MAX_TRY_COUNT),
         directory,
         Runnable::run,
+        this::scheduleRenewals,
         (copiedCount, _) -> {
           world.network().isolate(copiedCount % 3);
           world.runFor(1500);
@@ -274,7 +278,8 @@ class BackupSimulationTest {
         message ->
             exchange(message, messageCount.incrementAndGet() > messageLimit ? 0 : MAX_TRY_COUNT);
     try {
-      BackupWriter.takeBackup(transport, output, Runnable::run, (_, _) -> {});
+      BackupWriter.takeBackup(
+          transport, output, Runnable::run, this::scheduleRenewals, (_, _) -> {});
       Backup backup = Backup.open(output);
       workload.checkBackup(backup, startUs);
       return Optional.of(backup);
@@ -286,7 +291,22 @@ class BackupSimulationTest {
     }
   }
 
+  /** A renewal runs the world, so it takes place between two exchanges and not in a timer. */
+  private Cancellable scheduleRenewals(long intervalMs, Runnable task) {
+    AtomicLong dueMs = new AtomicLong(world.nowMs() + intervalMs);
+    renewIfDue =
+        () -> {
+          if (world.nowMs() >= dueMs.get()) {
+            dueMs.set(Long.MAX_VALUE);
+            task.run();
+            dueMs.set(world.nowMs() + intervalMs);
+          }
+        };
+    return () -> renewIfDue = () -> {};
+  }
+
   private byte[] exchange(byte[] message, int tryCount) {
+    renewIfDue.run();
     for (int i = 0; i < tryCount && !cluster.listGateways().isEmpty(); i++) {
       List<Host> gateways = cluster.listGateways();
       Host gateway = gateways.get(world.random().nextInt(gateways.size()));

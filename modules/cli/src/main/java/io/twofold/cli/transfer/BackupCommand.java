@@ -16,6 +16,9 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -46,13 +49,21 @@ public final class BackupCommand implements Callable<Integer> {
       throw new CommandException("--parallelism is " + parallelism + ", expected at least 1");
     }
     ProgressLog progress = new ProgressLog();
-    try (TwofoldClient client = cluster.connect();
+    // Closing the client ends a renewal that is in progress.
+    try (ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor();
+        TwofoldClient client = cluster.connect();
         ExecutorService executor = Executors.newFixedThreadPool(parallelism)) {
       Manifest manifest =
           BackupWriter.takeBackup(
               message -> client.await(client.exchangeBackupMessage(message)),
               directory,
               executor,
+              (intervalMs, task) -> {
+                Future<?> renewals =
+                    scheduler.scheduleAtFixedRate(
+                        task, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
+                return () -> renewals.cancel(false);
+              },
               (copiedCount, shardCount) ->
                   progress.report(() -> "copied " + copiedCount + " of " + shardCount + " shards"));
       output.print(describeBackup(manifest));

@@ -425,7 +425,9 @@ public final class Coordinator {
         && step.action() == CoordinatorRequest.Action.ROLLBACK) {
       read.rollBack(call);
     } else if (attempt.term() > store.term()) {
-      call.reply(NOT_LEADER);
+      // The handle is a successor's, or else from the cluster before a restore or an import.
+      confirmTerm(
+          () -> call.reply(CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt))));
     } else {
       call.reply(CoordinatorReply.ofError(Status.RETRY, table.getRefusal(attempt)));
     }

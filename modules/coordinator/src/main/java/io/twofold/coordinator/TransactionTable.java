@@ -6,6 +6,7 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +33,12 @@ final class TransactionTable {
       new InternalLimit("key_hash_mask", Integer.MAX_VALUE, 1);
 
   private static final int KEY_BUCKET_COUNT = 1 << 13;
+
+  /**
+   * A term numbers its attempts from a random sequence of at least this. Handles and outcomes
+   * outlive their cluster in a restore or an import, and the new cluster repeats the terms.
+   */
+  private static final long MIN_FIRST_SEQUENCE = 1L << 40;
 
   private final EventLoop loop;
   private final long term;
@@ -48,7 +56,7 @@ final class TransactionTable {
   private long firstUnindexedSequence;
 
   /** The attempts, by sequence, that are too young to need ticks. Most end while they are. */
-  private final SequenceRing<Attempt> recent = new SequenceRing<>(1);
+  private final SequenceRing<Attempt> recent;
 
   private final Long2ObjectLinkedOpenHashMap<Attempt> lingering =
       new Long2ObjectLinkedOpenHashMap<>();
@@ -70,7 +78,14 @@ final class TransactionTable {
     this.loop = loop;
     this.term = term;
     this.keyHashMask = loop.getLimit(KEY_HASH_MASK);
-    this.keyHasher = Hashing.xxh3_64(loop.random().nextLong());
+    long seed = loop.random().nextLong();
+    this.keyHasher = Hashing.xxh3_64(seed);
+    // Handles show the sequence, so it must not reveal the seed.
+    long digest =
+        UUID.nameUUIDFromBytes(new ByteWriter().writeLong(seed).toByteArray())
+            .getLeastSignificantBits();
+    this.recent =
+        new SequenceRing<>(MIN_FIRST_SEQUENCE + Math.floorMod(digest, MIN_FIRST_SEQUENCE));
   }
 
   int size() {

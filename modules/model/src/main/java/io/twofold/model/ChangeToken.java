@@ -7,7 +7,8 @@ import java.util.regex.Pattern;
  * Names one administrative request and the state that its sender could have known (R24).
  *
  * @param metadataVersion the request must not undo a change with a higher version
- * @param startsDigest changes whenever a node starts or becomes unreachable
+ * @param startsDigest its high half is a hash of the cluster's founding id, and its low half
+ *     changes whenever a node starts or becomes unreachable
  */
 public record ChangeToken(long requestId, long metadataVersion, long startsDigest) {
   private static final Pattern FORMAT = Pattern.compile("[0-9a-f]{48}");

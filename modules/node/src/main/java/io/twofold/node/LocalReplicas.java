@@ -116,7 +116,7 @@ final class LocalReplicas implements Topology.Listener {
                   shard,
                   loop,
                   () -> topology.getMetadata().getReplicas(shard),
-                  () -> topology.mayBeNew(shard),
+                  hasCheckpoint -> topology.mayFound(shard, hasCheckpoint),
                   services.apply(shard, loop),
                   agent::attach));
     }

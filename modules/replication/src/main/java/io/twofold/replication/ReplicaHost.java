@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -35,6 +34,11 @@ public final class ReplicaHost implements AutoCloseable {
   private final StorageResources resources;
   private final CatchUpBandwidth catchUpBandwidth = new CatchUpBandwidth();
   private final Map<ShardId, HostedReplica> replicas = new ConcurrentSkipListMap<>();
+
+  /** Decides whether a replica that has never run may found its shard. */
+  public interface FoundingPolicy {
+    boolean mayFound(boolean hasCheckpoint);
+  }
 
   private ReplicaHost(
       NodeRuntime runtime, StorageEngine engine, Settings settings, int replicaCount)
@@ -71,7 +75,7 @@ public final class ReplicaHost implements AutoCloseable {
    * Opens or creates a replica in the background. Called on {@code loop}.
    *
    * @param initialVoters see {@link RaftOptions}; asked at each start of the group
-   * @param mayBeNew see {@link RaftOptions}
+   * @param foundingPolicy supplies {@link RaftOptions#mayBeNew}
    * @param service started each time that the replica acquires leadership
    * @param onStarted gets the group, and its successor after each repair of a damaged database
    */
@@ -79,7 +83,7 @@ public final class ReplicaHost implements AutoCloseable {
       ShardId shard,
       EventLoop loop,
       Supplier<List<Integer>> initialVoters,
-      BooleanSupplier mayBeNew,
+      FoundingPolicy foundingPolicy,
       LeaderService service,
       Consumer<RaftGroup> onStarted) {
     HostedReplica replica =
@@ -91,7 +95,7 @@ public final class ReplicaHost implements AutoCloseable {
             initialVoters.get().size() > 1,
             store -> {
               RaftGroup raft =
-                  startGroup(shard, loop, store, initialVoters.get(), mayBeNew, service);
+                  startGroup(shard, loop, store, initialVoters.get(), foundingPolicy, service);
               onStarted.accept(raft);
               return raft;
             });
@@ -125,7 +129,7 @@ public final class ReplicaHost implements AutoCloseable {
       EventLoop loop,
       LocalStore store,
       List<Integer> voters,
-      BooleanSupplier mayBeNew,
+      FoundingPolicy foundingPolicy,
       LeaderService service) {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
@@ -136,7 +140,7 @@ public final class ReplicaHost implements AutoCloseable {
             shard.toString(),
             Endpoint.RAFT.getAddress(shard),
             voters,
-            mayBeNew,
+            () -> foundingPolicy.mayFound(store.getCheckpointMetadata() != null),
             settings,
             catchUpBandwidth);
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());

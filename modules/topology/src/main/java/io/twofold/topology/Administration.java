@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +56,14 @@ public final class Administration {
     var _ = topology.fetchMetadata().thenAccept(newest::complete);
     loop.execute(
         () -> loop.schedule(TOKEN_FETCH_TIMEOUT_MS, () -> newest.complete(topology.getMetadata())));
-    return newest.thenApplyAsync(this::createToken, loop);
+    return newest.thenApplyAsync(
+        metadata -> {
+          if (topology.getFoundingId().equals(Lineage.NONE)) {
+            throw TwofoldException.unavailable("this node has not heard from its cluster");
+          }
+          return createToken(metadata);
+        },
+        loop);
   }
 
   /** A received request, which may need other work before it is applied. */
@@ -88,7 +96,10 @@ public final class Administration {
     return new Change() {
       @Override
       public CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update) {
-        return arrival.thenCompose(condition -> topology.updateMetadata(condition.guard(update)));
+        return arrival.thenCompose(
+            condition ->
+                topology.updateMetadata(
+                    condition.guard(update, () -> token != null && isForeign(token))));
       }
 
       @Override
@@ -110,7 +121,8 @@ public final class Administration {
 
   private record Condition(
       long requestId, long knownVersion, String subject, @Nullable ChangeToken token) {
-    UnaryOperator<ClusterMetadata> guard(UnaryOperator<ClusterMetadata> update) {
+    UnaryOperator<ClusterMetadata> guard(
+        UnaryOperator<ClusterMetadata> update, BooleanSupplier isTokenForeign) {
       AtomicLong firstReadVersion = new AtomicLong(Long.MAX_VALUE);
       return current -> {
         long arrivalVersion = firstReadVersion.accumulateAndGet(current.version(), Math::min);
@@ -118,7 +130,9 @@ public final class Administration {
         if (log.find(requestId).isPresent()) {
           return current;
         }
-        if (knownVersion < log.forgottenVersion() || knownVersion > current.version()) {
+        if (isTokenForeign.getAsBoolean()
+            || knownVersion < log.forgottenVersion()
+            || knownVersion > current.version()) {
           String message =
               "the change's token is too old, or from another cluster; check whether "
                   + subject
@@ -177,7 +191,7 @@ public final class Administration {
                   known -> {
                     NodeConfig node =
                         MemberChanges.getMember(topology.getMetadata().members(), name).node();
-                    if (known.startsDigest() != peers.computeStartsDigest()) {
+                    if (known.startsDigest() != computeStartsDigest()) {
                       throw createStaleError(token, "the set of running nodes");
                     }
                     return vouchChannel.vouchFor(node, isOriginalDestroyed);
@@ -193,8 +207,20 @@ public final class Administration {
   }
 
   private ChangeToken createToken(ClusterMetadata metadata) {
-    return new ChangeToken(
-        loop.random().nextLong(), metadata.version(), peers.computeStartsDigest());
+    return new ChangeToken(loop.random().nextLong(), metadata.version(), computeStartsDigest());
+  }
+
+  /** See {@link ChangeToken#startsDigest}. */
+  private long computeStartsDigest() {
+    return ((long) topology.getFoundingId().hashCode() << Integer.SIZE)
+        | Integer.toUnsignedLong(Long.hashCode(peers.computeStartsDigest()));
+  }
+
+  /**
+   * Returns whether another cluster issued {@code token}, so that its version means nothing here.
+   */
+  private boolean isForeign(ChangeToken token) {
+    return (int) (token.startsDigest() >> Integer.SIZE) != topology.getFoundingId().hashCode();
   }
 
   private static TwofoldException createStaleError(@Nullable ChangeToken token, String subject) {

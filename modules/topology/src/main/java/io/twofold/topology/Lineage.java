@@ -109,6 +109,13 @@ record Lineage(
     return !foundingId.equals(NONE);
   }
 
+  /** Returns whether {@code restore} wrote a first checkpoint for every replica of the cluster. */
+  boolean isRestored() {
+    return !backupId.equals(NONE)
+        && !backupId.equals(LEGACY)
+        && !backupId.startsWith(UPGRADE_ID_PREFIX);
+  }
+
   boolean hasFoundingId() {
     return isFoundingId(foundingId);
   }

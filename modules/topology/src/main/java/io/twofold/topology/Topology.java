@@ -162,8 +162,16 @@ public final class Topology {
         || (identity.getLineage().isFounded() && findSurveyStallReason() == null);
   }
 
+  /**
+   * Returns whether a replica may found {@code shard} (R21). In a restored cluster, one without a
+   * checkpoint has lost the backup's data.
+   */
+  public boolean mayFound(ShardId shard, boolean hasCheckpoint) {
+    return mayBeNew(shard) && (hasCheckpoint || !identity.getLineage().isRestored());
+  }
+
   /** Returns whether {@code shard} had never served when this node started (R21). */
-  public boolean mayBeNew(ShardId shard) {
+  private boolean mayBeNew(ShardId shard) {
     return shard.equals(ShardId.METADATA)
         ? getMetadata().version() == 0
             && identity.getLineage().clusterVersion() == ProductVersions.NO_CLUSTER

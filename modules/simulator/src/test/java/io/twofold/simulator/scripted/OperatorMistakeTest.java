@@ -9,13 +9,16 @@ import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.node.Node;
+import io.twofold.replication.ReplicaSeed;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulator.Host;
 import io.twofold.simulator.SimulatedCluster;
 import io.twofold.topology.ClusterConfig;
+import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.FoundingRequest;
 import io.twofold.topology.LineageFile;
 import io.twofold.topology.ProductVersions;
@@ -339,6 +342,15 @@ class OperatorMistakeTest extends ScriptedCluster {
   private void restore(Host host, String backupId) {
     host.eraseDisk();
     try {
+      ClusterMetadata metadata = ClusterMetadata.createInitial(cluster.config());
+      for (ShardId shard : metadata.placement().keySet()) {
+        if (metadata.getReplicas(shard).contains(host.id())) {
+          try (ReplicaSeed seed =
+              new ReplicaSeed(host.engine(), shard, metadata.getReplicas(shard))) {
+            seed.commit();
+          }
+        }
+      }
       new LineageFile(host.machine().disk(), cluster.config(), Node.SHARED_SETTINGS, host.id())
           .recordRestore(backupId);
     } catch (IOException e) {

@@ -1,0 +1,102 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.ChangeToken;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Handle;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.Status;
+import io.twofold.simulator.Host;
+import java.io.IOException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A restored cluster serves only the backup's data, and no handle or token of another cluster. */
+class RestoreTest extends RestorableCluster {
+  @BeforeEach
+  void backUpClusterWithOneCommit() throws IOException {
+    startCluster(StoreKind.ROWS);
+    commit(first.increment());
+    takeBackup("first");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shardWithoutItsRestoredCheckpointsIsLost(boolean isMetadataShard) throws IOException {
+    ShardId shard = isMetadataShard ? ShardId.METADATA : first.shard();
+
+    restoreDisks(listReplicaNodeIds(shard));
+    startAllNodes();
+    world.runFor(10_000);
+
+    ClusterStatus.ShardStatus status =
+        cluster.hosts().getFirst().node().cluster().getStatus().join().shards().stream()
+            .filter(candidate -> candidate.shard().equals(shard))
+            .findFirst()
+            .orElseThrow();
+    assertThat(status.leader()).isNull();
+    assertThat(status.toString()).contains("the shard is lost");
+  }
+
+  @Test
+  void oneReplicaWithoutItsRestoredCheckpointCopiesTheShard() throws IOException {
+    restoreDisks(listReplicaNodeIds(first.shard()).subList(0, 1));
+    startAllNodes();
+
+    cluster.waitUntilSettled();
+    assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  /** The earlier cluster may have had the same term, or a higher one. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void handleOfAnEarlierClusterDoesNotJoinAnAttemptOfTheSameId(int termOffset) throws IOException {
+    restoreWholeCluster();
+    Handle earlier = Handle.parse(beginWith(ID, first.read()));
+    restoreWholeCluster();
+    String handle = beginWith(ID, first.read());
+    String staleHandle =
+        new Handle(0, Handle.parse(handle).term() + termOffset, earlier.sequence(), ID).format();
+
+    assertThat(call(createCommit(staleHandle, first.increment())).status()).isEqualTo(Status.RETRY);
+    assertThat(call(createCommit(handle, first.increment())).status()).isEqualTo(Status.COMMITTED);
+    assertThat(call(createCommit(staleHandle, first.increment())).status()).isEqualTo(Status.RETRY);
+    assertThat(readCounts(first)).containsExactly(2L);
+  }
+
+  @Test
+  void dropThatAppliedBeforeTheBackupNeverAppliesAgain() throws IOException {
+    SchemaChange create = new SchemaChange.CreateCollection("trips");
+    SchemaChange drop = new SchemaChange.DropCollection("trips");
+    cluster.changeSchema(create);
+    ChangeToken token = waitFor(getService().issueChangeToken());
+    waitFor(getService().changeSchema(drop, token));
+    cluster.changeSchema(create);
+    takeBackup("second");
+
+    restoreWholeCluster();
+    for (int index = 0; index < token.metadataVersion(); index++) {
+      cluster.changeSchema(new SchemaChange.CreateCollection("unrelated-" + index));
+    }
+
+    assertThatThrownBy(() -> waitFor(getService().changeSchema(drop, token)))
+        .hasMessageContaining("from another cluster");
+    assertThat(waitFor(getService().getCatalog()).collections()).containsKey("trips");
+  }
+
+  @Test
+  void nodeOfNoClusterIssuesNoToken() {
+    eraseAllDisks();
+    Host host = cluster.hosts().getFirst();
+    host.machine().start();
+    world.runFor(1_000);
+
+    assertThatThrownBy(() -> waitFor(host.node().cluster().issueChangeToken()))
+        .hasMessageContaining("has not heard from its cluster");
+  }
+}

@@ -3,6 +3,7 @@ package io.twofold.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.raft.RaftGroup;
+import io.twofold.raft.RaftStatus;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
@@ -11,6 +12,7 @@ import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,7 @@ final class HostedReplica {
   private @Nullable Running running;
   private Cancellable recoveryTimer = () -> {};
   private boolean isStopped;
+  private boolean hasRepairedOnRequest;
 
   HostedReplica(
       String name,
@@ -67,6 +70,22 @@ final class HostedReplica {
   void stop() {
     isStopped = true;
     stopGroup();
+  }
+
+  /**
+   * See {@link ReplicatedStore#requestRepair}. The peers may have the same records, so this happens
+   * once, and only while they can serve without this replica.
+   */
+  void requestRepair(String cause) {
+    if (hasRepairedOnRequest || running == null) {
+      return;
+    }
+    RaftStatus status = running.raft().getStatus();
+    List<Integer> peerIds = status.voters().stream().filter(id -> id != loop.nodeId()).toList();
+    if (hasPeers && status.caughtUpNodeIds().containsAll(peerIds)) {
+      hasRepairedOnRequest = true;
+      repair(new DamagedDataException(cause));
+    }
   }
 
   private void onOpened(Database database) {

@@ -42,6 +42,7 @@ final class LeaderStore implements ReplicatedStore {
   private final RaftGroup raft;
   private final LocalStore localStore;
   private final BooleanSupplier isLogCongested;
+  private final Consumer<String> onRepairRequested;
   private final LeaderState state;
   private final Runnable batchProposer = this::proposeBatch;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -65,13 +66,15 @@ final class LeaderStore implements ReplicatedStore {
       EventLoop loop,
       RaftGroup raft,
       LocalStore localStore,
-      BooleanSupplier isLogCongested) {
+      BooleanSupplier isLogCongested,
+      Consumer<String> onRepairRequested) {
     this.shard = shard;
     this.term = term;
     this.loop = new TermEventLoop(loop);
     this.raft = raft;
     this.localStore = localStore;
     this.isLogCongested = isLogCongested;
+    this.onRepairRequested = onRepairRequested;
     this.state = localStore.beginLeadership();
   }
 
@@ -300,6 +303,11 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public ShardView openView() {
     return new LocalView(localStore.openView());
+  }
+
+  @Override
+  public void requestRepair(String cause) {
+    loop.execute(() -> onRepairRequested.accept(cause));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.twofold.replication;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.ShardId;
 import io.twofold.raft.CatchUpBandwidth;
 import io.twofold.raft.RaftGroup;
@@ -134,7 +136,13 @@ public final class ReplicaHost implements AutoCloseable {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
     ShardStateMachine stateMachine =
-        new ShardStateMachine(shard, loop, store, groupLog::isCongested, service);
+        new ShardStateMachine(
+            shard,
+            loop,
+            store,
+            groupLog::isCongested,
+            cause -> requireNonNull(replicas.get(shard)).requestRepair(cause),
+            service);
     RaftOptions options =
         new RaftOptions(
             shard.toString(),

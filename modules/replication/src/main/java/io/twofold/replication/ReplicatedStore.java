@@ -172,4 +172,10 @@ public interface ReplicatedStore {
    * should wait for {@link #whenDurable}.
    */
   boolean hasWriteBacklog();
+
+  /**
+   * Reports records that pass their checksums but contradict each other. The replica may then give
+   * up its leadership and copy the shard from a peer.
+   */
+  default void requestRepair(String cause) {}
 }

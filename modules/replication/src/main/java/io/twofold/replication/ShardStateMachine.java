@@ -22,6 +22,7 @@ final class ShardStateMachine implements StateMachine {
   private final EventLoop loop;
   private final LocalStore localStore;
   private final BooleanSupplier isLogCongested;
+  private final Consumer<String> onRepairRequested;
   private final LeaderService service;
   private @Nullable RaftGroup raft;
   private @Nullable LeaderStore leaderStore;
@@ -31,11 +32,13 @@ final class ShardStateMachine implements StateMachine {
       EventLoop loop,
       LocalStore localStore,
       BooleanSupplier isLogCongested,
+      Consumer<String> onRepairRequested,
       LeaderService service) {
     this.shard = shard;
     this.loop = loop;
     this.localStore = localStore;
     this.isLogCongested = isLogCongested;
+    this.onRepairRequested = onRepairRequested;
     this.service = service;
   }
 
@@ -65,7 +68,8 @@ final class ShardStateMachine implements StateMachine {
   @Override
   public void onLeadershipAcquired(long term) {
     leaderStore =
-        new LeaderStore(shard, term, loop, requireNonNull(raft), localStore, isLogCongested);
+        new LeaderStore(
+            shard, term, loop, requireNonNull(raft), localStore, isLogCongested, onRepairRequested);
     service.start(leaderStore);
   }
 

@@ -68,7 +68,8 @@ final class ScriptedReplica implements RaftGroup {
       throw new UncheckedIOException(e);
     }
     stateMachine =
-        new ShardStateMachine(SHARD, loop, localStore, () -> false, started -> store = started);
+        new ShardStateMachine(
+            SHARD, loop, localStore, () -> false, _ -> {}, started -> store = started);
     stateMachine.attach(this);
     byte[] metadata = stateMachine.getCheckpointMetadata();
     appliedCount = metadata == null ? 0 : new ByteReader(metadata).readInt();

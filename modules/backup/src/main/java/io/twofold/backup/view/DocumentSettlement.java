@@ -8,9 +8,14 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.document.participant.DocumentSnapshotReads;
 import io.twofold.document.participant.Intent;
 import io.twofold.document.participant.IntentToken;
+import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.model.Catalog;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
+import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.AttemptId;
@@ -68,11 +73,20 @@ final class DocumentSettlement implements ShardSettlement {
 
   @Override
   public byte @Nullable [] settleValue(byte[] key, byte @Nullable [] storedValue) {
-    if (!collectionNames.containsKey(
-        DocumentKeys.getCollectionId(DocumentFormat.toDocumentKey(key)))) {
+    ByteKey documentKey = DocumentFormat.toDocumentKey(key);
+    String collectionName = collectionNames.get(DocumentKeys.getCollectionId(documentKey));
+    if (collectionName == null) {
       return null;
     }
-    JsonTree body = DocumentFormat.decodeBody(storedValue);
+    JsonTree body = DocumentFormat.decodeViewBody(storedValue);
+    if (body == null) {
+      String message =
+          DocumentKeys.describeDocument(documentKey, collectionName)
+              + " "
+              + Document.LOST_BODY_MESSAGE;
+      throw new TwofoldException(
+          Status.RETRY, new TransactionError(ErrorCode.SNAPSHOT_LOST, message));
+    }
     List<Edit> patch = patches.getOrDefault(new ByteKey(key), List.of());
     patch.forEach(body::apply);
     byte[] text = body.read("");

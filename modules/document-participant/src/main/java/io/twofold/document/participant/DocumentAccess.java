@@ -128,7 +128,12 @@ final class DocumentAccess {
             projection,
             hold.branch::isActive,
             document -> {
-              if (hold.branch.isActive()) {
+              if (!hold.branch.isActive()) {
+                return;
+              }
+              if (document.isBodyLost()) {
+                refuse(hold.branch, ErrorCode.UNAVAILABLE, hold.key, Document.LOST_BODY_MESSAGE);
+              } else {
                 hold.branch.addExaminedBytes(projection == null ? 0 : document.outline().size());
                 callback.accept(document);
               }

@@ -186,16 +186,12 @@ public final class DocumentParticipant implements Participant<DocumentBranch> {
     String collection = collections.getName(DocumentKeys.getCollectionId(key));
     return ScanExecution.isRangeLockKey(key)
         ? "a scanned range of collection " + collection
-        : describeDocument(key, collection);
+        : DocumentKeys.describeDocument(key, collection);
   }
 
   @Override
   public boolean isLeafKey(byte[] key) {
     return !ScanExecution.isRangeLockKey(new ByteKey(key));
-  }
-
-  static String describeDocument(ByteKey key, String collection) {
-    return "document '" + DocumentKeys.getName(key) + "' of collection " + collection;
   }
 
   ScannedRanges scannedRanges() {

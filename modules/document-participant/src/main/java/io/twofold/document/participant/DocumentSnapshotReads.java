@@ -58,7 +58,7 @@ public final class DocumentSnapshotReads {
     BiFunction<ErrorCode, String, TwofoldException> rejections =
         (code, violation) -> {
           String collection = collectionNames.apply(DocumentKeys.getCollectionId(read.key()));
-          String subject = DocumentParticipant.describeDocument(read.key(), collection);
+          String subject = DocumentKeys.describeDocument(read.key(), collection);
           return new TwofoldException(
               Status.ABORTED, new TransactionError(code, subject + " " + violation));
         };

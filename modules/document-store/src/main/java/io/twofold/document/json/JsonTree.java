@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.document.json.JsonNode.Slice;
 import io.twofold.model.ErrorCode;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.DecodingException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -85,7 +86,10 @@ public final class JsonTree {
    * Adds the comma-separated elements at the start of {@code text} to the previous edit, an append.
    */
   public void continueAppend(byte[] text, int length, int elementCount) {
-    size += requireNonNull(appendTarget).addElements(new Slice(text, 0, length), elementCount);
+    if (appendTarget == null) {
+      throw new DecodingException("a repeated append follows no append");
+    }
+    size += appendTarget.addElements(new Slice(text, 0, length), elementCount);
   }
 
   private void replaceRoot(@Nullable Slice value) {

@@ -13,25 +13,40 @@ import org.jspecify.annotations.Nullable;
  * @param attachment empty if there is none
  * @param value the compact text at the requested projection; null if there is no such value, or if
  *     no projection was requested
+ * @param isBodyLost whether the projection has no value because the replica cannot restore the body
  */
-public record Document(long version, byte[] attachment, Outline outline, byte @Nullable [] value)
+public record Document(
+    long version, byte[] attachment, Outline outline, byte @Nullable [] value, boolean isBodyLost)
     implements Message {
+  /** Follows a document's name in the error of a request that needs a lost body. */
+  public static final String LOST_BODY_MESSAGE =
+      "has lost its body on the replica that was read; see docs/upgrading.md";
+
+  public Document(long version, byte[] attachment, Outline outline, byte @Nullable [] value) {
+    this(version, attachment, outline, value, false);
+  }
+
   public static Document decode(ByteReader reader, PathCache paths) {
     return new Document(
         Versions.decode(reader),
         reader.readBytes(),
         Outline.decode(reader, paths),
-        reader.readOptional(ByteReader::readBytes));
+        reader.readOptional(ByteReader::readBytes),
+        reader.readBoolean());
   }
 
   @Override
   public void encode(ByteWriter writer) {
     outline.encode(Versions.encode(version, writer).writeBytes(attachment));
-    writer.writeOptional(value, (text, output) -> output.writeBytes(text));
+    writer.writeOptional(value, (text, output) -> output.writeBytes(text)).writeBoolean(isBodyLost);
   }
 
   Document withValue(byte @Nullable [] newValue) {
     return new Document(version, attachment, outline, newValue);
+  }
+
+  Document withLostBody() {
+    return new Document(version, attachment, outline, null, true);
   }
 
   public boolean hasAttachment() {

@@ -1,6 +1,7 @@
 package io.twofold.document.store;
 
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.json.Outline;
 import io.twofold.document.json.PathCache;
@@ -53,6 +54,11 @@ public final class DocumentFormat {
   /** In a body record, an append to the same path as the append before it. */
   static final int REPEATED_APPEND = 0x80;
 
+  /** Starts the header of {@link #prependExpectedSize}, which is never stored. */
+  private static final byte SIZE_MARK = (byte) 0x82;
+
+  private static final int SIZE_HEADER_BYTES = 1 + Integer.BYTES;
+
   /** A document's attachment and current version. */
   public record Attachment(long version, byte[] bytes) implements Message {
     public static Attachment decode(byte[] record) {
@@ -93,12 +99,44 @@ public final class DocumentFormat {
             toRecordKey(BODY_KEYSPACE, key), new Edit.Replace(body).toBytes()));
   }
 
+  /**
+   * Replays a body record, or returns null unless that gives a body of {@code expectedSize}, the
+   * size in its head. Releases 0.1.0 and 0.2.0 could copy a replica without the start of a record.
+   */
+  static @Nullable JsonTree decodeIntactBody(byte @Nullable [] record, int expectedSize) {
+    try {
+      JsonTree body = decodeBody(record);
+      return body.getSize() == expectedSize ? body : null;
+    } catch (EditException | DecodingException _) {
+      return null;
+    }
+  }
+
+  /** Returns a body record of a {@link DocumentView}, which carries the size in its head. */
+  static byte[] prependExpectedSize(byte[] record, int expectedSize) {
+    return new ByteWriter(SIZE_HEADER_BYTES + record.length)
+        .writeByte(SIZE_MARK)
+        .writeInt(expectedSize)
+        .writeRaw(record)
+        .toByteArray();
+  }
+
+  /** Replays a body record of a view, or returns null if it does not match its head. */
+  public static @Nullable JsonTree decodeViewBody(byte @Nullable [] record) {
+    return record != null && record.length > 0 && record[0] == SIZE_MARK
+        ? decodeIntactBody(record, new ByteReader(record, 1, Integer.BYTES).readInt())
+        : decodeBody(record);
+  }
+
   /** Replays a body record, which is null for an absent body. */
   public static JsonTree decodeBody(byte @Nullable [] record) {
     JsonTree body = new JsonTree(null);
     PathCache paths = new PathCache();
     ByteReader reader = new ByteReader(record == null ? new byte[0] : record);
-    if (reader.hasRemaining() && reader.array()[0] == RELOCATION_MARK) {
+    if (isAtMark(reader, SIZE_MARK)) {
+      reader.skip(SIZE_HEADER_BYTES);
+    }
+    if (isAtMark(reader, RELOCATION_MARK)) {
       reader.skip(BodyRecords.HEADER_BYTES);
     }
     while (reader.hasRemaining()) {
@@ -127,7 +165,11 @@ public final class DocumentFormat {
   }
 
   private static boolean isAtRepeatedAppend(ByteReader reader) {
-    return reader.hasRemaining() && reader.array()[reader.position()] == (byte) REPEATED_APPEND;
+    return isAtMark(reader, (byte) REPEATED_APPEND);
+  }
+
+  private static boolean isAtMark(ByteReader reader, byte mark) {
+    return reader.hasRemaining() && reader.array()[reader.position()] == mark;
   }
 
   /** Encodes an epoch or a fence, with the format version. */

@@ -40,6 +40,11 @@ public final class DocumentKeys {
     return new String(reader.array(), reader.position(), reader.remaining(), UTF_8);
   }
 
+  /** Names a document in an error message. */
+  public static String describeDocument(ByteKey key, String collectionName) {
+    return "document '" + getName(key) + "' of collection " + collectionName;
+  }
+
   /** Returns the lowest key above {@code key}, from which a scan continues. */
   public static ByteKey getSuccessor(ByteKey key) {
     return new ByteKey(Arrays.copyOf(key.bytes(), key.bytes().length + 1));

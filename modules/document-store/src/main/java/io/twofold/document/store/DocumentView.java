@@ -6,12 +6,15 @@ import static io.twofold.document.store.DocumentFormat.RELOCATED_BODY_KEYSPACE;
 import static io.twofold.document.store.DocumentFormat.toDocumentKey;
 import static io.twofold.document.store.DocumentFormat.toRecordKey;
 
+import io.twofold.document.json.PathCache;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -25,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * unless it stays within one keyspace.
  */
 public final class DocumentView implements ShardView {
+  private static final byte[] NO_RECORD = {};
+
   private final ShardView stored;
   private @Nullable NavigableMap<ByteKey, byte[]> attachments;
 
@@ -44,7 +49,12 @@ public final class DocumentView implements ShardView {
       case ATTACHMENT_KEYSPACE ->
           loadAttachments(all -> onPage.accept(toPage(all, query)), onFailure);
       case BODY_KEYSPACE ->
-          stored.scan(query, page -> resolveRelocation(page, onPage, onFailure), onFailure);
+          stored.scan(
+              query,
+              page ->
+                  resolveRelocation(
+                      page, bodies -> joinHeads(query, bodies, onPage, onFailure), onFailure),
+              onFailure);
       default -> stored.scan(query, onPage, onFailure);
     }
   }
@@ -78,12 +88,56 @@ public final class DocumentView implements ShardView {
         Arrays.copyOf(relocatedKey, relocatedKey.length + 1),
         Integer.MAX_VALUE,
         body -> {
-          entries.add(new Entry(key, body.entries().getFirst().value()));
+          entries.add(
+              new Entry(
+                  key, body.entries().isEmpty() ? NO_RECORD : body.entries().getFirst().value()));
           onPage.accept(
               new ShardView.Page(
                   entries, page.hasMore() || entries.size() < page.entries().size()));
         },
         onFailure);
+  }
+
+  /**
+   * Passes on an entry for each head in the range that {@code bodies} covers, so that {@link
+   * DocumentFormat#decodeViewBody} detects a record that is missing or incomplete.
+   */
+  private void joinHeads(
+      Query query,
+      ShardView.Page bodies,
+      Consumer<ShardView.Page> onPage,
+      Consumer<String> onFailure) {
+    Map<ByteKey, byte[]> records = new HashMap<>();
+    bodies.entries().forEach(body -> records.put(toDocumentKey(body.key()), body.value()));
+    byte[] toKey =
+        bodies.hasMore() ? Query.ofKey(bodies.entries().getLast().key()).toKey() : query.toKey();
+    int maxCount = Math.min(query.maxCount(), records.size() + 1);
+    stored.scan(
+        new Query(
+            toHeadBound(query.fromKey()), toHeadBound(toKey), false, maxCount, Integer.MAX_VALUE),
+        heads -> {
+          List<Entry> entries = new ArrayList<>();
+          PathCache paths = new PathCache();
+          Head head = new Head();
+          for (Entry entry : heads.entries()) {
+            ByteKey key = toDocumentKey(entry.key());
+            head.decode(new ByteReader(entry.value()), paths);
+            entries.add(
+                new Entry(
+                    toRecordKey(BODY_KEYSPACE, key),
+                    DocumentFormat.prependExpectedSize(
+                        records.getOrDefault(key, NO_RECORD), head.size)));
+          }
+          onPage.accept(new ShardView.Page(entries, heads.hasMore() || bodies.hasMore()));
+        },
+        onFailure);
+  }
+
+  /** Also maps the end of the body keyspace to that of the head keyspace. */
+  private static byte[] toHeadBound(byte[] bodyBound) {
+    byte[] bound = bodyBound.clone();
+    bound[0] = (byte) (bound[0] - BODY_KEYSPACE + DocumentFormat.HEAD_KEYSPACE);
+    return bound;
   }
 
   private void loadAttachments(

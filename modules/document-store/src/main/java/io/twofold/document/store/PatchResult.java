@@ -64,6 +64,16 @@ final class PatchResult {
    * @param body null if it has not been read
    */
   PatchResult compute(Head oldHead, @Nullable JsonTree body, Patch patch, long version) {
+    return computeRecords(oldHead, body, patch, version, true);
+  }
+
+  /** Like {@link #compute} without a body, but never needs it only to rewrite its record. */
+  PatchResult computeForLostBody(Head oldHead, Patch patch, long version) {
+    return computeRecords(oldHead, null, patch, version, false);
+  }
+
+  private PatchResult computeRecords(
+      Head oldHead, @Nullable JsonTree body, Patch patch, long version, boolean mayRewrite) {
     head.copyFrom(oldHead).version = version;
     bodyBytes.truncate(0);
     draft.reset(oldHead.size, oldHead.arrays);
@@ -71,7 +81,7 @@ final class PatchResult {
       draft.loadBody(body);
     }
     try {
-      kind = draft.tryApplyOnly(patch, cursor) ? encodeDraft(patch) : Kind.NEEDS_BODY;
+      kind = draft.tryApplyOnly(patch, cursor) ? encodeDraft(patch, mayRewrite) : Kind.NEEDS_BODY;
     } catch (EditException _) {
       kind = Kind.INVALID;
     }
@@ -86,10 +96,11 @@ final class PatchResult {
   }
 
   /** Appends the draft's edits to the body record, or rewrites it once edits outweigh the body. */
-  private Kind encodeDraft(Patch patch) {
+  private Kind encodeDraft(Patch patch, boolean mayRewrite) {
     boolean isNewBody = !draft.dependsOnOriginal();
     boolean mustRewrite =
-        !isNewBody
+        mayRewrite
+            && !isNewBody
             && (head.patchCost > Math.max(MIN_FORCED_REWRITE_COST, head.size)
                 || patch.size() > maxUnstagedBytes);
     if (mustRewrite && !draft.hasBody()) {

@@ -35,9 +35,12 @@ final class RecordReader {
   private final ByteWriter headBytes = new ByteWriter();
   private final ByteReader headReader = new ByteReader(headBytes.array());
 
-  /** Returns, on the loop and while {@code head} is current, the work to do on its body. */
+  /**
+   * Returns, on the loop and while {@code head} is current, the work to do on its body, which is
+   * null if it is lost.
+   */
   interface BodyTask<T> {
-    Function<JsonTree, T> create(Head head);
+    Function<@Nullable JsonTree, T> create(Head head);
   }
 
   RecordReader(ReplicatedStore records, BodyWorker worker) {
@@ -97,7 +100,9 @@ final class RecordReader {
         head -> {
           if (worker.isInline(head.size)) {
             readBodyRecord(
-                key, (current, record) -> runOnBody(record, task.create(current), callback));
+                key,
+                (current, record) ->
+                    runOnBody(record, current.size, task.create(current), callback));
             return;
           }
           largeReads.add(
@@ -116,7 +121,7 @@ final class RecordReader {
 
   private <T> void processLargeBody(
       ByteKey key, Head head, BodyTask<T> task, Consumer<T> callback) {
-    Function<JsonTree, T> work = task.create(head);
+    Function<@Nullable JsonTree, T> work = task.create(head);
     Consumer<T> onResult =
         result -> {
           startNextLargeRead();
@@ -124,9 +129,10 @@ final class RecordReader {
         };
     if (head.exists()) {
       records.getLarge(
-          toRecordKey(head.getBodyKeyspace(), key), record -> runOnBody(record, work, onResult));
+          toRecordKey(head.getBodyKeyspace(), key),
+          record -> runOnBody(record, head.size, work, onResult));
     } else {
-      runOnBody(null, work, onResult);
+      runOnBody(null, 0, work, onResult);
     }
   }
 
@@ -138,10 +144,13 @@ final class RecordReader {
   }
 
   private <T> void runOnBody(
-      byte @Nullable [] record, Function<JsonTree, T> work, Consumer<T> callback) {
+      byte @Nullable [] record,
+      int expectedSize,
+      Function<@Nullable JsonTree, T> work,
+      Consumer<T> callback) {
     worker.run(
         record == null ? 0 : record.length,
-        () -> work.apply(DocumentFormat.decodeBody(record)),
+        () -> work.apply(DocumentFormat.decodeIntactBody(record, expectedSize)),
         callback);
   }
 

@@ -38,6 +38,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
    */
   private static final int MAX_HANDLED_BYTES = 64 << 10;
 
+  private static final int LOST_BODY_RETRY_DELAY_MS = 1_000;
+
   private final ReplicatedStore records;
   private final BodyWorker worker;
   private final RecordReader reader;
@@ -137,14 +139,20 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       BooleanSupplier isNeeded,
       Consumer<Document> deliver) {
     if (projection != null) {
-      reader.processBody(
+      reader.<Document>processBody(
           key,
           isNeeded,
           head -> {
             Document document = toDocument(key, head, attachments.find(key));
-            return body -> document.withValue(body.read(projection));
+            return body ->
+                body == null ? document.withLostBody() : document.withValue(body.read(projection));
           },
-          deliver);
+          document -> {
+            if (document.isBodyLost()) {
+              reportLostBody(key);
+            }
+            deliver.accept(document);
+          });
       return;
     }
     Attached attached = attachments.find(key);
@@ -245,8 +253,34 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     reader.<PatchResult>processBody(
         update.key,
         () -> true,
-        bodyHead -> body -> update.result.compute(bodyHead, body, update.patch, update.version),
-        _ -> compareAndApply(update));
+        bodyHead ->
+            body ->
+                body == null
+                    ? update.result.computeForLostBody(bodyHead, update.patch, update.version)
+                    : update.result.compute(bodyHead, body, update.patch, update.version),
+        result -> {
+          if (result.kind == Kind.NEEDS_BODY) {
+            deferForLostBody(update);
+          } else {
+            compareAndApply(update);
+          }
+        });
+  }
+
+  /** The patch may be committed, so its caller must repeat it until a leader has the body. */
+  private void deferForLostBody(Update update) {
+    reportLostBody(update.key);
+    LongConsumer callback = update.callback;
+    update.callback =
+        failure ->
+            records.loop().schedule(LOST_BODY_RETRY_DELAY_MS, () -> callback.accept(failure));
+    failUpdate(update, update.result.head, CONFLICT);
+  }
+
+  private void reportLostBody(ByteKey key) {
+    records.requestRepair(
+        "a document of collection id %d has lost its body"
+            .formatted(DocumentKeys.getCollectionId(key)));
   }
 
   /** A rewritten body occupies memory until it is replicated, and any other is garbage at once. */

@@ -140,6 +140,31 @@ final class BodyRewriteTest {
     assertThat(readBytes).isLessThan(3L * bodyBytes);
   }
 
+  /** A rewrite would replace the intact records of the other replicas too. */
+  @Test
+  void lostBodyIsNeverRewritten() {
+    ByteKey key = DocumentKeys.encode(1, "key");
+    applyEdit(key, new Edit.Replace("{\"owner\":1,\"outbox\":[]}".getBytes(UTF_8)));
+    durableRecords.remove(
+        new ByteKey(DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, key)));
+    startLeader();
+
+    applyEdit(key, new Edit.Append("/outbox", "1".repeat(8 * INLINE_BYTES).getBytes(UTF_8)));
+    long version = readDocument(key, null).version();
+    Long result =
+        await(
+            callback ->
+                store.compareAndSet(
+                    key,
+                    version,
+                    List.of(new Edit.Unset("/outbox")),
+                    NO_ATTACHMENT,
+                    callback::accept));
+
+    assertThat(result).isEqualTo(DocumentStore.CONFLICT);
+    assertThat(readDocument(key, "").value()).isNull();
+  }
+
   private List<ByteKey> createDocuments(int documentCount, int bodyBytes) {
     byte[] body = "{\"round\":0,\"text\":\"%s\"}".formatted("x".repeat(bodyBytes)).getBytes(UTF_8);
     List<ByteKey> keys =

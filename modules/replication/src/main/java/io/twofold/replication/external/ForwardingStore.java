@@ -144,4 +144,9 @@ public abstract class ForwardingStore implements ReplicatedStore {
   public boolean isCongested() {
     return delegate.isCongested();
   }
+
+  @Override
+  public void requestRepair(String cause) {
+    delegate.requestRepair(cause);
+  }
 }

@@ -5,6 +5,8 @@
 | `leads-1` | a tester who followed up earlier leads | A delayed `table drop` destroyed the table that was created again | The Java client answered STALE_CHANGE with a new token, because a lagging node could issue a stale one | A node reads the newest metadata for a token. Only an additive change takes a second token. |
 | `clients-3` | a tester of the clients | A drop was sent after its cancellation or interrupt | The caller held a derived future, which no sender checked | `ChangeCall` is checked before each send |
 | `feed-2` | a tester of the feed | A delayed drop applied after a repeated creation was acknowledged | A change that altered nothing was not logged | It logs a fence for its subject |
+| `core-7` | a tester of the core | A delayed `table drop-column` or `cluster set` undid a later change | Those of `leads-1` and `feed-2` | Those of `leads-1` and `feed-2` |
+| `core-8` | a tester of the core | A delayed `cluster vouch` applied to a later start on an older disk, and a commit was lost | That of `leads-1` | That of `leads-1` |
 
 Changes of columns, settings and members, and vouching, use the same client code. All but vouching, whose token names the nodes' starts, use the same fence.
 

@@ -65,7 +65,10 @@ final class ReplicaAgent {
   /** Completes with the result of {@link RaftGroup#vouchForDisk}. */
   CompletableFuture<Boolean> vouchForDisk(boolean isOriginalDestroyed) {
     CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
-    loop.execute(() -> isAccepted.complete(raft == null || raft.vouchForDisk(isOriginalDestroyed)));
+    long knownTerm = topology.getKnownTerm(shard);
+    loop.execute(
+        () ->
+            isAccepted.complete(raft == null || raft.vouchForDisk(isOriginalDestroyed, knownTerm)));
     return isAccepted;
   }
 

@@ -24,12 +24,21 @@ import org.jspecify.annotations.Nullable;
  * after all (R22).
  *
  * <p>A majority of empty replicas sets no floor unless the group is new: it is lost (R21).
+ *
+ * <p>A vouch ends the probe without the terms of the silent or emptied voters, so the replica skips
+ * terms. Otherwise different entries could get the same term and index, and pass as equal.
  */
 final class DiskRecovery {
   private static final long NEVER = Long.MAX_VALUE;
   private static final long STALL_WARNING_DELAY_MS = 5_000;
   private static final int INCARNATIONS_PER_MS_LOG2 = 20;
   private static final long MAX_INCARNATION_STEP = 1L << 32;
+
+  /** A lock token has 24 bits for a term, which limits both steps. */
+  private static final long MIN_VOUCH_TERM_STEP = 1L << 11;
+
+  /** Larger, because the history that an empty disk has lost may contain vouches. */
+  private static final long MIN_LOSS_TERM_STEP = 1L << 15;
 
   private enum Phase {
     PROBING,
@@ -51,6 +60,9 @@ final class DiskRecovery {
 
   /** The tick from which an operator has accepted whatever the answering peers lack. */
   private long lossAcceptedTick = NEVER;
+
+  /** The highest term that a vouch has reported. The answering peers may all be below it. */
+  private long vouchedTerm;
 
   DiskRecovery(ReplicaState state, Runnable onProbingResumed) {
     this.state = state;
@@ -154,7 +166,7 @@ final class DiskRecovery {
    * See {@link RaftGroup#vouchForDisk}. An empty replica must not outvote a survivor, so it takes a
    * floor from those that answer.
    */
-  boolean vouchForDisk(boolean isOriginalDestroyed) {
+  boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
     if (phase == Phase.RECOVERED) {
       return true;
     }
@@ -163,11 +175,14 @@ final class DiskRecovery {
       return false;
     }
     state.logWarning("an operator vouched for the disk; it was " + getStallReason());
+    vouchedTerm = Math.max(vouchedTerm, knownTerm);
     if (state.isEmpty()) {
       answers.clear();
       scheduleLossAcceptance();
     } else {
-      state.setIncarnation(probe.incarnation());
+      if (isProbing()) {
+        endProbing(drawTermStep(MIN_VOUCH_TERM_STEP));
+      }
       finish();
     }
     return true;
@@ -261,16 +276,26 @@ final class DiskRecovery {
 
   private void setFloor(LogPosition position) {
     if (isProbing()) {
-      long highestTerm = state.getTerm();
-      for (ProbeReply answer : answers.values()) {
-        highestTerm = Math.max(highestTerm, answer.term());
-      }
-      state.saveVote(highestTerm, HardState.VOTE_FORFEITED);
-      state.setIncarnation(probe.incarnation());
-      phase = Phase.BELOW_FLOOR;
+      endProbing(isLossAccepted() ? drawTermStep(MIN_LOSS_TERM_STEP) : 0);
     }
     floor = position;
     checkFloor();
+  }
+
+  /** Forfeits the vote in all terms up to {@code termStep} above the highest one heard. */
+  private void endProbing(long termStep) {
+    long highestTerm = Math.max(state.getTerm(), vouchedTerm);
+    for (ProbeReply answer : answers.values()) {
+      highestTerm = Math.max(highestTerm, answer.term());
+    }
+    state.saveVote(highestTerm + termStep, HardState.VOTE_FORFEITED);
+    state.setIncarnation(probe.incarnation());
+    phase = Phase.BELOW_FLOOR;
+  }
+
+  /** The step is random, so that two vouches from the same term continue in different terms. */
+  private long drawTermStep(long minStep) {
+    return state.loop.random().nextLong(minStep, 2 * minStep);
   }
 
   private void finish() {

@@ -24,8 +24,8 @@ final class Follower implements RaftRole {
   /** The last index known to equal the leader's. */
   private long verifiedIndex;
 
-  /** The last verified index that is synced. */
-  private long matchIndex;
+  /** The last verified entry that is synced. */
+  private LogPosition match = LogPosition.ORIGIN;
 
   private boolean replyScheduled;
   private boolean stopped;
@@ -118,7 +118,7 @@ final class Follower implements RaftRole {
         state.appendEntry(entry);
       }
     }
-    // Committed entries equal the leader's, whatever this message covers.
+    // Committed entries equal the leader's, whatever this message covers. The leader checks that.
     verify(Math.max(previous.index() + append.entries().size(), state.getCommitIndex()));
     state.advanceCommitIndex(Math.min(append.commitIndex(), verifiedIndex));
     applier.applyCommitted();
@@ -127,9 +127,10 @@ final class Follower implements RaftRole {
   private void verify(long index) {
     if (index > verifiedIndex) {
       verifiedIndex = index;
+      LogPosition position = state.getPosition(index);
       state.whenSynced(
           () -> {
-            matchIndex = Math.max(matchIndex, index);
+            match = LogPosition.max(match, position);
             scheduleReply();
           });
     }
@@ -156,7 +157,7 @@ final class Follower implements RaftRole {
             state.getTerm(),
             session,
             round,
-            matchIndex,
+            match,
             applier.getAppliedIndex(),
             state.log.getHeadroomBytes() == 0,
             rejection));

@@ -108,15 +108,15 @@ sealed interface RaftMessage extends Message {
    * A follower's cumulative state.
    *
    * @param round the newest ReadIndex round received
-   * @param matchIndex the last index that is synced and known to equal the leader's
-   * @param appliedIndex far below {@code matchIndex} while a restarted follower replays its log
+   * @param match the last synced entry that is committed or known to equal the leader's
+   * @param appliedIndex far below {@code match} while a restarted follower replays its log
    * @param isSpaceCritical whether further entries would use the space that its recovery needs
    */
   record AppendReply(
       long term,
       long session,
       long round,
-      long matchIndex,
+      LogPosition match,
       long appliedIndex,
       boolean isSpaceCritical,
       @Nullable Rejection rejection)
@@ -126,7 +126,7 @@ sealed interface RaftMessage extends Message {
           reader.readVarint(),
           reader.readLong(),
           reader.readVarint(),
-          reader.readVarint(),
+          LogPosition.decode(reader),
           reader.readVarint(),
           reader.readBoolean(),
           reader.readOptional(Rejection::decode));
@@ -135,8 +135,8 @@ sealed interface RaftMessage extends Message {
     @Override
     public void encode(ByteWriter writer) {
       writer.writeEnum(Kind.APPEND_REPLY).writeVarint(term).writeLong(session).writeVarint(round);
+      match.encode(writer);
       writer
-          .writeVarint(matchIndex)
           .writeVarint(appliedIndex)
           .writeBoolean(isSpaceCritical)
           .writeOptional(rejection, Rejection::encode);

@@ -158,8 +158,8 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public boolean vouchForDisk(boolean isOriginalDestroyed) {
-    return state.isClosed() || recovery.vouchForDisk(isOriginalDestroyed);
+  public boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
+    return state.isClosed() || recovery.vouchForDisk(isOriginalDestroyed, knownTerm);
   }
 
   @Override

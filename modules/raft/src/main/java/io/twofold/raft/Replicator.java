@@ -237,16 +237,22 @@ final class Replicator {
   }
 
   void onReply(AppendReply reply) {
+    LogPosition match = reply.match();
     // A peer that has committed more than this log holds has followed a later leader.
-    if (reply.session() != session || reply.matchIndex() > state.log.getLastIndex()) {
+    if (reply.session() != session || match.index() > state.log.getLastIndex()) {
       state.counters.discardedReplies().increment();
+      return;
+    }
+    if (match.index() >= state.log.getBaseIndex() && !state.containsEntry(match)) {
+      // The peer has committed another entry at this index. It stops at the next heartbeat.
+      search(match.index() + 1);
       return;
     }
     silentTicks = 0;
     spaceCritical = reply.isSpaceCritical();
     appliedIndex = Math.max(appliedIndex, reply.appliedIndex());
     confirmedRound = Math.max(confirmedRound, reply.round());
-    acknowledge(reply.matchIndex());
+    acknowledge(match.index());
     if (reply.rejection() != null) {
       onRejection(reply.rejection());
     }

@@ -197,7 +197,7 @@ class DiskRecoveryTest {
     cluster.world.runFor(5_000);
     assertThat(cluster.findLeaders()).isEmpty();
 
-    cluster.getGroup(2).vouchForDisk(false);
+    cluster.getGroup(2).vouchForDisk(false, 0);
     cluster.commit(1);
     assertThat(cluster.getCommittedCommands()).hasSize(6);
   }
@@ -276,7 +276,7 @@ class DiskRecoveryTest {
     Cancellable survivorRequests =
         cluster.network.drop(
             matchMessages(VoteRequest.class).and(sent -> sent.senderNodeId() == 3));
-    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false));
+    List.of(1, 2).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false, 0));
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
 

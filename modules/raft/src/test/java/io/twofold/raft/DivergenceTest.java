@@ -9,8 +9,11 @@ import io.twofold.raft.RaftCluster.DiskImage;
 import io.twofold.raft.RaftMessage.TermMessage;
 import io.twofold.simulation.Interceptor;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica that meets a leader without its committed entries, which takes a wrong vouch. */
 class DivergenceTest {
@@ -28,7 +31,7 @@ class DivergenceTest {
     cluster.restoreImage(3, thirdImage, POWER_LOSS);
     List.of(2, 3).forEach(cluster::startNode);
     cluster.world.runFor(3_000);
-    List.of(2, 3).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false));
+    List.of(2, 3).forEach(nodeId -> cluster.getGroup(nodeId).vouchForDisk(false, 0));
     int leaderNodeId = cluster.awaitLeaderOtherThan(1);
 
     cluster.network.heal();
@@ -43,5 +46,89 @@ class DivergenceTest {
     cluster.world.runFor(3_000);
     assertThat(messages.messages()).isEmpty();
     assertThat(cluster.getStateMachine(1).getCommands()).hasSize(5 + commandCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 3", "false, 0", "false, 3"})
+  void commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows(
+      boolean isDiskEmpty, int transferCount) {
+    DiskImage image = cluster.takeImage(2);
+    cluster.getNode(1).crash(PROCESS_KILL);
+    for (int i = 0; i < transferCount; i++) {
+      cluster.commit(1);
+      int leaderNodeId = cluster.awaitLeader();
+      cluster.getGroup(leaderNodeId).transferLeadership(leaderNodeId == 2 ? 3 : 2);
+      cluster.awaitLeaderOtherThan(leaderNodeId);
+    }
+    cluster.commit(10);
+    long lostTerm = cluster.getStatus(3).term();
+    cluster.getNode(3).crash(PROCESS_KILL);
+    if (isDiskEmpty) {
+      cluster.eraseDisk(2, POWER_LOSS);
+    } else {
+      cluster.restoreImage(2, image, POWER_LOSS);
+    }
+    List.of(1, 2).forEach(cluster::startNode);
+    acceptLoss(2);
+    assertThat(cluster.getStatus(cluster.awaitLeader()).term()).isGreaterThan(lostTerm);
+    cluster.commit(3);
+
+    cluster.startNode(3);
+    cluster.commit(20);
+    cluster.awaitConvergence();
+
+    assertThat(cluster.getStateMachine(3).getCommands())
+        .hasSize(5 + 3 + 20)
+        .isEqualTo(cluster.getStateMachine(1).getCommands());
+  }
+
+  @Test
+  void commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader() {
+    cluster.getNode(1).crash(PROCESS_KILL);
+    cluster.commit(10);
+    cluster.network.isolate(3);
+    cluster.eraseDisk(2, POWER_LOSS);
+    List.of(1, 2).forEach(cluster::startNode);
+    acceptLoss(2);
+    int leaderNodeId = cluster.awaitLeaderOtherThan(3);
+    cluster.getNode(leaderNodeId == 1 ? 2 : 1).crash(PROCESS_KILL);
+    for (int i = 0; i < 20; i++) {
+      cluster.propose(leaderNodeId);
+    }
+    cluster.world.runFor(10);
+
+    cluster.network.heal();
+    cluster.world.runFor(1_000);
+
+    assertThat(cluster.getStateMachine(leaderNodeId).getCommands()).hasSize(5);
+    assertThat(cluster.getStatus(3).stallReason())
+        .contains("lacks entries that this replica has committed");
+  }
+
+  /** No node that takes part in the second vouch knows the term of the first. */
+  @Test
+  @ExpectedToFail("the silent voter is more terms ahead than a vouch skips")
+  void secondWrongVouchContinuesAboveTheTermOfTheFirst() {
+    DiskImage image = cluster.takeImage(2);
+    cluster.getNode(1).crash(PROCESS_KILL);
+    cluster.eraseDisk(2, POWER_LOSS);
+    cluster.startNode(2);
+    acceptLoss(2);
+    cluster.commit(10);
+    long lostTerm = cluster.getStatus(3).term();
+    cluster.getNode(3).crash(PROCESS_KILL);
+    cluster.restoreImage(2, image, POWER_LOSS);
+    List.of(1, 2).forEach(cluster::startNode);
+    acceptLoss(2);
+
+    assertThat(cluster.getStatus(cluster.awaitLeader()).term()).isGreaterThan(lostTerm);
+  }
+
+  /** Vouches for {@code nodeId}, and expects the loss of all but the 5 initial commands. */
+  private void acceptLoss(int nodeId) {
+    cluster.world.runFor(3_000);
+    List<Long> commands = cluster.getCommittedCommands();
+    commands.subList(5, commands.size()).clear();
+    assertThat(cluster.getGroup(nodeId).vouchForDisk(false, 0)).isTrue();
   }
 }

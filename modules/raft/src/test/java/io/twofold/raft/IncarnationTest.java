@@ -113,11 +113,11 @@ class IncarnationTest {
     cluster.getNode(2).restart(PROCESS_KILL);
     cluster.world.runFor(1_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false)).isFalse();
+    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isFalse();
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
 
-    assertThat(cluster.getGroup(2).vouchForDisk(true)).isTrue();
+    assertThat(cluster.getGroup(2).vouchForDisk(true, 0)).isTrue();
     cluster.commit(1);
   }
 
@@ -130,7 +130,7 @@ class IncarnationTest {
     cluster.getNode(2).restart(POWER_LOSS);
     cluster.world.runFor(3_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false)).isTrue();
+    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isTrue();
     cluster.commit(1);
   }
 
@@ -139,7 +139,7 @@ class IncarnationTest {
   @ExpectedToFail("the original and the voter that missed the move form a quorum")
   void originalThatWasDeclaredDestroyedElectsNobody() {
     FormerHost formerHost = moveWhileNode3IsDown();
-    cluster.getGroup(2).vouchForDisk(true);
+    cluster.getGroup(2).vouchForDisk(true, 0);
     cluster.commit(10);
     cluster.getNode(1).crash(PROCESS_KILL);
     cluster.returnToHost(formerHost);

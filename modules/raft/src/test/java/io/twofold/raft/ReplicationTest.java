@@ -48,7 +48,7 @@ class ReplicationTest {
     cluster.world.runFor(100);
 
     AppendReply last = (AppendReply) RaftMessage.decode(replies.messages().getLast().openReader());
-    assertThat(last.matchIndex()).isEqualTo(commitIndex + 10);
+    assertThat(last.match().index()).isEqualTo(commitIndex + 10);
     assertThat(cluster.getStatus(1).commitIndex()).isEqualTo(commitIndex);
   }
 

@@ -264,7 +264,7 @@ final class ScriptedReplica implements RaftGroup {
   public void addLearners(long version, List<Integer> voters) {}
 
   @Override
-  public boolean vouchForDisk(boolean isOriginalDestroyed) {
+  public boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
     return true;
   }
 

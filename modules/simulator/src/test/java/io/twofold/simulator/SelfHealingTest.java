@@ -327,6 +327,31 @@ class SelfHealingTest {
     assertAllKeysPresent(1);
   }
 
+  /** No replica that answers knows the terms of the previous vouch, but the coordinators do. */
+  @Test
+  void eachVouchContinuesAboveTheTermsThatTheGatewayKnows() {
+    List<List<Role>> roles = new ArrayList<>(Collections.nCopies(3, List.of(Role.COORDINATOR)));
+    roles.addAll(Collections.nCopies(3, List.of(Role.ROW, Role.DOCUMENT)));
+    world = new SimulatedWorld(1);
+    cluster =
+        new SimulatedCluster(
+            world,
+            SimulatedCluster.createConfig(roles, new ShardCounts(2, 2, 2), 3, Settings.DEFAULTS),
+            2);
+    cluster.waitUntilSettled();
+    world.runFor(3_000);
+
+    for (int round = 0; round < 3; round++) {
+      restartWithEmptyDisks(3, 4, 5);
+      world.runFor(3_000);
+      assertThat(getStatus(0).isHealthy()).isFalse();
+      List.of("node-3", "node-4", "node-5")
+          .forEach(name -> change(0, new ClusterChange.VouchForDisk(name)));
+      world.runFor(5_000);
+      assertThat(getStatus(0).shards()).allMatch(shard -> shard.leader() != null);
+    }
+  }
+
   @Test
   void nodeWithStaleMetadataKeepsTheReplicasThatItReceivedSince() throws IOException {
     start(3);

@@ -48,6 +48,29 @@ final class LeaderDirectory implements ShardRouter {
     }
   }
 
+  long getKnownTerm(ShardId shard) {
+    return leaders.get(shard.code()).term;
+  }
+
+  List<Long> listKnownTerms() {
+    return shards.stream().map(this::getKnownTerm).toList();
+  }
+
+  /** Forgets the leaders that another node's {@link #listKnownTerms} shows to be replaced. */
+  void mergeKnownTerms(List<Long> terms) {
+    for (int index = 0; index < shards.size(); index++) {
+      ShardId shard = shards.get(index);
+      Leader known = leaders.get(shard.code());
+      if (terms.get(index) > known.term) {
+        Availability availability =
+            known.availability == Availability.AVAILABLE
+                ? Availability.ELECTING
+                : known.availability;
+        leaders.set(shard.code(), new Leader(NO_LEADER, terms.get(index), availability));
+      }
+    }
+  }
+
   void onHeartbeatInterval() {
     for (ShardId shard : shards) {
       int silence = ++silentIntervals[shard.code()];

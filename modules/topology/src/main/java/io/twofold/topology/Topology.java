@@ -97,7 +97,7 @@ public final class Topology {
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
     links = new LinkMonitor(loop, LINK_REPORT_ADDRESS);
-    vouchChannel = new VouchChannel(loop, peers, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
+    vouchChannel = new VouchChannel(loop, peers, directory, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
     survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
     this.sharedSettings = sharedSettings;
@@ -144,6 +144,11 @@ public final class Topology {
 
   public ShardRouter getRouter() {
     return directory;
+  }
+
+  /** Returns the highest term in which {@code shard} is known to have had a leader, or 0. */
+  public long getKnownTerm(ShardId shard) {
+    return directory.getKnownTerm(shard);
   }
 
   /** Returns the newest metadata that this node has seen, which may be stale. */

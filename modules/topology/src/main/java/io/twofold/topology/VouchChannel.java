@@ -4,6 +4,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.RpcServer;
@@ -13,19 +14,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries an operator's word for a disk to its node. It bypasses the metadata shard, which may be
  * among the shards that wait. A request names one start of the node, so a delayed copy cannot vouch
- * for a disk that was damaged later.
+ * for a disk that was damaged later. It carries the terms that its sender knows, because nodes
+ * ignore a leader of a lower term.
  */
 final class VouchChannel {
   private static final int TIMEOUT_MS = 3_000;
 
   private final EventLoop loop;
   private final PeerDirectory peers;
+  private final LeaderDirectory directory;
   private final int requestAddress;
   private final RpcClient client;
 
-  VouchChannel(EventLoop loop, PeerDirectory peers, int requestAddress, int responseAddress) {
+  VouchChannel(
+      EventLoop loop,
+      PeerDirectory peers,
+      LeaderDirectory directory,
+      int requestAddress,
+      int responseAddress) {
     this.loop = loop;
     this.peers = peers;
+    this.directory = directory;
     this.requestAddress = requestAddress;
     this.client = new RpcClient(loop, responseAddress);
   }
@@ -36,6 +45,7 @@ final class VouchChannel {
         requestAddress,
         (request, responder) -> {
           if (request.readLong() == incarnation) {
+            directory.mergeKnownTerms(request.readList(ByteReader::readVarint));
             listener
                 .onDiskVouchedFor(request.readBoolean())
                 .thenAcceptAsync(
@@ -57,7 +67,11 @@ final class VouchChannel {
                 node.id(),
                 requestAddress,
                 writer ->
-                    writer.writeLong(heartbeat.incarnation()).writeBoolean(isOriginalDestroyed),
+                    writer
+                        .writeLong(heartbeat.incarnation())
+                        .writeList(
+                            directory.listKnownTerms(), (term, output) -> output.writeVarint(term))
+                        .writeBoolean(isOriginalDestroyed),
                 TIMEOUT_MS,
                 response -> {
                   if (response == null) {

@@ -1,0 +1,30 @@
+# A replica that returned after a vouch lost commits made after it
+
+**Names:** `core-1` and `recheck-core-1`. **Found by** a tester of the core, and by the tester of the first fix.
+
+**Symptom.** n3 and n5 committed while n4 was down. Then n5 became unreachable, and n3 started with an empty disk and was vouched for.
+After n5 returned, it counted as current and led again. Of 112 commits after the vouch, 3 were lost and 19 half applied in `core-1`,
+and 5 and 16 in `recheck-core-1`. In another run two shards stayed unavailable, because the other nodes knew a higher term than their leaders'.
+
+**Causes.**
+
+1. A follower skipped entries up to its commit index without comparing their terms.
+2. [Comparing them](vouch-for-a-moved-directory.md) was not enough. A vouch continued from the highest term of the peers that answered,
+   so the silent voter had other entries with the same terms and indexes.
+3. A follower acknowledged its commit index after a heartbeat that matched only an earlier entry. In a test, a leader thus committed 9 commands that only it had.
+
+**Fix.** A vouch that ends a probe skips a random number of terms: 2,048 to 4,095, or 32,768 to 65,535 for an empty replica. It counts from the
+highest term that the answering peers or the node that took the request know. An acknowledgement names its entry's term, and the leader checks it.
+
+**What failed.** Skipping from the peers' terms alone left shards unavailable after a repeated loss of all their disks, so the vouch carries its sender's terms.
+A step of 2^20 was rejected, because a lock token has 24 bits for the term.
+
+**Tests.** `DivergenceTest.commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows`,
+`DivergenceTest.commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader` and `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`.
+
+**What remains.** The silent voter can be further ahead than the step, after an earlier vouch or over 2,048 elections. If the vouched disk has lost
+those terms, and neither the answering peers nor the node that takes the request know them, the returning voter can be elected and undo later commits.
+`DivergenceTest.secondWrongVouchContinuesAboveTheTermOfTheFirst` is expected to fail.
+
+**Cost.** One varint in each acknowledgement. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,
+or 250 for empty replicas, at the largest steps. No stored format changed.

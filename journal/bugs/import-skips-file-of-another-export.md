@@ -10,4 +10,4 @@
 
 **Test.** `ImportedOutcomeTest.fileThatAnEarlierExportAlsoHadIsImportedAgain`.
 
-**Cost.** An import reads the export once more. An import of an export that an earlier release began, or that was edited since, starts over and needs `--replace`.
+**Cost.** An import reads the export once more. An import of an export that was edited since it began starts over and needs `--replace`. The first version of this fix [repeated the imports of earlier releases](import-of-earlier-release-runs-again.md).

@@ -50,19 +50,28 @@ public final class ClusterOption {
 
   /** Connects to the named cluster. The caller closes the client. */
   public TwofoldClient connect() {
+    return createBuilder().connect();
+  }
+
+  /** Returns a builder with the addresses and credentials of the named cluster. */
+  public ClientBuilder createBuilder() {
     if ((directory == null) == addresses.isEmpty()) {
       throw new CommandException("name the cluster with either --dir or --connect");
     }
     return findLocalCluster()
-        .map(LocalCluster::connect)
-        .orElseGet(() -> connectToAddresses(addresses));
+        .map(LocalCluster::createClientBuilder)
+        .orElseGet(() -> createBuilderFor(addresses));
   }
 
   /** Connects to {@code grpcAddresses} with the credentials that {@link #connect} uses. */
   TwofoldClient connectToAddresses(List<String> grpcAddresses) {
+    return createBuilderFor(grpcAddresses).connect();
+  }
+
+  private ClientBuilder createBuilderFor(List<String> grpcAddresses) {
     ClientBuilder builder = TwofoldClient.builder(grpcAddresses);
     if (directory != null) {
-      return builder.connect();
+      return builder;
     }
     if (caFile != null) {
       builder.caFile(caFile);
@@ -74,6 +83,6 @@ public final class ClusterOption {
         throw new UncheckedIOException("cannot read the token", e);
       }
     }
-    return builder.connect();
+    return builder;
   }
 }

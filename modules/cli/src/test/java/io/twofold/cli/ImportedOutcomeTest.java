@@ -32,6 +32,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source creates {@code stock} before {@code accounts}, so an import swaps their ids. */
 @Timeout(120)
@@ -134,10 +136,7 @@ class ImportedOutcomeTest {
     try (EmbeddedCluster cluster = startCluster(directory.resolve("target"));
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
       run("import", "--connect", cluster.getGrpcAddress(), data).assertSuccess();
-      Backup backup = Backup.open(sharedDirectory.resolve("backup"));
-      List<OutcomeBatch.Entry> entries = new ArrayList<>();
-      backup.readOutcomes((id, outcome) -> entries.add(new OutcomeBatch.Entry(id, outcome)));
-      sendBatch(client, new OutcomeBatch(backup.getManifest().catalog(), 0, entries));
+      sendOutcomes(client, sharedDirectory.resolve("backup"));
 
       assertResendsAreDuplicates(cluster);
       assertThat(cluster.commit("put", createPut("stock")).duplicate()).isTrue();
@@ -266,6 +265,131 @@ class ImportedOutcomeTest {
       run("import", "--connect", cluster.getGrpcAddress(), secondExport).assertSuccess();
       assertOnlyUnseenIdIsExpired(cluster, idTimeMs);
     }
+  }
+
+  @Test
+  void importOfAnEarlierReleaseResumesOnlyForTheSameExport() throws IOException {
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(directory.resolve("target"));
+        TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+      createTable(source, "stock", "amount");
+      source.commit("first", createPut("stock"));
+      Path first = exportInFormat3(source, directory.resolve("first"));
+      // Earlier releases gave an export's file the batch ids of a single file.
+      createTable(target, "stock", "amount");
+      sendOutcomes(client, directory.resolve("first/backup"));
+      runImport(target, first.resolve("tables/stock.jsonl"), "--table", "stock", "--replace")
+          .assertSuccess();
+      target.commit("later", new Operation.RowAdd("stock", KEY, Map.of("amount", Value.of(50))));
+
+      runImport(target, first, "--replace").assertSuccess();
+      assertThat(readAmount(target)).isEqualTo(Value.of(55));
+
+      source.commit("second", createPut("stock"));
+      Path second = exportInFormat3(source, directory.resolve("second"));
+      runImport(target, second, "--replace").assertSuccess();
+      assertThat(readAmount(target)).isEqualTo(Value.of(5));
+    }
+  }
+
+  @Test
+  void exportWhoseCommitIsAbortedHereIsRefusedBeforeAnyChange() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      assertThat(submit(cluster, new Request.Resolve("add")).status()).isEqualTo(Status.ABORTED);
+
+      runImport(cluster, export).assertFailure("\"add\"", "ABORTED");
+
+      assertThat(cluster.getService().getCatalog().join().tables()).isEmpty();
+      assertThat(getStatus(cluster, "put")).isEqualTo(Status.UNDECIDED);
+    }
+  }
+
+  @Test
+  void tablesAreNotCreatedBeforeTheIdsAreReserved() throws IOException {
+    Path copy = directory.resolve("copy");
+    Directories.copyRecursively(export, copy);
+    Files.writeString(copy.resolve("tables/wide.jsonl"), "malformed\n");
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("target"))) {
+      runImport(cluster, copy).assertFailure("wide.jsonl, line 1");
+      assertThat(cluster.submit("add", ADD_AND_GET).join().status()).isEqualTo(Status.INVALID);
+
+      runImport(cluster, export).assertSuccess();
+      assertResendsAreDuplicates(cluster);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void laterExportIsRefusedWhileAKeyThatItDeletedExists(boolean isRow) throws IOException {
+    Operation delete =
+        isRow ? new Operation.RowDelete("stock", KEY) : new Operation.DocumentDelete("trips", "a");
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(directory.resolve("target"))) {
+      createTable(source, "stock", "amount");
+      source.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+      Operation[] puts = {createPut("stock"), new Operation.DocumentPut("trips", "a", "1")};
+      source.commit("put", puts);
+      runImport(target, exportCluster(source, directory.resolve("first"))).assertSuccess();
+      source.commit("delete", delete);
+      Path second = exportCluster(source, directory.resolve("second"));
+
+      runImport(target, second, "--replace")
+          .assertFailure(isRow ? "stock.jsonl" : "trips.jsonl", "--keep-extra-keys");
+      assertThat(getStatus(target, "delete")).isEqualTo(Status.UNDECIDED);
+
+      target.commit("cleanup", delete);
+      runImport(target, second, "--replace").assertSuccess();
+      assertThat(getStatus(target, "delete")).isEqualTo(Status.COMMITTED);
+
+      target.commit("own", puts);
+      runImport(target, second, "--replace").assertSuccess();
+      source.commit("other", new Operation.DocumentPut("trips", "b", "1"));
+      Path third = exportCluster(source, directory.resolve("third"));
+      runImport(target, third, "--replace", "--keep-extra-keys").assertSuccess();
+    }
+  }
+
+  @Test
+  void stoppedImportResumesAfterAColumnIsAdded() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      createTable(cluster, "stock", "amount");
+      cluster.commit("obstacle", createPut("stock"));
+      runImport(cluster, export).assertFailure("--replace");
+      cluster.commit("cleanup", new Operation.RowDelete("stock", KEY));
+      Column added = Column.of("added", INT64).withNullable();
+      cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
+
+      runImport(cluster, export).assertSuccess();
+      assertResendsAreDuplicates(cluster);
+    }
+  }
+
+  private static CommandRun runImport(EmbeddedCluster cluster, Object... arguments) {
+    return run(
+        Stream.concat(
+                Stream.of("import", "--connect", cluster.getGrpcAddress()), Stream.of(arguments))
+            .toArray());
+  }
+
+  private static Value readAmount(EmbeddedCluster cluster) {
+    Reply reply = cluster.commit(null, new Operation.RowGet("stock", KEY, false));
+    return ((Result.Row) reply.results().getFirst()).columns().get("amount");
+  }
+
+  private static Path exportInFormat3(EmbeddedCluster cluster, Path directory) throws IOException {
+    Path exported = exportCluster(cluster, directory);
+    Path header = exported.resolve("outcomes/source.json");
+    Files.writeString(
+        header,
+        Files.readString(header).replaceFirst("\"format_version\":\\d+", "\"format_version\":3"));
+    return exported;
+  }
+
+  private static void sendOutcomes(TwofoldClient client, Path backupDirectory) throws IOException {
+    Backup backup = Backup.open(backupDirectory);
+    List<OutcomeBatch.Entry> entries = new ArrayList<>();
+    backup.readOutcomes((id, outcome) -> entries.add(new OutcomeBatch.Entry(id, outcome)));
+    sendBatch(client, new OutcomeBatch(backup.getManifest().catalog(), 0, entries));
   }
 
   private static void assertOnlyUnseenIdIsExpired(EmbeddedCluster cluster, long idTimeMs) {

@@ -105,8 +105,7 @@ public record Outcome(
       return CoordinatorReply.ofError(
           Status.UNKNOWN,
           ErrorCode.UNAVAILABLE,
-          "id %s belongs to an import that has not finished; if that has stopped, run it again"
-              .formatted(request.id()));
+          "id " + request.id() + OutcomeImport.PENDING_MESSAGE_SUFFIX);
     }
     if (request.attempt() != null && attempt != null && !attempt.equals(request.attempt())) {
       return CoordinatorReply.ofError(

@@ -5,6 +5,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
+import io.twofold.model.TransactionError;
 import io.twofold.replication.ValueCodec;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
@@ -18,6 +19,9 @@ import java.util.TreeMap;
  * R17).
  */
 public final class OutcomeImport {
+  static final String PENDING_MESSAGE_SUFFIX =
+      " belongs to an import that has not finished; if that has stopped, run it again";
+
   /** The catalog of an export, which turns the export's outcomes into imported ones. */
   public static final class Source {
     private final Outcome.Origin ownOrigin;
@@ -53,6 +57,11 @@ public final class OutcomeImport {
   public static boolean isPending(byte[] storedOutcome) {
     Outcome.Origin origin = Outcome.decode(new ByteReader(storedOutcome)).origin();
     return origin != null && origin.isPending();
+  }
+
+  /** Returns whether {@code error} answers a request for an id whose import has not finished. */
+  public static boolean isPendingError(TransactionError error) {
+    return error.message().contains(PENDING_MESSAGE_SUFFIX);
   }
 
   /** Returns whether {@code id} carries a time below {@code watermarkMs}. */

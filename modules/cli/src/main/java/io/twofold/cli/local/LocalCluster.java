@@ -4,6 +4,7 @@ import io.twofold.bench.NodeProcesses;
 import io.twofold.cli.CommandException;
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.DataDirectory;
+import io.twofold.client.ClientBuilder;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.ClusterChange;
 import io.twofold.model.Role;
@@ -183,12 +184,17 @@ public final class LocalCluster implements NodeProcesses {
 
   /** Connects to the running cluster. The caller closes the client. */
   public TwofoldClient connect() {
+    return createClientBuilder().connect();
+  }
+
+  /** Returns a builder with the nodes' addresses, or throws if no node runs. */
+  public ClientBuilder createClientBuilder() {
     if (!isAnyNodeRunning()) {
       throw new CommandException(
           "the cluster is stopped; start it with `twofold local start --dir %s`"
               .formatted(configFile.getParent()));
     }
-    return TwofoldClient.connect(listGrpcAddresses());
+    return TwofoldClient.builder(listGrpcAddresses());
   }
 
   /** Ends any partition, starts each stopped node, and waits until every shard serves. */

@@ -4,9 +4,16 @@ import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
 import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
+import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.TABLES;
 
 import io.twofold.cli.CommandException;
+import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.TableSchema;
+import io.twofold.model.TwofoldException;
+import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.SchemaJson;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -53,6 +61,43 @@ record ExportDirectory(Path path) {
     }
   }
 
+  Optional<OutcomeFiles> findOutcomes() {
+    return Optional.of(path.resolve(OUTCOMES)).filter(Files::exists).map(OutcomeFiles::new);
+  }
+
+  /**
+   * Returns the changes that create what {@code catalog} lacks. Throws {@link CommandException} if
+   * one of its tables differs by more than added columns.
+   */
+  List<SchemaChange> listCreations(Catalog catalog) throws IOException {
+    List<SchemaChange> creations = new ArrayList<>();
+    for (Path file : listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
+      TableSchema schema = readSchema(file);
+      Catalog.Table existing = catalog.tables().get(schema.name());
+      if (existing == null || existing.schema().equals(schema)) {
+        creations.add(new SchemaChange.CreateTable(schema));
+      } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
+          || !existing.schema().clusteringKey().equals(schema.clusteringKey())
+          || !existing.schema().columns().containsAll(schema.columns())) {
+        throw new CommandException(
+            "%s: table %s already exists with a different definition"
+                .formatted(file, schema.name()));
+      }
+    }
+    for (String name : listFiles(COLLECTIONS, DATA_SUFFIX).keySet()) {
+      creations.add(new SchemaChange.CreateCollection(name));
+    }
+    return creations;
+  }
+
+  private static TableSchema readSchema(Path file) throws IOException {
+    try {
+      return SchemaJson.readExportedTable(JsonInput.parse("schema", Files.readAllBytes(file)));
+    } catch (TwofoldException e) {
+      throw new CommandException(file + ": " + e.getMessage(), e);
+    }
+  }
+
   /** Returns the files of a subdirectory with a suffix, by their names without it. */
   Map<String, Path> listFiles(String subdirectory, String suffix) throws IOException {
     Map<String, Path> files = new TreeMap<>();
@@ -74,9 +119,7 @@ record ExportDirectory(Path path) {
     for (String subdirectory : List.of(TABLES, COLLECTIONS, OUTCOMES)) {
       files.addAll(listFiles(subdirectory, DATA_SUFFIX).values());
     }
-    if (Files.exists(path.resolve(OUTCOMES))) {
-      files.add(new OutcomeFiles(path.resolve(OUTCOMES)).getSourceFile());
-    }
+    findOutcomes().ifPresent(outcomes -> files.add(outcomes.getSourceFile()));
     String digest = "";
     for (Path file : files) {
       digest =

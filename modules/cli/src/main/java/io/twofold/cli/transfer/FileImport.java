@@ -1,5 +1,6 @@
 package io.twofold.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.CommandException;
@@ -18,7 +19,9 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 
 /**
@@ -28,8 +31,6 @@ import java.util.regex.Pattern;
  * line. Running the same import again therefore skips what is done, and overwrites no later change.
  */
 final class FileImport {
-  private static final int MAX_BATCH_RECORDS = 250;
-  private static final int MAX_BATCH_CHARACTERS = 512 << 10;
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int BATCH_TIMEOUT_MS = 60_000;
   private static final int ID_DIGEST_BYTES = 16;
@@ -39,31 +40,31 @@ final class FileImport {
   private final TransactionService transactions;
   private final InputFile file;
   private final ImportTarget target;
-  private final String idPrefix;
+  private final String options;
   private final ProgressLog progress = new ProgressLog();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
   private final Set<Object> sentKeys = new HashSet<>();
-  private List<InputRecord> batch = new ArrayList<>();
-  private int batchCharacterCount;
-  private long lastBatchLineNumber;
-  private int batchIndexInLine;
   private long recordCount;
   private long importedCount;
   private long skippedCount;
 
   /** The numbers of records written by this run, and by earlier runs of the same import. */
-  record Counts(long imported, long skipped) {}
+  record Counts(long imported, long skipped) {
+    Counts addCounts(Counts other) {
+      return new Counts(imported + other.imported, skipped + other.skipped);
+    }
+  }
 
   private record SentBatch(List<InputRecord> records, CompletableFuture<BatchOutcome> outcome) {}
 
   private record BatchOutcome(Reply reply, boolean isFromEarlierRun) {}
 
   private FileImport(
-      TransactionService transactions, InputFile file, ImportTarget target, String idPrefix) {
+      TransactionService transactions, InputFile file, ImportTarget target, String options) {
     this.transactions = transactions;
     this.file = file;
     this.target = target;
-    this.idPrefix = idPrefix;
+    this.options = options;
   }
 
   /**
@@ -74,9 +75,7 @@ final class FileImport {
   static FileImport prepare(
       TransactionService transactions, InputFile file, ImportTarget target, String options)
       throws IOException {
-    byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
-    String idPrefix = "import/" + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
-    FileImport fileImport = new FileImport(transactions, file, target, idPrefix);
+    FileImport fileImport = new FileImport(transactions, file, target, options);
     KeyTypeCheck keyTypeCheck = new KeyTypeCheck();
     file.readRecords(
         input -> {
@@ -94,42 +93,60 @@ final class FileImport {
     return BATCH_ID.matcher(id).matches();
   }
 
-  Counts writeRecords() {
-    file.readRecords(this::addRecord);
-    sendBatch();
+  /** Returns an id that derives from {@code text}, and has the form of a batch id with line 0. */
+  static String createMarkerId(String text) {
+    return "import/"
+        + UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString().replace("-", "")
+        + "/0#0";
+  }
+
+  /** Returns the import of the same validated file under other batch ids. */
+  FileImport withTarget(ImportTarget newTarget, String newOptions) {
+    FileImport copy = new FileImport(transactions, file, newTarget, newOptions);
+    copy.recordCount = recordCount;
+    return copy;
+  }
+
+  /** Returns whether an earlier run of this import has written any record. */
+  boolean hasCommittedBatch(OutcomeLookup lookup) throws IOException {
+    List<String> baseIds = new ArrayList<>();
+    readBatches((baseId, _) -> baseIds.add(baseId));
+    for (String baseId : baseIds) {
+      Status status = Status.ABORTED;
+      for (int abortCount = 0; status == Status.ABORTED; abortCount++) {
+        status = lookup.getStatus(baseId + "#" + abortCount).join();
+      }
+      if (status == Status.COMMITTED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  Counts writeRecords() throws IOException {
+    readBatches(this::sendBatch);
     while (!sentBatches.isEmpty()) {
       awaitOldestBatch();
     }
     return new Counts(importedCount, skippedCount);
   }
 
-  private void addRecord(InputRecord input) {
-    if (batchCharacterCount + input.characterCount() > MAX_BATCH_CHARACTERS
-        || batch.size() == MAX_BATCH_RECORDS) {
-      sendBatch();
-    }
-    batch.add(input);
-    batchCharacterCount += input.characterCount();
+  private void readBatches(BiConsumer<String, List<InputRecord>> consumer) throws IOException {
+    byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
+    String idPrefix = "import/" + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
+    RecordBatcher batcher = new RecordBatcher(idPrefix, consumer);
+    file.readRecords(batcher::addRecord);
+    batcher.flushBatch();
   }
 
   /** Waits for earlier batches with a key of this one, so that a key's records apply in order. */
-  private void sendBatch() {
-    if (batch.isEmpty()) {
-      return;
-    }
+  private void sendBatch(String baseId, List<InputRecord> batch) {
     List<Object> keys = batch.stream().map(this::getKey).toList();
     while (sentBatches.size() == MAX_BATCHES_IN_FLIGHT || !Collections.disjoint(sentKeys, keys)) {
       awaitOldestBatch();
     }
     sentKeys.addAll(keys);
-    // Several batches start on one line if that holds a JSON array.
-    long lineNumber = batch.getFirst().lineNumber();
-    batchIndexInLine = lineNumber == lastBatchLineNumber ? batchIndexInLine + 1 : 0;
-    lastBatchLineNumber = lineNumber;
-    String baseId = idPrefix + lineNumber + (batchIndexInLine == 0 ? "" : "." + batchIndexInLine);
     sentBatches.add(new SentBatch(batch, submitBatch(baseId, batch, 0)));
-    batch = new ArrayList<>();
-    batchCharacterCount = 0;
   }
 
   /**

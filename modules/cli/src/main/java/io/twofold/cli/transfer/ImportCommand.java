@@ -1,11 +1,5 @@
 package io.twofold.cli.transfer;
 
-import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
-import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
-import static io.twofold.cli.transfer.ExportLayout.OUTCOMES;
-import static io.twofold.cli.transfer.ExportLayout.SCHEMAS;
-import static io.twofold.cli.transfer.ExportLayout.SCHEMA_SUFFIX;
-import static io.twofold.cli.transfer.ExportLayout.TABLES;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.ClusterOption;
@@ -13,16 +7,9 @@ import io.twofold.cli.CommandException;
 import io.twofold.cli.OutputOption;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
-import io.twofold.model.TwofoldException;
-import io.twofold.runtime.Settings;
-import io.twofold.server.json.JsonInput;
-import io.twofold.server.json.SchemaJson;
-import io.twofold.topology.TopologySettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
@@ -66,6 +53,11 @@ public final class ImportCommand implements Callable<Integer> {
   private boolean replaces;
 
   @Option(
+      names = "--keep-extra-keys",
+      description = "Import a later export although this cluster has keys that it lacks.")
+  private boolean keepsExtraKeys;
+
+  @Option(
       names = "--run-id",
       paramLabel = "TEXT",
       description = "A new value makes a file that was imported before count as a new import.")
@@ -83,89 +75,40 @@ public final class ImportCommand implements Callable<Integer> {
       throw new CommandException(
           "give a file with either --table or --collection, or an export's directory alone");
     }
-    long importedCount = 0;
-    long skippedCount = 0;
+    FileImport.Counts counts;
     try (TwofoldClient client = cluster.connect()) {
-      List<FileImport> imports =
-          targetCount == 0 ? prepareExport(client) : List.of(prepareInputFile(client));
-      // No id may run while its data arrives, nor be reported as committed before that is whole.
-      importOutcomes(client, false);
-      for (FileImport fileImport : imports) {
-        FileImport.Counts counts = fileImport.writeRecords();
-        importedCount += counts.imported();
-        skippedCount += counts.skipped();
-      }
-      importOutcomes(client, true);
+      counts = targetCount == 0 ? importExport(client) : importFile(client);
     }
+    long skippedCount = counts.skipped();
     if (skippedCount > 0) {
       System.err.println(
           "An earlier run had imported "
               + skippedCount
               + " of the records. To write them again, use --replace with a new --run-id.");
     }
-    output.print(new TreeMap<>(Map.of("imported", importedCount, "skipped", skippedCount)));
+    output.print(new TreeMap<>(Map.of("imported", counts.imported(), "skipped", skippedCount)));
     return 0;
   }
 
-  private FileImport prepareInputFile(TwofoldClient client) throws IOException {
+  private FileImport.Counts importFile(TwofoldClient client) throws IOException {
     Catalog catalog = client.await(client.getCatalog());
-    return prepareFile(
-        client,
-        input,
+    ImportTarget target =
         table != null
             ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser(false))
-            : createCollectionTarget(client, catalog, requireNonNull(collection)),
-        "");
-  }
-
-  /** Validates an export, and creates its tables and collections, which may exist unchanged. */
-  private List<FileImport> prepareExport(TwofoldClient client) throws IOException {
-    ExportDirectory export = new ExportDirectory(input);
-    export.validate();
-    String exportDigest = export.computeDigest();
-    for (Path file : export.listFiles(SCHEMAS, SCHEMA_SUFFIX).values()) {
-      try {
-        client.createTable(
-            SchemaJson.readExportedTable(JsonInput.parse("schema", Files.readAllBytes(file))));
-      } catch (TwofoldException e) {
-        throw new CommandException(file + ": " + e.getMessage(), e);
-      }
-    }
-    Map<String, Path> collectionFiles = export.listFiles(COLLECTIONS, DATA_SUFFIX);
-    collectionFiles.keySet().forEach(client::createCollection);
-    Catalog catalog = client.await(client.getCatalog());
-    List<FileImport> imports = new ArrayList<>();
-    for (Map.Entry<String, Path> file : export.listFiles(TABLES, DATA_SUFFIX).entrySet()) {
-      ImportTarget target =
-          new ImportTarget.Table(catalog, file.getKey(), replaces, format.createFieldParser(true));
-      imports.add(prepareFile(client, file.getValue(), target, exportDigest));
-    }
-    for (Map.Entry<String, Path> file : collectionFiles.entrySet()) {
-      ImportTarget target = createCollectionTarget(client, catalog, file.getKey());
-      imports.add(prepareFile(client, file.getValue(), target, exportDigest));
-    }
-    return imports;
-  }
-
-  private void importOutcomes(TwofoldClient client, boolean isDataImported) {
-    if (Files.exists(input.resolve(OUTCOMES))) {
-      new OutcomeFiles(input.resolve(OUTCOMES)).importInto(client, isDataImported);
-    }
-  }
-
-  private ImportTarget createCollectionTarget(TwofoldClient client, Catalog catalog, String name) {
-    Settings settings = new Settings(client.await(client.getStatus()).settings());
-    return new ImportTarget.DocumentCollection(
-        catalog, name, replaces, settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
-  }
-
-  private FileImport prepareFile(
-      TwofoldClient client, Path path, ImportTarget target, String exportDigest)
-      throws IOException {
+            : ImportTarget.ofCollection(client, catalog, requireNonNull(collection), replaces);
     return FileImport.prepare(
-        client,
-        format.openFile(path, target),
-        target,
-        format.describe(path, replaces, runId) + exportDigest);
+            client, format.openFile(input, target), target, format.describe(input, replaces, runId))
+        .writeRecords();
+  }
+
+  private FileImport.Counts importExport(TwofoldClient client) throws IOException {
+    try (TwofoldClient clientWithoutResends = cluster.createBuilder().resend(false).connect()) {
+      return new ExportImport(
+              client,
+              new OutcomeLookup(client, clientWithoutResends),
+              new ExportDirectory(input),
+              new ExportImport.Options(format, replaces, keepsExtraKeys, runId))
+          .importAll();
+    }
   }
 }

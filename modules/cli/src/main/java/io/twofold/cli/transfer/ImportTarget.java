@@ -1,5 +1,10 @@
 package io.twofold.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import io.twofold.client.Snapshot;
+import io.twofold.client.TwofoldClient;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -9,8 +14,11 @@ import io.twofold.model.ShardCounts;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
+import io.twofold.runtime.Settings;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
+import io.twofold.server.json.ReplyJson;
+import io.twofold.topology.TopologySettings;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -18,11 +26,34 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A table or a collection, which turns input records into valid write operations. */
 sealed interface ImportTarget {
   /** Shard counts do not affect validation. */
   ShardCounts ONE_SHARD_EACH = new ShardCounts(1, 1, 1);
+
+  static ImportTarget ofCollection(
+      TwofoldClient client, Catalog catalog, String name, boolean replaces) {
+    Settings settings = new Settings(client.await(client.getStatus()).settings());
+    return new DocumentCollection(
+        catalog, name, replaces, settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
+  }
+
+  /** Returns {@code value} as JSON on one line. */
+  static String formatValue(Value value) {
+    return new String(ReplyJson.encodeValue(value).toBytes(), UTF_8).strip();
+  }
+
+  /** Returns whether {@code other} has a target of this kind and name. */
+  boolean isListedIn(Catalog other);
+
+  /** Returns an operation's key as text that is equal for all its spellings. */
+  String formatKey(Operation operation);
+
+  /** Returns the stored keys, as {@link #formatKey} writes them. */
+  Stream<String> streamKeys(Snapshot snapshot);
 
   /** Returns the catalog id, which differs once the target is dropped and created again. */
   int getId();
@@ -59,6 +90,31 @@ sealed interface ImportTarget {
     @Override
     public int getId() {
       return table.id();
+    }
+
+    @Override
+    public boolean isListedIn(Catalog other) {
+      return other.tables().containsKey(table.schema().name());
+    }
+
+    @Override
+    public String formatKey(Operation operation) {
+      return formatRowKey(((Operation.RowOperation) operation).key());
+    }
+
+    @Override
+    public Stream<String> streamKeys(Snapshot snapshot) {
+      String name = table.schema().name();
+      return snapshot.streamRows(name).map(this::formatRowKey);
+    }
+
+    private String formatRowKey(Map<String, Value> row) {
+      return keyNames.stream()
+          .sorted()
+          .map(
+              name ->
+                  name + "=" + formatValue(getColumn(name).convert(requireNonNull(row.get(name)))))
+          .collect(Collectors.joining(", "));
     }
 
     List<String> listColumnNames() {
@@ -156,6 +212,23 @@ sealed interface ImportTarget {
     @Override
     public int getId() {
       return catalog.getCollection(name).id();
+    }
+
+    @Override
+    public boolean isListedIn(Catalog other) {
+      return other.collections().containsKey(name);
+    }
+
+    @Override
+    public String formatKey(Operation operation) {
+      return formatValue(Value.of(((Operation.DocumentOperation) operation).key()));
+    }
+
+    @Override
+    public Stream<String> streamKeys(Snapshot snapshot) {
+      return snapshot
+          .streamDocuments(name, "")
+          .map(document -> formatValue(Value.of(document.key())));
     }
 
     @Override

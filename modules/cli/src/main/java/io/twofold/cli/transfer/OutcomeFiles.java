@@ -1,7 +1,5 @@
 package io.twofold.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.twofold.backup.Backup;
 import io.twofold.backup.Manifest;
@@ -20,7 +18,6 @@ import io.twofold.runtime.Message;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.JsonOutput;
-import io.twofold.server.json.ReplyJson;
 import io.twofold.topology.CatalogCodec;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -28,7 +25,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -46,6 +48,11 @@ record OutcomeFiles(Path directory) {
 
   /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
   record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
+    /** Returns whether release 0.3.0 or an earlier one can have imported the export. */
+    boolean isLegacyFormat() {
+      return formatVersion < IMPORTED_WATERMARK_FORMAT_VERSION;
+    }
+
     boolean hasLineCounts() {
       return formatVersion >= LINE_COUNTS_FORMAT_VERSION;
     }
@@ -104,8 +111,52 @@ record OutcomeFiles(Path directory) {
   }
 
   /**
+   * Returns the statuses that the export's commits have in the cluster, without changing it. Throws
+   * {@link CommandException} if one is ABORTED.
+   */
+  Set<Status> checkCommits(TwofoldClient client, OutcomeLookup lookup) {
+    long watermarkMs = readSource().watermarkMs();
+    Set<Status> statuses = EnumSet.noneOf(Status.class);
+    Map<String, CompletableFuture<Status>> lookups = new LinkedHashMap<>();
+    Runnable awaitLookups =
+        () -> {
+          lookups.forEach(
+              (id, future) -> {
+                Status status = client.await(future);
+                if (status == Status.ABORTED) {
+                  throw createConflictError(id);
+                }
+                statuses.add(status);
+              });
+          lookups.clear();
+        };
+    readEntries(
+        entry -> {
+          if (isCommit(entry) && !OutcomeImport.isExpired(entry.id(), watermarkMs)) {
+            lookups.put(entry.id(), lookup.getStatus(entry.id()));
+          }
+          if (lookups.size() == MAX_BATCH_ENTRIES) {
+            awaitLookups.run();
+          }
+        });
+    awaitLookups.run();
+    return statuses;
+  }
+
+  private static boolean isCommit(OutcomeBatch.Entry entry) {
+    return OutcomeImport.decodeStatus(entry.outcome()) == Status.COMMITTED;
+  }
+
+  private static CommandException createConflictError(String id) {
+    return new CommandException(
+        "id %s is COMMITTED in the export but has another outcome here, such as ABORTED, so its retry would apply twice. This run wrote no data. Import into a new cluster before clients use it; or, if the id is never retried, remove its line from outcomes/ids.jsonl"
+            .formatted(ImportTarget.formatValue(Value.of(id))));
+  }
+
+  /**
    * Stores the outcomes. Commits stay pending until this is repeated with {@code isDataImported},
-   * which also names each id that keeps a different outcome on standard error.
+   * which also names each id that keeps a different outcome on standard error. Without it, throws
+   * {@link CommandException} if such an id is a commit.
    */
   void importInto(TwofoldClient client, boolean isDataImported) {
     Header header = readSource();
@@ -135,7 +186,7 @@ record OutcomeFiles(Path directory) {
     return directory.resolve("ids.jsonl");
   }
 
-  private Header readSource() {
+  Header readSource() {
     List<Header> sources = new ArrayList<>();
     readLines(
         getSourceFile(),
@@ -231,13 +282,15 @@ record OutcomeFiles(Path directory) {
       byte[] answer =
           client.await(
               client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
-      if (!isDataImported) {
-        return;
-      }
       for (String id : new ByteReader(answer).readList(ByteReader::readString)) {
-        System.err.print(
-            "This cluster keeps its own, different outcome of id "
-                + new String(ReplyJson.encodeValue(Value.of(id)).toBytes(), UTF_8));
+        if (isDataImported) {
+          System.err.println(
+              "This cluster keeps its own, different outcome of id "
+                  + ImportTarget.formatValue(Value.of(id)));
+        } else if (batch.entries().stream()
+            .anyMatch(entry -> entry.id().equals(id) && isCommit(entry))) {
+          throw createConflictError(id);
+        }
       }
     }
   }

@@ -2,6 +2,7 @@ package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Server;
 import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
@@ -59,6 +60,11 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
+  volatile String advertisedHost = HOST;
+
+  /** The time that remained until the deadline of the last change when it arrived. */
+  volatile long changeTimeoutMs;
+
   private final Queue<Stream> streams = new ConcurrentLinkedQueue<>();
   private final Server server;
 
@@ -148,7 +154,11 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
             .setRowShardCount(1)
             .setDocumentShardCount(1);
     for (int port : advertisedPorts) {
-      status.addNodesBuilder().addRoles(Proto.Role.COORDINATOR).setHost(HOST).setGrpcPort(port);
+      status
+          .addNodesBuilder()
+          .addRoles(Proto.Role.COORDINATOR)
+          .setHost(advertisedHost)
+          .setGrpcPort(port);
     }
     observer.onNext(status.build());
     observer.onCompleted();
@@ -177,6 +187,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   }
 
   private void failChange(String token, StreamObserver<?> observer) {
+    changeTimeoutMs = Context.current().getDeadline().timeRemaining(TimeUnit.MILLISECONDS);
     changeTokens.add(token);
     observer.onError(
         changeFailures.size() > 1 ? changeFailures.remove() : changeFailures.element());

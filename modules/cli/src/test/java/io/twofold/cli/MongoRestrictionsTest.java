@@ -1,0 +1,182 @@
+package io.twofold.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.MongoClients;
+import com.mongodb.client.MongoDatabase;
+import io.twofold.cli.security.DatabaseUrls;
+import io.twofold.client.Operations;
+import io.twofold.client.Snapshot;
+import io.twofold.client.TwofoldClient;
+import io.twofold.databases.MongoReplicaSet;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.bson.Document;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledIf;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Commits, snapshots and imports that meet a restriction of MongoDB. */
+@EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
+@Timeout(120)
+final class MongoRestrictionsTest {
+  @AutoClose private static MongoReplicaSet server;
+  @AutoClose private static MongoClient mongo;
+  private static int databaseCount;
+
+  private final MongoDatabase database = mongo.getDatabase("test" + databaseCount++);
+  @TempDir Path directory;
+
+  @BeforeAll
+  static void startServer(@TempDir Path serverDirectory) {
+    server = MongoReplicaSet.start(serverDirectory, 1);
+    mongo = MongoClients.create(server.getUrl());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "attach accepts an index with a collation, which cannot hold a symbol",
+      withExceptions = MultipleFailuresError.class)
+  void symbolUnderAnIndexWithACollationIsRefusedOrFlushed() throws IOException {
+    database.runCommand(
+        Document.parse(
+            "{createIndexes: 'c', indexes: [{name: 'i', key: {name: 1}, collation: {locale: 'en', strength: 2}}]}"));
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      CommandRun.run("collection", "attach", "c", "--connect", cluster.getGrpcAddress());
+      Reply reply =
+          client.transact(
+              "put", Operations.putDocument("c", "k", "{\"name\":{\"$symbol\":\"x\"}}"));
+
+      boolean isFlushed =
+          Waiting.waitUntil(
+              Duration.ofSeconds(2), () -> database.getCollection("c").countDocuments() == 1);
+
+      assertSoftly(
+          softly ->
+              softly
+                  .assertThat(isFlushed)
+                  .as("the document is flushed after %s", reply.status())
+                  .isEqualTo(reply.isCommitted()));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each read requires every collection of the snapshot's catalog",
+      withExceptions = MultipleFailuresError.class)
+  void snapshotSurvivesTheDropOfAnotherCollection() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      client.createCollection("c");
+      client.createCollection("dropped");
+      assertThat(client.transact("put", Operations.putDocument("c", "k", "{}")).error()).isNull();
+      waitUntil(() -> database.getCollection("c").countDocuments() == 1);
+      try (Snapshot snapshot = client.openSnapshot()) {
+        client.changeSchema(new SchemaChange.DropCollection("dropped")).join();
+        waitUntil(
+            () -> !database.listCollectionNames().into(new ArrayList<>()).contains("dropped"));
+        // A later flush shows that the shard has the catalog of the drop.
+        assertThat(client.transact("later", Operations.putDocument("c", "later", "{}")).error())
+            .isNull();
+        waitUntil(() -> database.getCollection("c").countDocuments() == 2);
+
+        Reply reply =
+            client.call(
+                new Request.ReadSnapshot(
+                    snapshot.getHandle(), List.of(Operations.scanDocuments("c", "", 10, null)), 0));
+
+        assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+      }
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first pass of an import does not apply the restrictions of the external store",
+      withExceptions = MultipleFailuresError.class)
+  void refusedImportWritesNothing() throws IOException {
+    String validLines =
+        IntStream.range(0, 1_000)
+            .mapToObj("{\"key\":\"%d\",\"value\":{}}\n"::formatted)
+            .collect(Collectors.joining());
+    Path file =
+        Files.writeString(
+            directory.resolve("c.jsonl"),
+            validLines + "{\"key\":\"last\",\"value\":{\"a\":1e7000}}\n");
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      client.createCollection("c");
+      CommandRun.run("import", "--connect", cluster.getGrpcAddress(), "--collection", "c", file)
+          .assertFailure("1001");
+
+      List<Result> results = client.read(Operations.getDocument("c", "0", ""));
+
+      assertSoftly(softly -> softly.assertThat(results).containsExactly(Result.NONE));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an import refuses a $date that an earlier release stored as an object",
+      withExceptions = MultipleFailuresError.class)
+  void exportOfAStoredDateWithMicrosecondsIsImported() throws IOException {
+    database
+        .getCollection("c")
+        .insertOne(
+            new Document("_id", "k")
+                .append("time", new Document("$date", "2027-01-08T05:00:00.123456+00:00")));
+    Path backup = directory.resolve("backup");
+    Path export = directory.resolve("export");
+    try (EmbeddedCluster source = startCluster(database.getName())) {
+      CommandRun.run("collection", "attach", "c", "--connect", source.getGrpcAddress())
+          .assertSuccess();
+      CommandRun.run("backup", "--connect", source.getGrpcAddress(), "--output", backup)
+          .assertSuccess();
+    }
+    CommandRun.run("export", "--backup", backup, "--output", export).assertSuccess();
+
+    try (EmbeddedCluster target = startCluster(database.getName() + "target")) {
+      CommandRun result = CommandRun.run("import", "--connect", target.getGrpcAddress(), export);
+
+      assertSoftly(
+          softly -> softly.assertThat(result.exitStatus()).as(result.errorOutput()).isZero());
+    }
+  }
+
+  private EmbeddedCluster startCluster(String databaseName) throws IOException {
+    DatabaseUrls urls = new DatabaseUrls(List.of(), List.of(server.getUrl(databaseName)));
+    Path configFile =
+        EmbeddedCluster.writeConfig(
+            directory.resolve(databaseName),
+            new ShardCounts(1, 1, 1),
+            urls.addServerCounts(Settings.DEFAULTS));
+    urls.writeBeside(configFile);
+    return new EmbeddedCluster(configFile, true);
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    assertThat(Waiting.waitUntil(Duration.ofMinutes(1), condition)).isTrue();
+  }
+}

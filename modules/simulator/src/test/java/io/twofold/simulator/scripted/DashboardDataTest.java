@@ -1,0 +1,148 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Inspection;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Role;
+import io.twofold.simulation.CrashMode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** The inspection and status data that the dashboard shows. */
+final class DashboardDataTest extends ScriptedCluster {
+  @Test
+  @ExpectedToFail(
+      value = "without a waiter, only the locks of single rows are listed",
+      withExceptions = MultipleFailuresError.class)
+  void lockOfAScanIsListed() {
+    startCluster(StoreKind.ROWS);
+    beginWith(ID, new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 10, null));
+    assertLockTimeout(first.increment());
+
+    List<Inspection.LockedKey> locks = inspectCluster().locks();
+
+    assertSoftly(softly -> softly.assertThat(locks).isNotEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "without a waiter, only the first 16 locks of an attempt are listed",
+      withExceptions = MultipleFailuresError.class)
+  void lockThatRefusedAWriterIsListedAmongManyOthers() {
+    startCluster(StoreKind.ROWS);
+    Stream<Operation> inserts =
+        LongStream.range(1_000, 1_600).mapToObj(key -> new Tally(first.shard(), key).insert());
+    beginWith(ID, inserts.toArray(Operation[]::new));
+    assertLockTimeout(new Tally(first.shard(), 1_599).insert());
+
+    List<String> keys = inspectCluster().locks().stream().map(Inspection.LockedKey::key).toList();
+
+    assertSoftly(softly -> softly.assertThat(keys).anyMatch(key -> key.contains("1599")));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "one-shot writers that queue before the lock table are not counted",
+      withExceptions = MultipleFailuresError.class)
+  void everyWaiterForADocumentIsCounted() {
+    int writerCount = 60;
+    startCluster(StoreKind.ROWS);
+    beginWith(ID, createPut("k"));
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), createPut("k"))).limit(writerCount).toList();
+    world.runFor(2_000);
+    assertThat(replies).noneMatch(CompletableFuture::isDone);
+
+    int waiterCount = inspectCluster().locks().getFirst().waiterCount();
+
+    assertSoftly(softly -> softly.assertThat(waiterCount).isEqualTo(writerCount));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only leaders report a database",
+      withExceptions = MultipleFailuresError.class)
+  void databaseStaysListedWhileItsShardsHaveNoLeader() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    world.runFor(2_000);
+    assertThat(listDatabases()).hasSize(1);
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW))
+        .limit(2)
+        .forEach(host -> host.machine().pause());
+    world.runFor(10_000);
+
+    List<ClusterStatus.DatabaseState> databases = listDatabases();
+
+    assertSoftly(softly -> softly.assertThat(databases).hasSize(1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restarted node measures the flush lag from its own start",
+      withExceptions = MultipleFailuresError.class)
+  void flushLagSurvivesARestartOfTheRowNodes() {
+    int outageMs = 20_000;
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    assertThat(waitFor(submit(ID, first.increment())).error()).isNull();
+    cluster.listRowDatabases().getFirst().failCalls(100);
+    world.runFor(outageMs);
+    assertThat(listDatabases().getFirst().unflushedCount()).isPositive();
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW))
+        .forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(5_000);
+
+    long lagMs = listDatabases().getFirst().flushLagMs();
+
+    assertSoftly(softly -> softly.assertThat(lagMs).isGreaterThanOrEqualTo(outageMs));
+  }
+
+  @Test
+  void deadlockNamesBothLongKeys() {
+    startCluster(StoreKind.ROWS);
+    String leftKey = "l".repeat(128);
+    String rightKey = "r".repeat(128);
+    String left = beginWith("left", createPut(leftKey));
+    String right = beginWith("right", createPut(rightKey));
+    waitFor(
+        CompletableFuture.allOf(
+            submit(createCommit(left, createPut(rightKey))),
+            submit(createCommit(right, createPut(leftKey)))));
+
+    String message = inspectCluster().deadlocks().getFirst().message();
+
+    assertThat(message).contains(leftKey, rightKey);
+  }
+
+  private void assertLockTimeout(Operation write) {
+    assertThat(call(createOneShot(createId(), 50, write)).error().code())
+        .isEqualTo(ErrorCode.LOCK_TIMEOUT);
+    world.runFor(200);
+  }
+
+  private static Operation createPut(String key) {
+    return new Operation.DocumentPut(StoreKind.COLLECTION, key, "1");
+  }
+
+  private Inspection inspectCluster() {
+    Inspection inspection = waitFor(getGateway().node().cluster().inspect());
+    assertThat(inspection.unansweredShards()).isEmpty();
+    return inspection;
+  }
+
+  private List<ClusterStatus.DatabaseState> listDatabases() {
+    return waitFor(getGateway().node().cluster().getStatus()).listDatabases();
+  }
+}

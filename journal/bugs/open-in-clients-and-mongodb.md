@@ -28,7 +28,6 @@ as in [the core](open-in-the-core.md).
 | `databases-4` | `MongoAvailabilityTest.serviceResumesAfterTheUserIsCreatedAgain` | The fifth call still asks for roles, while a new connection works. |
 | `databases-5` | `MongoRestrictionsTest.exportOfAStoredDateWithMicrosecondsIsImported` | The import refuses the cluster's own export. |
 | `databases-6` | `MongoAvailabilityTest.intentsAreScannedAfterTheIndexOfAnEarlierReleaseIsDropped` | The scan fails on its index hint. |
-| `connectors-7` | `SchemaChangeOptionsTest.tableAttachOutlastsTheDefaultTimeout` | The first try has a deadline of 2 s. |
 | `connectors-8` | `MongoAvailabilityTest.attachRefusesAWildcardIndex` | The collection is attached. |
 | `dashboard-2` | `DashboardDataTest.lockOfAScanIsListed`, `lockThatRefusedAWriterIsListedAmongManyOthers` | The lock that gave a writer LOCK_TIMEOUT is not listed. |
 | `dashboard-3` | `DashboardDataTest.everyWaiterForADocumentIsCounted` | Of 60 waiters, 2 are counted. |
@@ -41,7 +40,6 @@ Some tests show the cause and not the whole effect:
 - `leads-6`: the test makes the status calls of the periodic refresh itself.
 - `operator-10`, `databases-5` and `databases-6`: the current code writes the data of 0.2.0.
 - `reports-4` and `databases-1`: fail points replace the slow index and the new member's short oplog.
-- `connectors-7` is open only for tables. `collectionAttachOutlastsTheDefaultTimeout` passes.
 
 These entries have no test that is expected to fail:
 

@@ -261,6 +261,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
         SchemaProtos.toProto(change).toBuilder().setChangeToken(token.format()).build();
     return change instanceof SchemaChange.SetBounds
             || change instanceof SchemaChange.AttachCollection
+            || change instanceof SchemaChange.AttachTable
         ? unaryCaller.callWithLongTimeout(TwofoldGrpc.getChangeSchemaMethod(), request)
         : unaryCaller.call(TwofoldGrpc.getChangeSchemaMethod(), request);
   }

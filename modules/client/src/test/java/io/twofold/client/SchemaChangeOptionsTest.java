@@ -41,9 +41,6 @@ final class SchemaChangeOptionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "AttachTable has the timeout of changes that read no data",
-      withExceptions = MultipleFailuresError.class)
   void tableAttachOutlastsTheDefaultTimeout() throws IOException {
     long timeoutMs = measureTimeoutMs(new SchemaChange.AttachTable("t"));
 

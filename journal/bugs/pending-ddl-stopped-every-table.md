@@ -1,6 +1,6 @@
 # DDL that failed after its rehearsal stopped every table
 
-`postgres-3` and `postgres-1`, found by a tester of PostgreSQL.
+`postgres-3` and `postgres-1`, found by a tester of PostgreSQL. A tester of the core found `core-9`, the same race between two creations in one cluster; its script passes with this fix.
 
 **How it showed.** Two clusters created the same table at once; the loser then refused all tables for good, and could not drop it. A reader that started between a rehearsal and its DDL stopped all tables until it ended.
 

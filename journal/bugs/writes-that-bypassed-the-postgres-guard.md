@@ -1,6 +1,7 @@
 # Writes that bypassed the guard in PostgreSQL
 
 `postgres-4` and its leads (subscriptions, `INHERIT`, `SET UNLOGGED`, `REASSIGN OWNED`), found by a tester of PostgreSQL.
+A tester of connectors reproduced the leads as `connectors-2` and `connectors-3`; both scripts pass with this fix.
 
 **How it showed.** A managed table became a partition, and an `UPDATE` of the parent changed it. One transaction read a row as both 10 and 1000, also after `DETACH PARTITION` and `table attach`.
 

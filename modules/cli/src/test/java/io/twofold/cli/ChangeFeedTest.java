@@ -1,9 +1,11 @@
 package io.twofold.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.twofold.client.ChangeFeed;
+import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.FeedTransaction;
@@ -14,6 +16,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +27,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed through HTTP, the Java client and the command line, against a real node. */
 class ChangeFeedTest {
@@ -80,6 +84,27 @@ class ChangeFeedTest {
     assertThat(cluster.post("/v1/feed/disable?change_token=" + token, "{}").statusCode())
         .isEqualTo(200);
     assertThat(cluster.post("/v1/feed/read", read).statusCode()).isEqualTo(410);
+  }
+
+  /** The limit is 64 snapshots with the built-in stores, and 2 with PostgreSQL. */
+  @Test
+  @ExpectedToFail(
+      value = "finding the latest cursor opens a snapshot",
+      withExceptions = AssertionError.class)
+  void latestCursorIsFoundAtTheSnapshotLimit(@TempDir Path directory) throws Exception {
+    try (SingleNodeCluster separate = new SingleNodeCluster(directory);
+        TwofoldClient reader =
+            TwofoldClient.builder(List.of(separate.getGrpcAddress()))
+                .timeout(Duration.ofSeconds(2))
+                .connect()) {
+      separate.client.getFeed().enable();
+      // Concurrent requests would share a view.
+      for (int count = 0; count < 64; count++) {
+        var _ = separate.client.openSnapshot(Duration.ofMinutes(10));
+      }
+
+      assertThatCode(() -> reader.getFeed().findLatestCursor()).doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -18,12 +18,9 @@ final class CatalogLimits {
 
   /** A catalog of format 1 may be over the limit in the present format, and can still shrink. */
   static Catalog applyChange(Catalog catalog, SchemaChange change, SchemaChange... followUps) {
-    Catalog changed = catalog.apply(change);
+    Catalog changed = applyWithoutLimits(catalog, change, followUps);
     if (changed.equals(catalog)) {
       return catalog;
-    }
-    for (SchemaChange followUp : followUps) {
-      changed = changed.apply(followUp);
     }
     if (computePendingSize(catalog) > MAX_PENDING_BYTES) {
       throw TwofoldException.unavailable(
@@ -35,6 +32,18 @@ final class CatalogLimits {
           ErrorCode.TOO_LARGE,
           "the schemas would have %d bytes, the limit is %d"
               .formatted(size, Limits.MAX_CATALOG_BYTES));
+    }
+    return changed;
+  }
+
+  /** Skips {@code followUps} if {@code catalog} already has {@code change}. */
+  static Catalog applyWithoutLimits(
+      Catalog catalog, SchemaChange change, SchemaChange... followUps) {
+    Catalog changed = catalog.apply(change);
+    if (!changed.equals(catalog)) {
+      for (SchemaChange followUp : followUps) {
+        changed = changed.apply(followUp);
+      }
     }
     return changed;
   }

@@ -7,6 +7,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.ExternalStore;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,16 +16,19 @@ import java.util.function.Supplier;
 record ExternalStores(Map<Role, ExternalStore> storesByRole) {
   /** Fails unless every database can follow {@code change}, which is not yet recorded. */
   CompletableFuture<?> checkChange(
-      Supplier<CompletableFuture<Catalog>> catalogFetcher, SchemaChange change) {
+      Supplier<CompletableFuture<Catalog>> catalogFetcher,
+      SchemaChange change,
+      SchemaChange... followUps) {
     return storesByRole.isEmpty()
         ? CompletableFuture.allOf()
-        : catalogFetcher.get().thenCompose(current -> checkChange(current, change));
+        : catalogFetcher.get().thenCompose(current -> checkChange(current, change, followUps));
   }
 
-  private CompletableFuture<?> checkChange(Catalog current, SchemaChange change) {
+  private CompletableFuture<?> checkChange(
+      Catalog current, SchemaChange change, SchemaChange... followUps) {
     Catalog next;
     try {
-      next = current.apply(change);
+      next = CatalogLimits.applyWithoutLimits(current, change, followUps);
     } catch (TwofoldException _) {
       // Recording the change tells an invalid request from a repeated one, and changes nothing.
       return CompletableFuture.allOf();
@@ -50,9 +54,18 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
     return store.attach(name);
   }
 
+  /** Returns whether attaching changes a database before the catalog records it. */
+  boolean installsGuards(Role role) {
+    return role == Role.ROW && storesByRole.containsKey(role);
+  }
+
+  CompletableFuture<?> cancelAttachment(Role role, String name) {
+    return Objects.requireNonNull(storesByRole.get(role)).cancelAttachment(name);
+  }
+
   /** Accepts what others have changed in a table of the catalog. The result is false if nothing. */
   CompletableFuture<Boolean> reattach(Role role, String name) {
-    return role == Role.ROW && storesByRole.containsKey(role)
+    return installsGuards(role)
         ? attach(role, name).thenApply(SchemaChange.AttachTable.class::isInstance)
         : CompletableFuture.completedFuture(false);
   }

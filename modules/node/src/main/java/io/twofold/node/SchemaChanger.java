@@ -9,6 +9,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.Administration;
 import io.twofold.topology.ClusterMetadata;
@@ -33,7 +34,7 @@ record SchemaChanger(
           topology
               .fetchMetadata()
               .thenCompose(metadata -> setOrResumeBounds(request, bounds, metadata));
-      case SchemaChange.AttachTable(String name) -> attach(request, Role.ROW, name);
+      case SchemaChange.AttachTable(String name) -> attachTableOnce(request, name);
       case SchemaChange.AttachCollection(String name) -> attach(request, Role.DOCUMENT, name);
       default -> recordChange(request, change);
     };
@@ -42,7 +43,7 @@ record SchemaChanger(
   private CompletableFuture<Catalog> recordChange(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
     return externalStores
-        .checkChange(this::fetchCatalog, change)
+        .checkChange(this::fetchCatalog, change, followUps)
         .thenCompose(_ -> commitChange(request, change, followUps));
   }
 
@@ -65,6 +66,22 @@ record SchemaChanger(
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
 
+  /** A repeated or stale request must not guard a table that has been released since. */
+  private CompletableFuture<Catalog> attachTableOnce(Administration.Change request, String name) {
+    if (!externalStores.installsGuards(Role.ROW)) {
+      return attach(request, Role.ROW, name);
+    }
+    return request
+        .checkApplicable()
+        .thenCompose(
+            isApplicable ->
+                isApplicable
+                    ? attach(request, Role.ROW, name)
+                    : finishChange(
+                        topology.getMetadata().catalog(),
+                        _ -> fetchCatalog().thenCompose(this::activateCatalog)));
+  }
+
   /** A table is then checked like a new one. That check would refuse a collection's documents. */
   private CompletableFuture<Catalog> attach(Administration.Change request, Role role, String name) {
     return fetchCatalog()
@@ -79,12 +96,36 @@ record SchemaChanger(
                         .thenCompose(
                             creation ->
                                 role == Role.ROW
-                                    ? recordChange(
-                                        request, creation, new SchemaChange.AttachTable(name))
+                                    ? recordAttachment(request, creation, name)
                                     : commitChange(
                                         request,
                                         creation,
                                         new SchemaChange.AttachCollection(name))));
+  }
+
+  /** Keeps the guard after a RETRY or an UNKNOWN, since a resend may be recording the table. */
+  private CompletableFuture<Catalog> recordAttachment(
+      Administration.Change request, SchemaChange creation, String name) {
+    CompletableFuture<Catalog> result =
+        recordChange(request, creation, new SchemaChange.AttachTable(name));
+    return result
+        .handle(
+            (catalog, failure) ->
+                failure == null
+                    ? !catalog.tables().containsKey(name)
+                    : failure.getCause() instanceof TwofoldException cause
+                        && cause.getStatus() == Status.INVALID)
+        .thenCompose(
+            isRefused -> isRefused ? cancelAttachment(name).thenCompose(_ -> result) : result);
+  }
+
+  private CompletableFuture<?> cancelAttachment(String name) {
+    return fetchCatalog()
+        .thenCompose(
+            catalog ->
+                catalog.tables().containsKey(name)
+                    ? CompletableFuture.completedFuture(catalog)
+                    : externalStores.cancelAttachment(Role.ROW, name).thenApply(_ -> catalog));
   }
 
   private CompletableFuture<Catalog> reattach(

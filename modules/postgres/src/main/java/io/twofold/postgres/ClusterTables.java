@@ -125,6 +125,17 @@ final class ClusterTables {
         knownObstacles.addAll(inspect(name).listFlushObstacles(table.schema()));
       }
     }
+    for (Catalog.Table table : next.tables().values()) {
+      String name = table.schema().name();
+      // Only an attachment, which also alters its new table, may adopt existing rows.
+      if (!current.tables().containsKey(name)
+          && table.alteredVersion() == 0
+          && !isRecorded(name)
+          && hasRelation(name)
+          && isOwner(name)) {
+        throw createExistsError(name);
+      }
+    }
     applyChanges(next, isAffected);
     for (Catalog.Table table : next.tables().values()) {
       String name = table.schema().name();
@@ -183,6 +194,13 @@ final class ClusterTables {
     inspector.requireRepresentableRows(schema);
     define(new Catalog.Table(0, schema)).prepareAttachedTable();
     return schema;
+  }
+
+  /** Implements {@link io.twofold.rowstore.external.RowDatabase#cancelAttachment}. */
+  void cancelAttachment(String name) throws SQLException {
+    if (!isRelationRecorded(name)) {
+      TableGuard.dropTriggers(session, qualifyName(name), foundingId);
+    }
   }
 
   private RecordedCatalog requireNoNewerCatalog(Catalog catalog) throws SQLException {
@@ -371,11 +389,15 @@ final class ClusterTables {
     if (!hasRelation(name)) {
       define(table).createTable();
     } else if (!isOwner(name) || !inspect(name).readSchema().equals(table.schema())) {
-      throw TwofoldException.invalid(
-          ErrorCode.ALREADY_EXISTS,
-          "PostgreSQL already has a relation %s; 'table attach' takes over an existing table"
-              .formatted(qualifyName(name)));
+      throw createExistsError(name);
     }
+  }
+
+  private TwofoldException createExistsError(String name) {
+    return TwofoldException.invalid(
+        ErrorCode.ALREADY_EXISTS,
+        "PostgreSQL already has a relation %s; 'table attach' takes over an existing table"
+            .formatted(qualifyName(name)));
   }
 
   /** Returns whether this cluster guards a table, and throws if another does. */
@@ -391,16 +413,31 @@ final class ClusterTables {
   }
 
   private void dropTable(StoredTable table) throws SQLException {
-    // An administrator may have dropped it, and someone else have used its name since.
-    if (foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
-      session.execute("DROP TABLE " + qualifyName(table.name()));
-    } else {
-      TableGuard.dropRowTriggers(session, qualifyName(table.name()), foundingId);
+    if (!isNameOfOtherTable(table)) {
+      // An administrator may have dropped it, and someone else have used its name since.
+      if (foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
+        session.execute("DROP TABLE " + qualifyName(table.name()));
+      } else {
+        TableGuard.dropTriggers(session, qualifyName(table.name()), foundingId);
+      }
     }
     session.update(
         "DELETE FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ?",
         foundingId,
         table.id());
+  }
+
+  /** Returns whether another managed table was renamed to the name of {@code table}. */
+  private boolean isNameOfOtherTable(StoredTable table) throws SQLException {
+    return !hasRecord(table.id(), table.name(), "relation = to_regclass(used)")
+        && isRelationRecorded(table.name());
+  }
+
+  private boolean isRelationRecorded(String name) throws SQLException {
+    return session.hasResult(
+        "SELECT FROM twofold_internal.tables WHERE founding_id = ? AND relation = to_regclass(?)",
+        foundingId,
+        qualifyName(name));
   }
 
   private void recordTable(Catalog.Table table) throws SQLException {

@@ -232,6 +232,16 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
+  public void cancelAttachment(String foundingId, String name) throws DatabaseException {
+    changeSchema(
+        session -> {
+          ClusterTables.open(session, clusterId, foundingId).cancelAttachment(name);
+          session.commit();
+          return name;
+        });
+  }
+
+  @Override
   public boolean reattachTable(String foundingId, Catalog catalog, String name)
       throws DatabaseException {
     return changeSchema(

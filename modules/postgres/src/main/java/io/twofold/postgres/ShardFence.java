@@ -24,9 +24,9 @@ record ShardFence(
       SELECT
         coalesce((SELECT batch_number FROM twofold_internal.fences WHERE founding_id = own.id AND shard = own.shard_index), 0),
         coalesce(catalog_version, -1),
-        (SELECT min(used) FROM unnest(own.table_names) used WHERE (
+        (SELECT min(used) FROM unnest(own.table_names, own.table_ids) expected(used, used_id) WHERE (
           SELECT %s AND %s FROM twofold_internal.tables
-          WHERE relation = to_regclass(used) AND founding_id = own.id LIMIT 1) IS NOT TRUE),
+          WHERE founding_id = own.id AND table_id = used_id) IS NOT TRUE),
         (SELECT min(used) FROM unnest(own.table_names, own.table_ids, own.column_lists) expected(used, used_id, column_list)
           WHERE column_list IS DISTINCT FROM (
             SELECT array_to_string(column_names, ',') FROM twofold_internal.tables

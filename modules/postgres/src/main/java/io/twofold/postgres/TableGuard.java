@@ -99,12 +99,12 @@ final class TableGuard {
     }
   }
 
-  /** Drops the row triggers of {@code foundingId} from a released table, if that exists. */
-  static void dropRowTriggers(SqlSession session, String qualifiedName, String foundingId)
+  /** Drops the triggers of {@code foundingId} from a table, if that exists. */
+  static void dropTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
     for (String name :
         session.queryStrings(
-            "SELECT tgname FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgargs = ? AND tgname IN ('twofold_guard_write', 'twofold_guard_delete')",
+            "SELECT tgname FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgargs = ? AND tgname IN ('twofold_guard', 'twofold_guard_write', 'twofold_guard_delete')",
             qualifiedName,
             (foundingId + "\0").getBytes(UTF_8))) {
       session.execute("DROP TRIGGER %s ON %s".formatted(name, qualifiedName));

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
@@ -17,6 +18,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachTableTest extends TestServer {
   @Test
@@ -155,6 +159,82 @@ class AttachTableTest extends TestServer {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void delayedAttachLeavesAReleasedTableOpen(boolean isCopy, boolean arrivesBeforeDrop) {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY); INSERT INTO t VALUES (1)");
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      ChangeToken token = issueToken(cluster);
+      ChangeToken delayedToken = isCopy ? token : issueToken(cluster);
+      assertThat(tryAttach(cluster, token)).isTrue();
+      runSql(url, "DROP TRIGGER twofold_guard ON t");
+      if (!arrivesBeforeDrop) {
+        cluster.changeSchema(new SchemaChange.DropTable("t"));
+      }
+
+      assertThat(tryAttach(cluster, delayedToken)).isEqualTo(isCopy);
+
+      assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'")).isEmpty();
+      if (arrivesBeforeDrop) {
+        cluster.changeSchema(new SchemaChange.DropTable("t"));
+      }
+      assertThat(runSql(url, "UPDATE t SET id = 2 RETURNING id")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void attachThatIsRefusedAfterItsRehearsalRemovesItsGuard() {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY)");
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.afterNextRehearsal =
+          () -> {
+            throw TwofoldException.invalid(ErrorCode.TOO_LARGE, "injected refusal");
+          };
+      assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.AttachTable("t")))
+          .hasMessageContaining("injected refusal");
+
+      assertThat(runSql(url, "SELECT tgname FROM pg_trigger")).isEmpty();
+    }
+  }
+
+  @Test
+  void creationDoesNotAdoptTheTableOfAnInterruptedAttach() {
+    String url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY); INSERT INTO t VALUES (1)");
+    TableSchema schema =
+        new TableSchema("t", List.of("id"), List.of(), List.of(Column.of("id", ColumnType.INT64)));
+    try (RowCluster cluster = RowCluster.createOnPostgres(1, url)) {
+      cluster.afterNextRehearsal =
+          () -> {
+            throw TwofoldException.unavailable("injected failure");
+          };
+      assertThat(tryAttach(cluster, issueToken(cluster))).isFalse();
+      cluster.afterNextRehearsal = () -> {};
+
+      assertThatThrownBy(() -> cluster.changeSchema(new SchemaChange.CreateTable(schema)))
+          .hasMessageContaining("already has a relation");
+
+      cluster.changeSchema(new SchemaChange.AttachTable("t"));
+      assertThat(cluster.scanTable("t")).hasSize(1);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "attaching limits the raw size of a key, and requests its encoded size",
+      withExceptions = AssertionError.class)
+  void keyThatExceedsTheLimitOnceEncodedIsRefused() {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id bytea PRIMARY KEY); INSERT INTO t VALUES (decode(repeat('00', 600), 'hex'))");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      assertThatThrownBy(() -> database.attachTable("founding", "t")).hasMessageContaining("1024");
+    }
+  }
+
   @Test
   void serverThatQuotesAllIdentifiersYieldsTheSameSchema() throws DatabaseException {
     String url = createDatabase();
@@ -188,5 +268,20 @@ class AttachTableTest extends TestServer {
       assertThat(runSql(url, "SELECT tablename FROM pg_tables WHERE schemaname = 'public'"))
           .containsExactly("t");
     }
+  }
+
+  private static ChangeToken issueToken(RowCluster cluster) {
+    cluster.cluster.waitUntilHealthy();
+    return cluster.cluster.waitFor("a token is issued", cluster.getService().issueChangeToken());
+  }
+
+  /** Returns whether the request to attach table t succeeded. */
+  private static boolean tryAttach(RowCluster cluster, ChangeToken token) {
+    return cluster.cluster.waitFor(
+        "the request ends",
+        cluster
+            .getService()
+            .changeSchema(new SchemaChange.AttachTable("t"), token)
+            .handle((_, failure) -> failure == null));
   }
 }

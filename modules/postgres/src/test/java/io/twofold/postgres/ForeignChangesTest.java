@@ -117,6 +117,37 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  void managedTableIsNotReadUnderTheNameOfAnother() {
+    runSql(url, "ALTER TABLE other RENAME TO previous; ALTER TABLE bills RENAME TO other");
+    Operation read = new Operation.RowGet("other", Map.of("id", Value.of(1)), false);
+    assertRefused(cluster.execute(List.of(read)), "other");
+
+    runSql(url, "ALTER TABLE other RENAME TO bills; ALTER TABLE previous RENAME TO other");
+    cluster.changeSchema(new SchemaChange.AttachTable("other"));
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+    assertThat(getAmount(cluster.commit(read))).isEqualTo("0.00");
+  }
+
+  @Test
+  void managedTableIsNotDroppedUnderTheNameOfAnother() {
+    runSql(url, "ALTER TABLE other RENAME TO previous; ALTER TABLE bills RENAME TO other");
+    cluster.waitForChange(new SchemaChange.DropTable("other"));
+
+    assertThat(runSql(url, "SELECT to_regclass('other')")).containsExactly("other");
+    assertThat(runSql(url, "SELECT count(*) FROM other")).containsExactly("20");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a grant on the guard's function changes the guard's version",
+      withExceptions = AssertionError.class)
+  void grantOnAllFunctionsLeavesTablesReadable() {
+    runSql(url, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA twofold_internal TO pg_monitor");
+
+    assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @Test
   void unloggedTableIsNotReadUntilItIsAttachedAgain() {
     cluster.commit(addOne("bills", 1));
     runSql(url, "ALTER TABLE bills SET UNLOGGED");

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What is particular to a cluster on PostgreSQL: other clients, its limits and its failures. */
 class PostgresClusterTest extends TestServer {
@@ -364,11 +365,33 @@ class PostgresClusterTest extends TestServer {
 
   @Test
   void databaseThatWasMovedWithPgDumpIsServed() throws IOException, InterruptedException {
+    assertCopyIsServed(copyWithPgDump());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a restore is recognized only by a transaction id",
+      withExceptions = AssertionError.class)
+  void databaseThatWasRestoredWithItsOriginalTransactionIdIsServed()
+      throws IOException, InterruptedException {
+    String copyUrl = copyWithPgDump();
+    // Two new servers assign the same ids. On one server, the recorded id is adjusted instead.
+    runSql(
+        copyUrl,
+        "UPDATE twofold_internal.clusters SET creation_xid = " + InternalSchema.CREATION_XID);
+    assertCopyIsServed(copyUrl);
+  }
+
+  private String copyWithPgDump() throws IOException, InterruptedException {
     String copyUrl = createDatabase();
     Process copy =
         new ProcessBuilder("sh", "-c", "pg_dump \"$0\" | psql -q -o /dev/null \"$1\"", url, copyUrl)
             .start();
     assertThat(copy.waitFor()).isZero();
+    return copyUrl;
+  }
+
+  private void assertCopyIsServed(String copyUrl) {
     cluster.restartNodes(() -> swapDatabases(url, copyUrl));
     cluster.cluster.waitUntilHealthy();
 

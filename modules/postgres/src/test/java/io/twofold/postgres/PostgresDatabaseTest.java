@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.Catalog;
@@ -12,12 +13,15 @@ import io.twofold.model.Value;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
+import io.twofold.rowstore.external.RowRange;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteWriter;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The calls that a stale leader or a failing server makes hard to reach through a cluster. */
 class PostgresDatabaseTest extends TestServer {
@@ -138,6 +142,90 @@ class PostgresDatabaseTest extends TestServer {
           .isInstanceOf(IllegalArgumentException.class)
           .hasMessageNotContaining("secret");
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a scan reads every key of another shard's partition",
+      withExceptions = AssertionError.class)
+  void scanSkipsALargePartitionOfAnotherShard() throws DatabaseException {
+    String url = createDatabase();
+    int rowCount = 20_000;
+    runSql(
+        url,
+        "CREATE TABLE t (tenant int8, id int8, PRIMARY KEY (tenant, id)); INSERT INTO t SELECT 1, generate_series(1, %d)"
+            .formatted(rowCount));
+    AtomicInteger examinedKeyCount = new AtomicInteger();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      Catalog catalog =
+          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+      try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
+        snapshot.scan(
+            new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),
+            10,
+            _ -> {
+              examinedKeyCount.incrementAndGet();
+              return false;
+            },
+            _ -> true);
+      }
+    }
+
+    assertThat(examinedKeyCount).hasValueLessThan(rowCount / 2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each shard's snapshot locks every table",
+      withExceptions = AssertionError.class)
+  void snapshotStaysWithinItsShareOfTheLockTable() throws DatabaseException {
+    String url = createDatabase();
+    int maxLockCount = Integer.parseInt(runSql(url, "SHOW max_locks_per_transaction").getFirst());
+    Catalog catalog = Catalog.EMPTY;
+    for (int index = 0; index <= maxLockCount; index++) {
+      catalog =
+          catalog.apply(
+              new SchemaChange.CreateTable(
+                  new TableSchema(
+                      "t" + index,
+                      List.of("id"),
+                      List.of(),
+                      List.of(Column.of("id", ColumnType.INT64)))));
+    }
+    try (PostgresDatabase database = new PostgresDatabase(url, "test");
+        RowDatabase.Snapshot _ = openSnapshot(database, catalog)) {
+      String lockCount =
+          runSql(url, "SELECT count(*) FROM pg_locks GROUP BY pid ORDER BY 1 DESC").getFirst();
+
+      assertThat(Integer.parseInt(lockCount)).isLessThanOrEqualTo(maxLockCount);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the first role owns twofold_internal and grants nothing",
+      withExceptions = AssertionError.class)
+  void clustersWithDifferentRolesShareADatabase() throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE ROLE second LOGIN PASSWORD 'test'; CREATE SCHEMA AUTHORIZATION second; GRANT CREATE ON DATABASE %s TO second"
+            .formatted(getDatabaseName(url)));
+    try (PostgresDatabase first = new PostgresDatabase(url, "first");
+        PostgresDatabase second =
+            new PostgresDatabase(url.replaceFirst("//.*@", "//second:test@"), "second")) {
+      applyCatalog(first, "first", CATALOG);
+
+      assertThatCode(() -> applyCatalog(second, "second", CATALOG)).doesNotThrowAnyException();
+    }
+  }
+
+  /** Applies {@code catalog}, and opens a snapshot of all its tables. */
+  private static RowDatabase.Snapshot openSnapshot(RowDatabase database, Catalog catalog)
+      throws DatabaseException {
+    applyCatalog(database, "founding", catalog);
+    return database.openSnapshot(
+        new RowDatabase.Caller("founding", 0, catalog), List.copyOf(catalog.tables().values()));
   }
 
   private static void setStandbyNames(String url, String names) {

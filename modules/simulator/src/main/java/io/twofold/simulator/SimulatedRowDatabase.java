@@ -168,6 +168,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
   }
 
   @Override
+  public void cancelAttachment(String foundingId, String name) {}
+
+  @Override
   public boolean reattachTable(String foundingId, Catalog catalog, String name) {
     return false;
   }

@@ -73,6 +73,12 @@ public final class Administration {
      */
     CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update);
 
+    /**
+     * Completes with false if the request was already applied, and fails if its token is expired or
+     * stale. Work with effects outside the metadata checks this first.
+     */
+    CompletableFuture<Boolean> checkApplicable();
+
     /** Completes with whether {@code metadata} has recorded a copy of the request. */
     CompletableFuture<Boolean> isRecordedIn(ClusterMetadata metadata);
   }
@@ -97,9 +103,20 @@ public final class Administration {
       @Override
       public CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update) {
         return arrival.thenCompose(
+            condition -> topology.updateMetadata(condition.guard(update, this::isTokenForeign)));
+      }
+
+      private boolean isTokenForeign() {
+        return token != null && isForeign(token);
+      }
+
+      @Override
+      public CompletableFuture<Boolean> checkApplicable() {
+        return arrival.thenCompose(
             condition ->
-                topology.updateMetadata(
-                    condition.guard(update, () -> token != null && isForeign(token))));
+                topology
+                    .fetchMetadata()
+                    .thenApply(current -> condition.checkApplicable(current, isTokenForeign())));
       }
 
       @Override
@@ -130,16 +147,7 @@ public final class Administration {
         if (log.find(requestId).isPresent()) {
           return current;
         }
-        if (isTokenForeign.getAsBoolean()
-            || knownVersion < log.forgottenVersion()
-            || knownVersion > current.version()) {
-          String message =
-              "the change's token is too old, or from another cluster; check whether "
-                  + subject
-                  + " has the change";
-          throw new TwofoldException(
-              Status.UNKNOWN, new TransactionError(ErrorCode.EXPIRED, message));
-        }
+        requireUnexpired(current, isTokenForeign.getAsBoolean());
         ClusterMetadata changed = update.apply(current);
         if (changed.equals(current)) {
           // R34: this request fences earlier tokens too, unless a concurrent one has done so.
@@ -147,12 +155,38 @@ public final class Administration {
               ? current
               : current.withChangeLog(log.appendFence(current.version() + 1, subject));
         }
-        if (log.hasChangedSince(knownVersion, subject)) {
-          throw createStaleError(token, subject);
-        }
+        requireUnchangedSubject(log);
         return changed.withChangeLog(
             log.append(new ChangeLog.Entry(requestId, current.version() + 1, subject)));
       };
+    }
+
+    boolean checkApplicable(ClusterMetadata current, boolean isTokenForeign) {
+      if (current.changeLog().find(requestId).isPresent()) {
+        return false;
+      }
+      requireUnexpired(current, isTokenForeign);
+      requireUnchangedSubject(current.changeLog());
+      return true;
+    }
+
+    private void requireUnexpired(ClusterMetadata current, boolean isTokenForeign) {
+      if (isTokenForeign
+          || knownVersion < current.changeLog().forgottenVersion()
+          || knownVersion > current.version()) {
+        String message =
+            "the change's token is too old, or from another cluster; check whether "
+                + subject
+                + " has the change";
+        throw new TwofoldException(
+            Status.UNKNOWN, new TransactionError(ErrorCode.EXPIRED, message));
+      }
+    }
+
+    private void requireUnchangedSubject(ChangeLog log) {
+      if (log.hasChangedSince(knownVersion, subject)) {
+        throw createStaleError(token, subject);
+      }
     }
   }
 

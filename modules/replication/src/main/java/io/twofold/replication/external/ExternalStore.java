@@ -26,6 +26,14 @@ public interface ExternalStore extends AutoCloseable {
    */
   CompletableFuture<SchemaChange> attach(String name);
 
+  /**
+   * Undoes an {@link #attach} that no catalog records. The default suits a store in which that
+   * changes nothing.
+   */
+  default CompletableFuture<?> cancelAttachment(String name) {
+    return CompletableFuture.allOf();
+  }
+
   /** Closes the connections. */
   @Override
   void close();

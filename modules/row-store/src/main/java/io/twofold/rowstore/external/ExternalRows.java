@@ -109,6 +109,11 @@ public final class ExternalRows implements ExternalStore {
   }
 
   @Override
+  public CompletableFuture<?> cancelAttachment(String name) {
+    return callServers(database -> database.cancelAttachment(foundingId.get(), name));
+  }
+
+  @Override
   public void close() {
     servers.forEach(server -> server.database().close());
   }

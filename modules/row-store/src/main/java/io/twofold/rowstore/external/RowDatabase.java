@@ -113,6 +113,9 @@ public interface RowDatabase extends AutoCloseable {
   /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
   TableSchema attachTable(String foundingId, String name) throws DatabaseException;
 
+  /** Reopens a table of {@link #attachTable} to other writers, unless a catalog has adopted it. */
+  void cancelAttachment(String foundingId, String name) throws DatabaseException;
+
   /**
    * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
    * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows. It

@@ -353,6 +353,23 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void logThatLacksOnlyTheLastFlushedChangeDoesNotServeItsDatabase(boolean isDelete) {
+    write(KEY, replace("1"));
+    awaitFlush();
+    Map<ByteKey, byte[]> olderRecords = Map.copyOf(durableRecords);
+    write(KEY, isDelete ? new Edit.Delete() : replace("2"));
+    awaitFlush();
+    durableRecords.clear();
+    durableRecords.putAll(olderRecords);
+
+    startLeader();
+    world.runFor(300);
+
+    assertThat(store.findOutage(KEY)).contains("is ahead of this node");
+  }
+
   @Test
   void logAndCatalogInAnOlderStateChangeNoCollection() {
     write(KEY, replace("1"));

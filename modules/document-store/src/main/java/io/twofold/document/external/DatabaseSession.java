@@ -345,15 +345,16 @@ final class DatabaseSession {
       return;
     }
     Catalog catalog = collections.getCatalog();
-    if (catalog.version() > appliedCatalog.version()) {
-      // Nodes on an image from before this catalog must fail their fence check.
+    boolean includesWrites = isVerified && !writes.isEmpty();
+    if (includesWrites || catalog.version() > appliedCatalog.version()) {
+      // Nodes on an image from before these changes or this catalog must fail their fence check.
       fence.skipReserved();
     }
-    fence.issueNext(newFence -> sendBatch(catalog, newFence));
+    fence.issueNext(newFence -> sendBatch(catalog, newFence, includesWrites));
   }
 
-  private void sendBatch(Catalog catalog, long newFence) {
-    sentWrites = isVerified ? takeBatch() : List.of();
+  private void sendBatch(Catalog catalog, long newFence, boolean includesWrites) {
+    sentWrites = includesWrites ? takeBatch() : List.of();
     int confirmationCount = confirmations.size();
     lastWriteMs = loop.nowMs();
     await(

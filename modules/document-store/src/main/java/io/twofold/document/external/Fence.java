@@ -18,7 +18,7 @@ final class Fence {
   private static final byte[] KEY = {DocumentFormat.FENCE_KEYSPACE};
   private static final int FORMAT_VERSION = 1;
 
-  /** Lets a batch start before the log has the one before it. */
+  /** Lets a batch without writes start before the log has the one before it. */
   private static final int RESERVED_COUNT = 4;
 
   private final ReplicatedStore log;

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -14,8 +15,10 @@ import io.twofold.client.TwofoldClient;
 import io.twofold.databases.MongoReplicaSet;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -42,6 +45,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A running node whose documents are in a real MongoDB, reached with TLS and a password. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -65,7 +70,8 @@ class MongoClusterTest {
       unprotected.start();
       BsonArray roles =
           BsonArray.parse("['userAdminAnyDatabase', {role: 'readWrite', db: 'restricted'}]");
-      for (String name : List.of("attached", "first", "second", "third", "revoked", "rejected")) {
+      for (String name :
+          List.of("attached", "first", "second", "third", "revoked", "rejected", "feed")) {
         roles.add(BsonDocument.parse("{role: 'dbAdmin', db: '" + name + "'}"));
         roles.add(BsonDocument.parse("{role: 'readWrite', db: '" + name + "'}"));
       }
@@ -162,6 +168,37 @@ class MongoClusterTest {
       assertThat(reply.error().message()).contains("yesterday");
       assertThat(reply.error().operationIndex()).isEqualTo(3);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the acceptance of a foreign write is stored only in MongoDB",
+      withExceptions = MultipleFailuresError.class)
+  void acceptedForeignWriteHasAFeedEntry() throws IOException {
+    try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("feed"), true)) {
+      cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
+      String cursor = cluster.submit(new Request.EnableFeed(null)).join().findFeedPage().cursor();
+      waitUntil(() -> cluster.submit("before", APPEND).join().isCommitted());
+      waitUntil(() -> getTrips("feed").countDocuments() == 1);
+      getTrips("feed").deleteOne(new BsonDocument());
+      MongoCollection<Document> metadata =
+          client.getDatabase("feed").getCollection("twofold.metadata");
+      BsonDocument finding = BsonDocument.parse("{_id: 'changed/trips'}");
+      waitUntil(() -> metadata.countDocuments(finding) == 1);
+      metadata.updateOne(finding, BsonDocument.parse("{$set: {accepted: true}}"));
+      waitUntil(() -> cluster.submit(null, GET).join().results().equals(List.of(Result.NONE)));
+      waitUntil(() -> cluster.submit("after", APPEND).join().isCommitted());
+      waitUntil(() -> readFeedIds(cluster, cursor).containsAll(List.of("before", "after")));
+
+      List<String> ids = readFeedIds(cluster, cursor);
+
+      assertSoftly(softly -> softly.assertThat(ids).doesNotContainSequence("before", "after"));
+    }
+  }
+
+  private static List<String> readFeedIds(EmbeddedCluster cluster, String cursor) {
+    Reply reply = cluster.submit(new Request.ReadFeed(cursor, 0)).join();
+    return reply.findFeedPage().transactions().stream().map(FeedTransaction::id).toList();
   }
 
   @Test

@@ -1,9 +1,10 @@
 # Attached documents that JSON cannot represent changed or vanished
 
-`reports-3`, found by a tester of earlier reports; `mongodb-5` and `mongodb-4`, found by a tester of MongoDB.
+`reports-3`, found by a tester of earlier reports; `mongodb-5` and `mongodb-4`, found by a tester of MongoDB; `connectors-5`, found by a tester of connectors.
 
 **Symptom.** A document with a Latin-1 `_id` was missing from a successful backup, or made the scan loop for ever. An edit turned another program's object
 `{"$numberInt": "5"}` into a number. An acknowledged append to a repeated name was lost. A document past the limits of size or depth made an export that could not be imported.
+A Latin-1 `_id` at the end of a page of keys made a successful backup omit 270 of 500 valid documents.
 
 **Cause.** `collection attach` checked only what a server-side filter can express. The driver replaces invalid UTF-8 and merges repeated names without an error.
 

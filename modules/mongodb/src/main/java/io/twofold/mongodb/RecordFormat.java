@@ -7,6 +7,7 @@ import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.bson.BsonToJson;
+import io.twofold.mongodb.bson.DecodingLossDetector;
 import io.twofold.mongodb.bson.JsonToBson;
 import io.twofold.mongodb.bson.PlainBson;
 import java.nio.ByteBuffer;
@@ -61,7 +62,7 @@ final class RecordFormat {
   static StoredDocument decodeRecord(RawBsonDocument encoded) {
     if (!isDecodable(encoded)) {
       throw TwofoldException.unavailable(
-          "its _id or another field has invalid UTF-8, a repeated name or other non-canonical BSON");
+          "its _id or another field has invalid UTF-8 or a repeated name");
     }
     BsonDocument record = encoded.decode(CODEC);
     record.remove(ID);
@@ -91,8 +92,7 @@ final class RecordFormat {
 
   /** Returns false if decoding loses something, which the driver does silently. */
   static boolean isDecodable(RawBsonDocument encoded) {
-    return PlainBson.isPlain(encoded)
-        || ByteBuffer.wrap(toBytes(encoded.decode(CODEC))).equals(encoded.getByteBuffer().asNIO());
+    return PlainBson.isPlain(encoded) || DecodingLossDetector.isLossless(encoded);
   }
 
   /** Joins a key, metadata and the encoded result of {@link #toFields}, without decoding that. */

@@ -1,6 +1,5 @@
 package io.twofold.mongodb;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,10 +98,10 @@ final class MongoStoreTest {
   @CsvSource({"key, k\u00f6y", "value, valu\u00e9", "second, member"})
   void documentWithInvalidUtf8OrARepeatedNameIsNeitherAttachedNorRead(
       String text, String replacement) {
-    byte[] valid =
-        RecordFormat.toBytes(BsonDocument.parse("{_id: 'key', member: [], second: 'value'}"));
-    byte[] damaged = new String(valid, ISO_8859_1).replace(text, replacement).getBytes(ISO_8859_1);
-    database.getCollection("c", RawBsonDocument.class).insertOne(new RawBsonDocument(damaged));
+    RawBsonDocument damaged =
+        DecodingLossTest.encodeAndReplace(
+            "{_id: 'key', member: [], second: 'value'}", text, replacement);
+    database.getCollection("c", RawBsonDocument.class).insertOne(damaged);
 
     assertThatThrownBy(store.attach("c")::join).hasMessageContainingAll("document \"k", "UTF-8");
 
@@ -125,6 +124,20 @@ final class MongoStoreTest {
       assertThat(shard.read(CATALOG, List.of(key), DocumentDatabase.LATEST).join().defects())
           .containsOnlyKeys(key);
     }
+  }
+
+  @Test
+  void regularExpressionWithUnsortedOptionsIsAttachedAndRead() {
+    database
+        .getCollection("c", RawBsonDocument.class)
+        .insertOne(DecodingLossTest.encodeAndReplace("{_id: 'key', a: /x/ims}", "ims", "ism"));
+
+    assertThat(store.attach("c").join()).isEqualTo(CREATE);
+    raiseFence(store, 0, CATALOG, 1);
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    ByteKey key = DocumentKeys.encode(1, "key");
+    assertThat(shard.read(CATALOG, List.of(key), DocumentDatabase.LATEST).join().documents())
+        .containsOnlyKeys(key);
   }
 
   @Test

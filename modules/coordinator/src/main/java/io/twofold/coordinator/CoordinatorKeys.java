@@ -27,6 +27,9 @@ public final class CoordinatorKeys {
 
   public static final byte FEED_ENTRIES = 6;
 
+  /** The newest stamp of the feed, by the time of its retention clock. */
+  public static final byte FEED_AGE_SAMPLES = 7;
+
   /** The time of an id that carries none. It is above every watermark. */
   static final long NO_TIME = Long.MAX_VALUE;
 

@@ -32,12 +32,11 @@ public final class FeedLog {
               + " bytes");
 
   private static final byte[] STATE_KEY = {CoordinatorKeys.FEED_STATE};
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
   private static final int COUNTER_BITS = 16;
   private static final InternalLimit CHUNK_BYTES =
       new InternalLimit("feed_chunk_bytes", 32 << 10, 64);
   private static final int TICK_MS = 250;
-  private static final int MAX_RETENTION_CLOCK_SPEED = 2;
   private static final long MAX_ADVANCE_INTERVAL_MS = 10_000;
   private static final long MAX_DELETE_INTERVAL_MS = 600_000;
 
@@ -48,6 +47,7 @@ public final class FeedLog {
   private final EventLoop loop;
   private final Supplier<Catalog> localCatalog;
   private final Retention.Policy policy;
+  private final FeedAgeIndex ageIndex;
   private ByteWriter chunk = new ByteWriter();
   private boolean isWritePending;
 
@@ -69,8 +69,8 @@ public final class FeedLog {
   private long advancedAtMs;
 
   /**
-   * Follows the cluster's time from the first entry on, at a limited speed, so that a wrong clock
-   * cannot empty the feed.
+   * Advances by the monotonic time of each leader while the shard has entries, so never faster than
+   * real time. Its origin is arbitrary.
    */
   private long retentionClockMs;
 
@@ -79,6 +79,7 @@ public final class FeedLog {
     this.loop = store.loop();
     this.localCatalog = localCatalog;
     this.policy = policy;
+    this.ageIndex = new FeedAgeIndex(store);
     this.deletedAtMs = loop.nowMs() - MAX_DELETE_INTERVAL_MS;
     store.excludeFromCache(CoordinatorKeys.FEED_ENTRIES);
   }
@@ -126,7 +127,6 @@ public final class FeedLog {
                 commitTimeMs,
                 clusterTimeMs - MAX_CLOCK_OFFSET_MS,
                 clusterTimeMs + MAX_CLOCK_OFFSET_MS);
-    retentionClockMs = retentionClockMs == 0 ? timeMs : retentionClockMs;
     watermark = Math.max(timeMs << COUNTER_BITS, Math.max(watermark, participantStamp) + 1);
     if (chunk.size() + writes.length > loop.getLimit(CHUNK_BYTES)) {
       writeChunk();
@@ -208,12 +208,12 @@ public final class FeedLog {
       if (isEnabled()) {
         chunk.truncate(0);
         store.deleteRange(encodeKey(0), encodeKey(newestStamp + 1));
+        ageIndex.deleteSamplesUpTo(retentionClockMs);
       }
       catalogVersion = version;
       feedId = newFeedId;
       startStamp = 0;
       newestStamp = 0;
-      retentionClockMs = 0;
       epochs = FeedEpochs.INITIAL;
       beginEpoch();
       scheduleWrite();
@@ -228,7 +228,10 @@ public final class FeedLog {
     long intervalMs = Math.min(policy.getRetentionMs() / 8, MAX_DELETE_INTERVAL_MS);
     if (isEnabled() && loop.nowMs() - deletedAtMs >= intervalMs) {
       deletedAtMs = loop.nowMs();
-      deleteChunksBelow(Math.max(0, retentionClockMs - policy.getRetentionMs()) << COUNTER_BITS);
+      long cutoffMs = retentionClockMs - policy.getRetentionMs();
+      if (cutoffMs >= 0) {
+        ageIndex.findStamp(cutoffMs, stamp -> deleteChunksBelow(stamp, cutoffMs));
+      }
     }
   }
 
@@ -239,15 +242,15 @@ public final class FeedLog {
       return;
     }
     advancedAtMs += elapsedMs;
-    if (retentionClockMs != 0) {
-      long maxClockMs = retentionClockMs + MAX_RETENTION_CLOCK_SPEED * elapsedMs;
-      retentionClockMs = Math.clamp(clusterTimeMs, retentionClockMs, maxClockMs);
+    if (newestStamp > deletedStamp) {
+      retentionClockMs += elapsedMs;
+      ageIndex.addSample(retentionClockMs, newestStamp);
       scheduleWrite();
     }
   }
 
   /** The floor rises only to the last deleted entry, so a cursor that missed none stays valid. */
-  private void deleteChunksBelow(long stamp) {
+  private void deleteChunksBelow(long stamp, long cutoffMs) {
     long scannedFeedId = feedId;
     store.scanReverse(
         encodeKey(0),
@@ -258,6 +261,7 @@ public final class FeedLog {
           if (!chunks.isEmpty() && feedId == scannedFeedId) {
             long lastStamp = new ByteReader(chunks.getFirst().key(), 1, Long.BYTES).readLong();
             store.deleteRange(encodeKey(0), encodeKey(lastStamp + 1));
+            ageIndex.deleteSamplesUpTo(cutoffMs);
             deletedStamp = Math.max(deletedStamp, lastStamp);
             scheduleWrite();
           }
@@ -301,6 +305,7 @@ public final class FeedLog {
         .toByteArray();
   }
 
+  /** Formats 1 and 2 have no age samples, so the first new sample covers all of their entries. */
   private void decodeState(ByteReader reader) {
     int version = reader.readByte();
     if (version < 1 || version > FORMAT_VERSION) {
@@ -317,8 +322,6 @@ public final class FeedLog {
       lastChangeVersion = reader.readVarint();
       retentionClockMs = reader.readVarint();
       epochs = FeedEpochs.decode(reader);
-    } else {
-      retentionClockMs = newestStamp >> COUNTER_BITS;
     }
   }
 

@@ -1,22 +1,19 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Status;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feed entries stay for {@code feed_retention} of elapsed time when all wall clocks jump. */
 final class FeedClockJumpTest extends ScriptedCluster {
   private static final long CLOCK_JUMP_MS = 3_600_000;
 
   @Test
-  @ExpectedToFail(
-      value = "the retention clock follows a wrong clock at twice the real speed",
-      withExceptions = MultipleFailuresError.class)
   void entryIsRetainedAfterAForwardJump() {
     String cursor = startFeed();
     commit(first.increment());
@@ -27,9 +24,6 @@ final class FeedClockJumpTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a new entry's stamp may be below the deletion bound",
-      withExceptions = MultipleFailuresError.class)
   void entryIsRetainedAfterABackwardJumpOnAnIdleCluster() {
     String startCursor = startFeed();
     commit(first.increment());
@@ -41,6 +35,22 @@ final class FeedClockJumpTest extends ScriptedCluster {
     commit(first.increment());
 
     assertRetainedFor20Seconds(cursor);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {CLOCK_JUMP_MS, -CLOCK_JUMP_MS})
+  void entryCommittedAfterAJumpExpiresAfterTheRetention(long offsetMs) {
+    String cursor = startFeed();
+    commit(first.increment());
+    cursor = call(new Request.ReadFeed(cursor, 0)).findFeedPage().cursor();
+    setClockOffsets(offsetMs);
+    world.runFor(10_000);
+    commit(first.increment());
+
+    assertRetainedFor20Seconds(cursor);
+    world.runFor(10_000);
+
+    assertThat(call(new Request.ReadFeed(cursor, 0)).status()).isEqualTo(Status.EXPIRED);
   }
 
   private String startFeed() {
@@ -55,7 +65,7 @@ final class FeedClockJumpTest extends ScriptedCluster {
   private void assertRetainedFor20Seconds(String cursor) {
     world.runFor(20_000);
     Reply reply = call(new Request.ReadFeed(cursor, 0));
-    assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+    assertThat(reply.error()).isNull();
     assertThat(reply.findFeedPage().transactions()).hasSize(1);
   }
 }

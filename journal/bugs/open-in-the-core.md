@@ -16,14 +16,11 @@ Testers found these bugs on real processes. None is fixed. Each has a test that 
 | `review-5` | `CoordinatorLinkTest.schemasAreListedAndChangedAcrossTheCut` | A node that is cut from the metadata leader can neither list nor change schemas. |
 | `history-8` | `ResendTimeoutTest.resendIsAnsweredWithinItsTimeoutWhileTheFirstCopyWaitsForALock` | A resend with a timeout of 200 ms has no reply after 2.2 s. |
 | `stress-1` | `CatalogPropagationTest.concurrentInvalidOperationsShareCatalogFetches` | 200 invalid row operations fetch the catalog 200 times. |
-| `operator-8` | `DeadNodeRecoveryTest.replicasOfADeadNodeAreRebuiltOnTheSpareWithFreeSpace` | A dead node's replicas go to a full node and stay behind, beside a spare with free space. |
 | `stress-3` | `BufferAccountingTest.retainedResultsStayReservedWhileTheNextStepWaits` | A retained result of 60 KB reserves nothing while the next step waits. |
 | `stress-4` | `BufferAccountingTest.defaultValuesOfWrittenRowsAreReserved` | Rows with 2 MB of default values reserve 34 KB. |
 | `stress-5` | `BufferAccountingTest.documentLocksAreReserved` | 5,000 document writes reserve 21 bytes each, locks included. |
 | `feed-8` | `BufferAccountingTest.feedWritesOfAnOpenTransactionAreReserved` | A transaction with over 1 MB of feed writes reserves 95 KB. |
 | `feed-3` | `BufferAccountingTest.feedEntryIsReservedWhileItIsRead` | Fetching and decoding an entry of 1 MB reserves nothing. |
-| `feed-4` | `FeedClockJumpTest.entryIsRetainedAfterAForwardJump` | With a retention of 24 s, an entry from before the jump is gone after 20 s. |
-| `feed-9` | `FeedClockJumpTest.entryIsRetainedAfterABackwardJumpOnAnIdleCluster` | With a retention of 24 s, an entry from after the jump is gone after 20 s. |
 | `feed-5` | `CatalogPropagationTest.openTransactionSurvivesAnAdditionThatReachesItsLeaderLate` | A new column of a table that a transaction does not use ends it with LOCK_LOST. |
 | `feed-6` | `SnapshotRebalancingTest.snapshotSurvivesTheAdditionOfNodes` | A read gets SNAPSHOT_LOST after row nodes were added. |
 | `user-3` | `SnapshotRebalancingTest.snapshotOfExternalDocumentsSurvivesALeaderChange` | A read gets SNAPSHOT_LOST after a leadership handover. |
@@ -38,4 +35,3 @@ Some tests show the cause and not the whole effect:
 - `core-4`: the test shows the retained segments, not the OVERLOADED replies that follow.
 - `stress-1`: the test counts fetches, not the elections that their load causes.
 - `tools-10`: the test checks the confirmation rule, without directories of 0.1.0.
-- `operator-8`: the test's shards are almost empty, so their moves to the full node complete. The tester's larger ones did not.

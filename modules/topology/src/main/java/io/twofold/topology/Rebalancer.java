@@ -16,12 +16,14 @@ import java.util.function.Predicate;
  */
 final class Rebalancer {
   private final PeerDirectory peers;
+  private final MoveTargets targets;
   private final Predicate<ShardId> hasLeader;
   private final long deadNodeTimeoutMs;
   private final int movesPerNode;
 
   Rebalancer(PeerDirectory peers, Predicate<ShardId> hasLeader, Settings settings) {
     this.peers = peers;
+    this.targets = new MoveTargets(peers);
     this.hasLeader = hasLeader;
     this.deadNodeTimeoutMs = settings.get(TopologySettings.DEAD_NODE_TIMEOUT);
     this.movesPerNode = settings.get(TopologySettings.MOVES_PER_NODE);
@@ -58,10 +60,11 @@ final class Rebalancer {
         .placement()
         .forEach(
             (shard, placement) -> {
-              if (placement.move() != null && isFeasible(shard, placement.move().voters())) {
+              if (placement.move() != null
+                  && isFeasible(shard, placement, placement.move().voters())) {
                 placement.getHolders().forEach(id -> moveCounts.merge(id, 1, Integer::sum));
               }
-              if (placement.needsMove() && isFeasible(shard, placement.desired())) {
+              if (placement.needsMove() || placement.move() != null) {
                 candidates.add(shard);
               }
             });
@@ -71,7 +74,13 @@ final class Rebalancer {
             shard -> metadata.getReplicas(shard).stream().allMatch(peers::isReachable)));
     ClusterMetadata result = metadata;
     for (ShardId shard : candidates) {
-      ShardPlacement started = metadata.getPlacement(shard).startMove(metadata.version() + 1);
+      ShardPlacement placement = metadata.getPlacement(shard);
+      List<Integer> voters = targets.selectVoters(shard, result);
+      if (placement.getEventualReplicas().containsAll(voters)
+          || !isFeasible(shard, placement, voters)) {
+        continue;
+      }
+      ShardPlacement started = placement.startMove(metadata.version() + 1, voters);
       if (started.getHolders().stream()
           .filter(peers::isReachable)
           .allMatch(
@@ -93,7 +102,10 @@ final class Rebalancer {
   }
 
   /** A move that cannot progress is not started, and does not count toward the limit. */
-  private boolean isFeasible(ShardId shard, List<Integer> voters) {
-    return hasLeader.test(shard) && voters.stream().allMatch(peers::isReachable);
+  private boolean isFeasible(ShardId shard, ShardPlacement placement, List<Integer> voters) {
+    return hasLeader.test(shard)
+        && voters.stream()
+            .allMatch(
+                nodeId -> peers.isReachable(nodeId) && !targets.lacksSpace(nodeId, placement));
   }
 }

@@ -51,10 +51,10 @@ public record ShardPlacement(List<Integer> replicas, List<Integer> desired, @Nul
     return move == null && !changed.needsMove() ? of(changed.desired) : changed;
   }
 
-  ShardPlacement startMove(long version) {
+  ShardPlacement startMove(long version, List<Integer> voters) {
     Set<Integer> holders = new LinkedHashSet<>(getHolders());
-    holders.addAll(desired);
-    return new ShardPlacement(replicas, desired, new Move(version, desired, List.copyOf(holders)));
+    holders.addAll(voters);
+    return new ShardPlacement(replicas, desired, new Move(version, voters, List.copyOf(holders)));
   }
 
   /** Records that Raft has committed the move with this {@code version}, if it is still current. */

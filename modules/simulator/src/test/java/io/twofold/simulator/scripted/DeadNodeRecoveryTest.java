@@ -48,9 +48,6 @@ final class DeadNodeRecoveryTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the planner chooses a full node as the target of a move",
-      withExceptions = MultipleFailuresError.class)
   void replicasOfADeadNodeAreRebuiltOnTheSpareWithFreeSpace() {
     nodeRoles = Collections.nCopies(5, ROLES);
     startCluster(StoreKind.ROWS, "dead_node_timeout=5s", "disk_reserve=64MiB");
@@ -74,12 +71,8 @@ final class DeadNodeRecoveryTest extends ScriptedCluster {
     world.runFor(60_000);
 
     List<ClusterStatus.ShardStatus> shards = waitFor(service.getStatus()).shards();
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(shards)
-                .filteredOn(shard -> affectedShards.contains(shard.shard()))
-                .allMatch(
-                    shard -> shard.replicas().containsAll(List.of("node-0", "node-1", "node-4"))));
+    assertThat(shards)
+        .filteredOn(shard -> affectedShards.contains(shard.shard()))
+        .allMatch(shard -> shard.replicas().containsAll(List.of("node-0", "node-1", "node-4")));
   }
 }

@@ -46,6 +46,7 @@ final class ClusterTables {
         foundingId,
         clusterId);
     ClusterTables cluster = new ClusterTables(session, foundingId);
+    InternalSchema.migrateCreationXid(session, foundingId);
     if (!InternalSchema.hasGuardVersions(session, foundingId)) {
       cluster.recordGuardVersions();
     }

@@ -95,6 +95,20 @@ final class InternalSchema {
         FORMAT_VERSION);
   }
 
+  /**
+   * Format version 2 stored only the first part of {@link #CREATION_XID}. Completes that value if
+   * it is still current, so that the cluster's guard versions stay valid.
+   */
+  static void migrateCreationXid(SqlSession session, String foundingId) throws SQLException {
+    session.update(
+        """
+        UPDATE twofold_internal.clusters SET creation_xid = %1$s
+        WHERE founding_id = ? AND starts_with(%1$s, creation_xid || '/')
+        """
+            .formatted(CREATION_XID),
+        foundingId);
+  }
+
   /** Returns whether a cluster's guard versions were recorded in these system catalogs. */
   static boolean hasGuardVersions(SqlSession session, String foundingId) throws SQLException {
     return hasVersion2(session)

@@ -42,6 +42,14 @@ class ForeignChangesTest extends TestServer {
       ALTER TABLE bills ENABLE ALWAYS TRIGGER twofold_guard
       """;
 
+  private static final String REVERT_TO_FORMAT_2 =
+      """
+      DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
+      DROP TRIGGER twofold_guard_write ON other; DROP TRIGGER twofold_guard_delete ON other;
+      UPDATE twofold_internal.clusters SET format_version = 2,
+        creation_xid = (SELECT xmin::text FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)
+      """;
+
   private String adminUrl;
   private String url;
   private RowCluster cluster;
@@ -97,14 +105,7 @@ class ForeignChangesTest extends TestServer {
   @ValueSource(booleans = {false, true})
   void postgresRefusesToGiveATableAParent(boolean isMigratedFromFormat2) {
     if (isMigratedFromFormat2) {
-      cluster.restartNodes(
-          () ->
-              runSql(
-                  url,
-                  """
-          DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
-          UPDATE twofold_internal.clusters SET format_version = 2
-          """));
+      cluster.restartNodes(() -> runSql(url, REVERT_TO_FORMAT_2));
       cluster.cluster.waitUntilHealthy();
     }
     for (String statements :
@@ -187,13 +188,24 @@ class ForeignChangesTest extends TestServer {
   void changeOfOwnershipDoesNotAcceptAnUnguardedUpdate(int delayMs) {
     runSql(url, UPDATE_WITHOUT_GUARD);
     cluster.world.runFor(delayMs);
-    runSql(
-        adminUrl,
-        "CREATE ROLE %1$s_owner ROLE %1$s; REASSIGN OWNED BY %1$s TO %1$s_owner"
-            .formatted(getDatabaseName(url)));
-    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+    reassignOwnership();
 
     assertRefused(cluster.execute(List.of(getBill(1), getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @Test
+  void migrationFromFormat2AfterAChangeOfOwnershipDoesNotAcceptAnUnguardedUpdate() {
+    reassignOwnership();
+    cluster.restartNodes(
+        () -> {
+          runSql(url, REVERT_TO_FORMAT_2);
+          runSql(url, UPDATE_WITHOUT_GUARD);
+        });
+    cluster.cluster.waitUntilHealthy();
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
     cluster.commit(addOne("other", 1));
   }
 
@@ -594,6 +606,14 @@ class ForeignChangesTest extends TestServer {
   private void attachAgain() {
     cluster.changeSchema(new SchemaChange.AttachTable("bills"));
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
+  }
+
+  private void reassignOwnership() {
+    runSql(
+        adminUrl,
+        "CREATE ROLE %1$s_owner ROLE %1$s; REASSIGN OWNED BY %1$s TO %1$s_owner"
+            .formatted(getDatabaseName(url)));
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
   }
 
   /** Commits a transaction that stays prepared on the row shards until the result is released. */

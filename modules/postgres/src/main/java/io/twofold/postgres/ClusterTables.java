@@ -50,9 +50,6 @@ final class ClusterTables {
     if (!InternalSchema.hasGuardVersions(session, foundingId)) {
       cluster.recordGuardVersions();
     }
-    if (!InternalSchema.hasCurrentFormat(session, foundingId)) {
-      cluster.addRowTriggers();
-    }
     return cluster;
   }
 
@@ -91,16 +88,23 @@ final class ClusterTables {
     recorded.requireAncestorOf(catalog);
     recordVersion(recorded, catalog);
     for (TableChange change : queryRecords().listChanges(catalog)) {
-      try {
-        session.runInSavepoint(() -> applyChange(change));
-      } catch (SQLException | TwofoldException e) {
-        String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-        failures.put(
-            change.tableId(),
-            "a change of table %s is pending: %s".formatted(change.name(), cause));
-      }
+      tryChange(change.tableId(), change.name(), () -> applyChange(change), failures);
+    }
+    if (!InternalSchema.hasCurrentFormat(session, foundingId)) {
+      addRowTriggers().forEach(failures::putIfAbsent);
     }
     return failures;
+  }
+
+  /** Runs {@code change} in a savepoint, and adds its error to {@code failures} if it throws. */
+  private void tryChange(
+      int tableId, String name, SqlSession.Task change, Map<Integer, String> failures) {
+    try {
+      session.runInSavepoint(change);
+    } catch (SQLException | TwofoldException e) {
+      String cause = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+      failures.put(tableId, "a change of table %s is pending: %s".formatted(name, cause));
+    }
   }
 
   /**
@@ -354,27 +358,43 @@ final class ClusterTables {
       }
     }
     session.update(
-        "UPDATE twofold_internal.clusters SET creation_xid = %s WHERE founding_id = ?"
+        "UPDATE twofold_internal.clusters SET creation_xid = %s, format_version = greatest(format_version, 2) WHERE founding_id = ?"
             .formatted(InternalSchema.CREATION_XID),
         foundingId);
   }
 
-  /** Migrates from format version 2, and leaves each guard's version as it is. */
-  private void addRowTriggers() throws SQLException {
+  /**
+   * Migrates from format version 2, and leaves each guard's version as it is. Records the new
+   * format version once no table fails.
+   *
+   * @return by table id, why a table still lacks its row triggers
+   */
+  private Map<Integer, String> addRowTriggers() throws SQLException {
+    // The tables are in use, and their flushes queue behind a lock request.
+    session.execute("SET LOCAL lock_timeout = '100ms'");
+    Map<Integer, String> failures = new TreeMap<>();
     for (StoredTable table : queryRecords().tables()) {
       // Attaching a changed table again installs them, and only an owner can.
       if (isUnchanged(table.id(), table.name())
           && hasRecord(
               table.id(),
               table.name(),
-              "pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE')")) {
-        TableGuard.installRowTriggers(session, qualifyName(table.name()), foundingId);
+              "pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE') AND NOT "
+                  + TableGuard.HAS_ROW_TRIGGERS)) {
+        tryChange(
+            table.id(),
+            table.name(),
+            () -> TableGuard.installRowTriggers(session, qualifyName(table.name()), foundingId),
+            failures);
       }
     }
-    session.update(
-        "UPDATE twofold_internal.clusters SET format_version = ? WHERE founding_id = ?",
-        InternalSchema.FORMAT_VERSION,
-        foundingId);
+    if (failures.isEmpty()) {
+      session.update(
+          "UPDATE twofold_internal.clusters SET format_version = ? WHERE founding_id = ?",
+          InternalSchema.FORMAT_VERSION,
+          foundingId);
+    }
+    return failures;
   }
 
   private TableInspector inspect(String name) {

@@ -122,9 +122,10 @@ public final class PostgresDatabase implements RowDatabase {
                   .toList();
           Map<Integer, TableProblem> problems =
               monitor.findProblems(session, caller.foundingId(), readyTables);
+          boolean hasCurrentFormat = InternalSchema.hasCurrentFormat(session, caller.foundingId());
           requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
           pool.release(session);
-          return new Inspection(recorded.version(), pendingTableIds, problems);
+          return new Inspection(recorded.version(), pendingTableIds, problems, hasCurrentFormat);
         });
   }
 
@@ -363,8 +364,7 @@ public final class PostgresDatabase implements RowDatabase {
   /** Reports a mismatch until {@link #applyCatalog} has registered or migrated the cluster. */
   private RecordedCatalog queryRecords(SqlSession session, Caller caller)
       throws SQLException, DatabaseException {
-    if (!InternalSchema.hasGuardVersions(session, caller.foundingId())
-        || !InternalSchema.hasCurrentFormat(session, caller.foundingId())) {
+    if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
       knownTables = null;
       throw DatabaseException.ofCatalogMismatch(
           -1, caller.catalog().version(), ShardFence.queryBatchNumber(session, caller));

@@ -52,6 +52,9 @@ final class TableGuard {
 
   static final String HAS_RECORDED_GUARD = "(guard_version = " + VERSION + ")";
 
+  static final String HAS_ROW_TRIGGERS =
+      "EXISTS (SELECT FROM pg_trigger WHERE tgrelid = relation AND tgname = 'twofold_guard_delete')";
+
   /**
    * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
    * the table stays unreadable until a catalog alters it, which ends all use of its cached rows.

@@ -1,6 +1,7 @@
 package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.model.ErrorCode;
@@ -17,6 +18,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -146,6 +148,34 @@ class ForeignChangesTest extends TestServer {
     runSql(url, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA twofold_internal TO pg_monitor");
 
     assertThat(readAmount(3)).isEqualTo("10.55");
+  }
+
+  @Test
+  void migrationFromFormat2ServesALockedTableAndAddsItsRowTriggersLater() throws SQLException {
+    String triggerQuery =
+        "SELECT tgrelid::regclass FROM pg_trigger WHERE tgname = 'twofold_guard_delete'";
+    String formatQuery = "SELECT format_version FROM twofold_internal.clusters";
+    try (SqlSession vacuum = SqlSession.open(new PostgresUrl(url))) {
+      vacuum.execute("SET idle_in_transaction_session_timeout = '60s'");
+      vacuum.begin();
+      cluster.restartNodes(
+          () -> {
+            runSql(url, REVERT_TO_FORMAT_2);
+            assertThatCode(() -> vacuum.execute("LOCK bills IN SHARE UPDATE EXCLUSIVE MODE"))
+                .doesNotThrowAnyException();
+          });
+      cluster.cluster.waitUntilHealthy();
+
+      cluster.commit(addOne("bills", 1), addOne("other", 1));
+      assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+      assertThat(runSql(url, triggerQuery)).containsExactly("other");
+      assertThat(runSql(url, formatQuery)).containsExactly("2");
+      vacuum.rollBack();
+    }
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+    assertThat(runSql(url, triggerQuery)).containsExactlyInAnyOrder("bills", "other");
+    assertThat(runSql(url, formatQuery)).containsExactly("3");
   }
 
   @Test

@@ -93,7 +93,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   @Override
   public Inspection inspectTables(Caller caller) {
-    return new Inspection(catalog.version(), listPendingTableIds(caller), Map.of());
+    return new Inspection(catalog.version(), listPendingTableIds(caller), Map.of(), true);
   }
 
   @Override

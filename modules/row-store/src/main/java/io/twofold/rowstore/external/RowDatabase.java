@@ -40,11 +40,16 @@ public interface RowDatabase extends AutoCloseable {
    * @param catalogVersion the last version that {@link #applyCatalog} was called with
    * @param pendingTableIds the tables that have yet to be created, altered or dropped
    * @param problems by table id, for the other tables
+   * @param hasCurrentFormat false until {@link #applyCatalog} completes a migration, during which
+   *     the tables are usable
    */
   record Inspection(
-      long catalogVersion, Set<Integer> pendingTableIds, Map<Integer, TableProblem> problems) {
+      long catalogVersion,
+      Set<Integer> pendingTableIds,
+      Map<Integer, TableProblem> problems,
+      boolean hasCurrentFormat) {
     boolean hasApplied(Catalog catalog) {
-      return catalogVersion == catalog.version() && pendingTableIds.isEmpty();
+      return catalogVersion == catalog.version() && pendingTableIds.isEmpty() && hasCurrentFormat;
     }
   }
 

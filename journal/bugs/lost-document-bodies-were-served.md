@@ -8,3 +8,6 @@
 - **Tests.** `LostBodyTest` and `BodyRewriteTest.lostBodyIsNeverRewritten`.
 - **Cost.** A view scans the heads of each page and copies its records once more. The effect on speed was not measured.
 - **Limits.** A body that an earlier release rewrote or backed up after the loss matches its head. A follower's damage shows only once it leads.
+
+The first version of the fix added its flag to `Document`'s encoding, which the logs of MongoDB shards store too. Nodes with unflushed changes of an earlier release then halted
+at their start. `CrashCompatibilityTest.clusterOnMongodbMigratesFromEitherWriteMode` showed it, and only the peer message has the flag now.

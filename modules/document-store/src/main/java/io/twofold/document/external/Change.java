@@ -20,7 +20,7 @@ record Change(ByteKey key, List<Edit> patch, Document result) implements Message
     return new Change(
         new ByteKey(reader.readBytes()),
         reader.readList(Edit::decode),
-        Document.decode(reader, new PathCache()));
+        Document.decodeStoredFields(reader, new PathCache()));
   }
 
   /** Returns the edits that a record with {@code recordVersion} lacks. */
@@ -51,6 +51,6 @@ record Change(ByteKey key, List<Edit> patch, Document result) implements Message
 
   @Override
   public void encode(ByteWriter writer) {
-    result.encode(writer.writeBytes(key.bytes()).writeList(patch, Edit::encode));
+    result.encodeStoredFields(writer.writeBytes(key.bytes()).writeList(patch, Edit::encode));
   }
 }

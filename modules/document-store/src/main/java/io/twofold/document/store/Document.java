@@ -27,18 +27,28 @@ public record Document(
   }
 
   public static Document decode(ByteReader reader, PathCache paths) {
+    Document document = decodeStoredFields(reader, paths);
+    return reader.readBoolean() ? document.withLostBody() : document;
+  }
+
+  public static Document decodeStoredFields(ByteReader reader, PathCache paths) {
     return new Document(
         Versions.decode(reader),
         reader.readBytes(),
         Outline.decode(reader, paths),
-        reader.readOptional(ByteReader::readBytes),
-        reader.readBoolean());
+        reader.readOptional(ByteReader::readBytes));
   }
 
   @Override
   public void encode(ByteWriter writer) {
+    encodeStoredFields(writer);
+    writer.writeBoolean(isBodyLost);
+  }
+
+  /** Encodes all but {@link #isBodyLost}. The logs of external shards store this format. */
+  public void encodeStoredFields(ByteWriter writer) {
     outline.encode(Versions.encode(version, writer).writeBytes(attachment));
-    writer.writeOptional(value, (text, output) -> output.writeBytes(text)).writeBoolean(isBodyLost);
+    writer.writeOptional(value, (text, output) -> output.writeBytes(text));
   }
 
   Document withValue(byte @Nullable [] newValue) {

@@ -12,8 +12,10 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.Administration;
+import io.twofold.topology.ChangeSubject;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -27,8 +29,8 @@ record SchemaChanger(
     ExternalStores externalStores,
     PendingBounds pendingBounds) {
   CompletableFuture<Catalog> apply(SchemaChange change, @Nullable ChangeToken token) {
-    Administration.Change request =
-        topology.getAdministration().receive(token, change, describeSubject(change));
+    ChangeSubject subject = new ChangeSubject(describeSubject(change), listColumnNames(change));
+    Administration.Change request = topology.getAdministration().receive(token, change, subject);
     return switch (change) {
       case SchemaChange.SetBounds bounds ->
           topology
@@ -216,6 +218,16 @@ record SchemaChanger(
           "the bounds were set, but a row that violates them or a later change has replaced them");
     }
     return catalog;
+  }
+
+  private static List<String> listColumnNames(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.AddColumn add -> List.of(add.column().name());
+      case SchemaChange.RenameColumn rename -> List.of(rename.column(), rename.newName());
+      case SchemaChange.DropColumn drop -> List.of(drop.column());
+      case SchemaChange.SetBounds bounds -> List.of(bounds.column());
+      default -> List.of();
+    };
   }
 
   private static String describeSubject(SchemaChange change) {

@@ -13,7 +13,6 @@ import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +32,7 @@ public final class Administration {
   private final PeerDirectory peers;
   private final VouchChannel vouchChannel;
   private final SharedSettings sharedSettings;
+  private final FenceWriter fenceWriter;
 
   Administration(
       EventLoop loop,
@@ -45,6 +45,7 @@ public final class Administration {
     this.peers = peers;
     this.vouchChannel = vouchChannel;
     this.sharedSettings = sharedSettings;
+    this.fenceWriter = new FenceWriter(loop, topology);
   }
 
   /**
@@ -88,9 +89,8 @@ public final class Administration {
    *
    * @param token null to issue one now, which covers no delay before this call
    * @param request a record whose text tells apart the changes that were sent with one token
-   * @param subject what the request changes, such as {@code table billing}
    */
-  public Change receive(@Nullable ChangeToken token, Object request, String subject) {
+  public Change receive(@Nullable ChangeToken token, Object request, ChangeSubject subject) {
     long requestHash =
         UUID.nameUUIDFromBytes(request.toString().getBytes(UTF_8)).getLeastSignificantBits();
     CompletableFuture<Condition> arrival =
@@ -103,7 +103,7 @@ public final class Administration {
       @Override
       public CompletableFuture<ClusterMetadata> applyOnce(UnaryOperator<ClusterMetadata> update) {
         return arrival.thenCompose(
-            condition -> topology.updateMetadata(condition.guard(update, this::isTokenForeign)));
+            condition -> applyOrFence(condition, condition.guard(update, this::isTokenForeign)));
       }
 
       private boolean isTokenForeign() {
@@ -133,16 +133,30 @@ public final class Administration {
       Object request,
       String subject,
       UnaryOperator<ClusterMetadata> update) {
-    return receive(token, request, subject).applyOnce(update);
+    return receive(token, request, new ChangeSubject(subject, List.of())).applyOnce(update);
+  }
+
+  /**
+   * A request that alters nothing fences earlier tokens too (R34). The guard then runs again, and
+   * throws if a conflicting change preceded the fence.
+   */
+  private CompletableFuture<ClusterMetadata> applyOrFence(
+      Condition condition, UnaryOperator<ClusterMetadata> guarded) {
+    return topology
+        .updateMetadata(guarded)
+        .thenComposeAsync(
+            metadata ->
+                metadata.changeLog().find(condition.requestId).isPresent()
+                    ? CompletableFuture.completedFuture(metadata)
+                    : fenceWriter.writeFence(condition.subject).thenApply(guarded),
+            loop);
   }
 
   private record Condition(
-      long requestId, long knownVersion, String subject, @Nullable ChangeToken token) {
+      long requestId, long knownVersion, ChangeSubject subject, @Nullable ChangeToken token) {
     UnaryOperator<ClusterMetadata> guard(
         UnaryOperator<ClusterMetadata> update, BooleanSupplier isTokenForeign) {
-      AtomicLong firstReadVersion = new AtomicLong(Long.MAX_VALUE);
       return current -> {
-        long arrivalVersion = firstReadVersion.accumulateAndGet(current.version(), Math::min);
         ChangeLog log = current.changeLog();
         if (log.find(requestId).isPresent()) {
           return current;
@@ -150,14 +164,11 @@ public final class Administration {
         requireUnexpired(current, isTokenForeign.getAsBoolean());
         ClusterMetadata changed = update.apply(current);
         if (changed.equals(current)) {
-          // R34: this request fences earlier tokens too, unless a concurrent one has done so.
-          return log.hasChangedSince(arrivalVersion, subject)
-              ? current
-              : current.withChangeLog(log.appendFence(current.version() + 1, subject));
+          return current;
         }
         requireUnchangedSubject(log);
         return changed.withChangeLog(
-            log.append(new ChangeLog.Entry(requestId, current.version() + 1, subject)));
+            log.append(new ChangeLog.Entry(requestId, current.version() + 1, subject.name())));
       };
     }
 
@@ -176,7 +187,7 @@ public final class Administration {
           || knownVersion > current.version()) {
         String message =
             "the change's token is too old, or from another cluster; check whether "
-                + subject
+                + subject.name()
                 + " has the change";
         throw new TwofoldException(
             Status.UNKNOWN, new TransactionError(ErrorCode.EXPIRED, message));
@@ -185,7 +196,7 @@ public final class Administration {
 
     private void requireUnchangedSubject(ChangeLog log) {
       if (log.hasChangedSince(knownVersion, subject)) {
-        throw createStaleError(token, subject);
+        throw createStaleError(token, subject.name());
       }
     }
   }

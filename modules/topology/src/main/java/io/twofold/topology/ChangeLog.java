@@ -6,6 +6,8 @@ import io.twofold.runtime.Message;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The latest administrative changes, by which a resent or delayed one is recognized (R24).
@@ -14,40 +16,67 @@ import java.util.Optional;
  */
 public record ChangeLog(long forgottenVersion, List<Entry> entries) implements Message {
   public static final ChangeLog EMPTY = new ChangeLog(0, List.of());
-  private static final int MAX_ENTRIES = 256;
+  static final int MAX_ENTRIES = 256;
+
+  /** Fences have their own limit, and do not count against {@link #MAX_ENTRIES}. */
+  static final int MAX_FENCES = 4_096;
 
   /** The request id of an entry for requests that altered nothing. */
   private static final long FENCE_REQUEST_ID = 0;
 
   /** A change, with the metadata version that it created and the name of what it changed. */
-  public record Entry(long requestId, long version, String subject) {}
+  public record Entry(long requestId, long version, String subject) {
+    private boolean isFence() {
+      return requestId == FENCE_REQUEST_ID;
+    }
+  }
 
   Optional<Entry> find(long requestId) {
     return entries.stream().filter(entry -> entry.requestId == requestId).findAny();
   }
 
-  boolean hasChangedSince(long version, String subject) {
-    return entries.stream()
-        .anyMatch(entry -> entry.version > version && entry.subject.equals(subject));
+  boolean hasChangedSince(long version, ChangeSubject subject) {
+    return streamSubjectsSince(version).anyMatch(subject::conflictsWith);
+  }
+
+  Stream<String> streamSubjectsSince(long version) {
+    return entries.stream().filter(entry -> entry.version > version).map(Entry::subject);
   }
 
   ChangeLog append(Entry entry) {
     List<Entry> appended = new ArrayList<>(entries);
     appended.add(entry);
-    long forgotten =
-        appended.size() > MAX_ENTRIES ? appended.removeFirst().version : forgottenVersion;
-    return new ChangeLog(forgotten, List.copyOf(appended));
+    return evictOldest(appended);
   }
 
   /**
-   * Fences tokens older than {@code version}. It replaces the previous fence of {@code subject}.
+   * Fences tokens older than {@code version}. It replaces the previous fences of {@code subjects}.
    */
-  ChangeLog appendFence(long version, String subject) {
-    List<Entry> retained = new ArrayList<>(entries);
-    retained.removeIf(
-        entry -> entry.requestId == FENCE_REQUEST_ID && entry.subject.equals(subject));
-    return new ChangeLog(forgottenVersion, retained)
-        .append(new Entry(FENCE_REQUEST_ID, version, subject));
+  ChangeLog appendFences(long version, Set<String> subjects) {
+    List<Entry> appended = new ArrayList<>(entries);
+    appended.removeIf(entry -> entry.isFence() && subjects.contains(entry.subject));
+    subjects.forEach(subject -> appended.add(new Entry(FENCE_REQUEST_ID, version, subject)));
+    return evictOldest(appended);
+  }
+
+  /** Applies both limits, and removes the fences that only expired tokens precede. */
+  private ChangeLog evictOldest(List<Entry> appended) {
+    List<Entry> retained = new ArrayList<>();
+    long forgotten = forgottenVersion;
+    int fenceCount = 0;
+    int changeCount = 0;
+    for (Entry entry : appended.reversed()) {
+      boolean isRetained =
+          entry.isFence()
+              ? ++fenceCount <= MAX_FENCES && entry.version > forgotten
+              : ++changeCount <= MAX_ENTRIES;
+      if (isRetained) {
+        retained.add(entry);
+      } else {
+        forgotten = Math.max(forgotten, entry.version);
+      }
+    }
+    return new ChangeLog(forgotten, List.copyOf(retained.reversed()));
   }
 
   @Override

@@ -18,6 +18,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
+import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
@@ -25,12 +26,16 @@ import io.twofold.topology.NodeConfig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A resent or delayed administrative request never undoes a later one (R24). */
 final class DelayedChangeTest extends ScriptedCluster {
+  private static final SchemaChange.SetBounds SET_MAX_COUNT =
+      new SchemaChange.SetBounds(StoreKind.TABLE, "count", null, Value.of(1));
+
   @ParameterizedTest
   @EnumSource(names = {"ROWS", "DOCUMENTS"})
   void dropThatWaitedInAPausedNodeSparesTheRecreatedStore(StoreKind kind) {
@@ -232,6 +237,82 @@ final class DelayedChangeTest extends ScriptedCluster {
     }
 
     assertThat(replies).allMatch(reply -> waitFor(reply).tables().containsKey(StoreKind.TABLE));
+  }
+
+  @Test
+  void repeatedCreationsOfManyCollectionsExpireNoToken() {
+    startCluster(StoreKind.ROWS);
+    List<SchemaChange.CreateCollection> creations = createCollections(300);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    creations.forEach(creation -> waitFor(service.changeSchema(creation)));
+
+    assertThat(waitFor(service.changeSchema(store.getDrop(), token)).tables()).isEmpty();
+    SchemaChange drop = new SchemaChange.DropCollection(creations.getFirst().name());
+    assertRefused(service.changeSchema(drop, token), Status.INVALID);
+  }
+
+  @Test
+  void concurrentRepeatedCreationsOfManyCollectionsShareWrites() {
+    startCluster(StoreKind.ROWS);
+    List<SchemaChange.CreateCollection> creations = createCollections(60);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    List<CompletableFuture<Catalog>> replies = new ArrayList<>();
+    for (SchemaChange creation : creations) {
+      Host gateway = cluster.listGateways().get(replies.size() % 3);
+      replies.add(gateway.node().cluster().changeSchema(creation));
+    }
+    replies.forEach(this::waitFor);
+
+    assertThat(waitFor(service.issueChangeToken()).metadataVersion() - token.metadataVersion())
+        .isLessThan(15);
+    for (SchemaChange.CreateCollection creation : creations) {
+      SchemaChange drop = new SchemaChange.DropCollection(creation.name());
+      assertRefused(service.changeSchema(drop, token), Status.INVALID);
+    }
+  }
+
+  private List<SchemaChange.CreateCollection> createCollections(int count) {
+    List<SchemaChange.CreateCollection> creations =
+        IntStream.range(0, count)
+            .mapToObj(index -> new SchemaChange.CreateCollection("tenant" + index))
+            .toList();
+    creations.forEach(cluster::changeSchema);
+    return creations;
+  }
+
+  @Test
+  void repeatedAdditionFencesOnlyItsColumnAndTheDropOfItsTable() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    SchemaChange addition =
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of("count2", ColumnType.BOOL).withNullable());
+    waitFor(service.changeSchema(addition));
+    ChangeToken token = waitFor(service.issueChangeToken());
+    waitFor(service.changeSchema(addition));
+
+    for (SchemaChange change :
+        List.of(
+            store.getDrop(),
+            new SchemaChange.DropColumn(StoreKind.TABLE, "count2"),
+            new SchemaChange.RenameColumn(StoreKind.TABLE, "count2", "total"))) {
+      assertRefused(service.changeSchema(change, token), Status.INVALID);
+    }
+    Catalog catalog = waitFor(service.changeSchema(SET_MAX_COUNT, token));
+    assertThat(catalog.getTable(StoreKind.TABLE).schema().getColumn("count").max())
+        .isEqualTo(SET_MAX_COUNT.max());
+  }
+
+  @Test
+  void repeatedTableCreationFencesChangesOfItsColumns() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken token = waitFor(service.issueChangeToken());
+    waitFor(service.changeSchema(store.getCreation()));
+
+    assertRefused(service.changeSchema(SET_MAX_COUNT, token), Status.INVALID);
   }
 
   @Test

@@ -19,3 +19,6 @@ all other adds until their timeout (`recheck-core-2`; `LockTableTest.idleAdderTh
 
 **Cost.** While an add waits for pending adds, new adds to its row wait for up to `lock_stall_timeout`, or longer behind a slow add that has passed it.
 An idle holder cannot be told from a slow one, so a succession of idle adders during one wait delays other adds by up to 250 ms, then 750 ms, and so on.
+
+**Open.** A second tester of the fixes measured that delay at 4 s, against 0.02 s on 0.3.0 (`recheck-tools-4`; `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is expected to fail).
+The fix stays, because the starvation needed no idle client and never ended. Left to try: let one-shot requests, whose holds are short, keep the first threshold.

@@ -5,6 +5,7 @@ import static io.twofold.transaction.lock.LockMode.EXCLUSIVE;
 import static io.twofold.transaction.lock.LockMode.SHARED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class LockTableTest {
   private final LockTableFixture locks = new LockTableFixture(Settings.DEFAULTS);
@@ -208,6 +211,27 @@ class LockTableTest {
     locks.world.runFor(250);
 
     assertThat(locks.request("depot", ESCROW).isGranted).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each idle adder triples the stall timeout of the next",
+      withExceptions = MultipleFailuresError.class)
+  void successiveIdleAddersDelayNoOtherAdder() {
+    Owner idleAdder = locks.request("depot", ESCROW);
+    locks.request("depot", SHARED);
+    for (int i = 0; i < 3; i++) {
+      locks.world.runFor(2_000);
+      Owner nextAdder = locks.request("depot", ESCROW);
+      assertThat(nextAdder.isGranted).isTrue();
+      idleAdder.release();
+      idleAdder = nextAdder;
+    }
+
+    locks.world.runFor(250);
+
+    Owner adder = locks.request("depot", ESCROW);
+    assertSoftly(softly -> softly.assertThat(adder.isGranted).isTrue());
   }
 
   /** Starts four requests in each {@code holdMs}, and returns the live list of the holders. */

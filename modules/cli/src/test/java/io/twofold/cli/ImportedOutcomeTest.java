@@ -364,6 +364,57 @@ class ImportedOutcomeTest {
     }
   }
 
+  @Test
+  void idThatIsCommittedInBothClustersKeepsItsOutcome() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory)) {
+      createTable(cluster, "accounts", "amount");
+      createTable(cluster, "stock", "amount");
+      cluster.commit("put", createPut("stock"));
+
+      runImport(cluster, export, "--replace").assertSuccess();
+
+      assertThat(cluster.commit("put", createPut("stock")).duplicate()).isTrue();
+      assertResendsAreDuplicates(cluster);
+    }
+  }
+
+  @Test
+  void laterExportIsRefusedWhileAKeyOfADataOnlyImportExists() throws IOException {
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(directory.resolve("target"))) {
+      createTable(source, "stock", "amount");
+      source.commit("put", createPut("stock"));
+      Path first = exportCluster(source, directory.resolve("first"));
+      Directories.deleteRecursively(first.resolve("outcomes"));
+      runImport(target, first).assertSuccess();
+      source.commit("delete", new Operation.RowDelete("stock", KEY));
+
+      runImport(target, exportCluster(source, directory.resolve("second")), "--replace")
+          .assertFailure("stock.jsonl", "--keep-extra-keys");
+      assertThat(getStatus(target, "delete")).isEqualTo(Status.UNDECIDED);
+    }
+  }
+
+  @Test
+  void rerunWithOtherOptionsIgnoresLegacyBatchesOfAnotherExport() throws IOException {
+    try (EmbeddedCluster source = startCluster(directory.resolve("source"));
+        EmbeddedCluster target = startCluster(directory.resolve("target"))) {
+      createTable(source, "stock", "amount");
+      source.commit("put", createPut("stock"));
+      Path legacyExport = exportInFormat3(source, directory.resolve("legacy"));
+      // Commits the batch id that an earlier release gave an equal file of another export.
+      createTable(target, "stock", "amount");
+      runImport(target, legacyExport.resolve("tables/stock.jsonl"), "--table", "stock", "--replace")
+          .assertSuccess();
+      target.commit("later", new Operation.RowAdd("stock", KEY, Map.of("amount", Value.of(50))));
+
+      runImport(target, legacyExport).assertFailure("--replace");
+      runImport(target, legacyExport, "--replace").assertSuccess();
+
+      assertThat(readAmount(target)).isEqualTo(Value.of(5));
+    }
+  }
+
   private static CommandRun runImport(EmbeddedCluster cluster, Object... arguments) {
     return run(
         Stream.concat(

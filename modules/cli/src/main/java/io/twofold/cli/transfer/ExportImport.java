@@ -43,7 +43,7 @@ record ExportImport(
     String idSuffix = beginRun(catalog, files, imports);
 
     // No id may run before its data arrives, so the reservation precedes the tables.
-    outcomes.ifPresent(present -> present.importInto(client, false));
+    outcomes.ifPresent(present -> present.importInto(client, lookup, false));
     creations.forEach(creation -> client.await(client.changeSchema(creation)));
     files = openFiles(client.await(client.getCatalog()));
     FileImport.Counts counts = new FileImport.Counts(0, 0);
@@ -52,7 +52,7 @@ record ExportImport(
       FileImport bound = imports.get(index).withTarget(data.target(), data.options() + idSuffix);
       counts = counts.addCounts(bound.writeRecords());
     }
-    outcomes.ifPresent(present -> present.importInto(client, true));
+    outcomes.ifPresent(present -> present.importInto(client, lookup, true));
     return counts;
   }
 
@@ -65,15 +65,20 @@ record ExportImport(
       throws IOException {
     String digest = export.computeDigest();
     String markerId = FileImport.createMarkerId(digest + options.replaces() + options.runId());
-    if (client.await(lookup.getStatus(markerId)) == Status.ABORTED) {
+    if (hasMarker(markerId)) {
       return digest;
     }
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
     Set<Status> statuses =
         outcomes.map(present -> present.checkCommits(client, lookup)).orElse(Set.of());
     // Releases up to 0.3.0 stored all outcomes first, and omitted the digest from batch ids.
-    if (outcomes.map(present -> present.readSource().isLegacyFormat()).orElse(true)
-        && !statuses.contains(Status.UNDECIDED)) {
+    // An UNDECIDED commit proves that none of them wrote this export's data, under any options.
+    boolean isLegacyFormat =
+        outcomes.map(present -> present.readSource().isLegacyFormat()).orElse(true);
+    String exportMarkerId = FileImport.createMarkerId(digest);
+    if (isLegacyFormat && statuses.contains(Status.UNDECIDED)) {
+      storeMarker(exportMarkerId);
+    } else if (isLegacyFormat && !hasMarker(exportMarkerId)) {
       for (FileImport fileImport : imports) {
         if (fileImport.hasCommittedBatch(lookup)) {
           return "";
@@ -85,11 +90,19 @@ record ExportImport(
     if (hasNewCommits && !options.keepsExtraKeys()) {
       requireNoExtraKeys(catalog, files, statuses.contains(Status.COMMITTED));
     }
+    storeMarker(markerId);
+    return digest;
+  }
+
+  private boolean hasMarker(String markerId) {
+    return client.await(lookup.getStatus(markerId)) == Status.ABORTED;
+  }
+
+  private void storeMarker(String markerId) {
     Reply marker = client.resolve(markerId);
     if (marker.status() != Status.ABORTED && marker.error() != null) {
       throw new TwofoldException(marker.status(), marker.error());
     }
-    return digest;
   }
 
   /**
@@ -97,9 +110,7 @@ record ExportImport(
    */
   private void requireNoExtraKeys(Catalog catalog, List<DataFile> files, boolean sharesCommits) {
     for (DataFile data : files) {
-      boolean wasImported = catalog.importedCatalogs().stream().anyMatch(data.target()::isListedIn);
-      if (data.target().isListedIn(catalog)
-          && (sharesCommits || (options.replaces() && wasImported))) {
+      if (data.target().isListedIn(catalog) && (sharesCommits || options.replaces())) {
         ExtraKeyCheck check = new ExtraKeyCheck(data.file(), data.target());
         try (Snapshot snapshot = client.openSnapshot()) {
           check.requireNoExtraKeys(snapshot);

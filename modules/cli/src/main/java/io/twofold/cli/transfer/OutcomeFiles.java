@@ -149,19 +149,19 @@ record OutcomeFiles(Path directory) {
 
   private static CommandException createConflictError(String id) {
     return new CommandException(
-        "id %s is COMMITTED in the export but has another outcome here, such as ABORTED, so its retry would apply twice. This run wrote no data. Import into a new cluster before clients use it; or, if the id is never retried, remove its line from outcomes/ids.jsonl"
+        "id %s is COMMITTED in the export but ABORTED here, so its retry would apply twice. This run wrote no data. Import into a new cluster before clients use it; or, if the id is never retried, remove its line from outcomes/ids.jsonl and lower that file's count in outcomes/line-counts.txt"
             .formatted(ImportTarget.formatValue(Value.of(id))));
   }
 
   /**
    * Stores the outcomes. Commits stay pending until this is repeated with {@code isDataImported},
    * which also names each id that keeps a different outcome on standard error. Without it, throws
-   * {@link CommandException} if such an id is a commit.
+   * {@link CommandException} if one of the export's commits is ABORTED in the cluster.
    */
-  void importInto(TwofoldClient client, boolean isDataImported) {
+  void importInto(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
     Header header = readSource();
     OutcomeImport.Source source = new OutcomeImport.Source(header.catalog());
-    Sender sender = new Sender(client, isDataImported);
+    Sender sender = new Sender(client, lookup, isDataImported);
     sender.send(
         new OutcomeBatch(
             header.catalog(),
@@ -251,14 +251,16 @@ record OutcomeFiles(Path directory) {
 
   private static final class Sender {
     private final TwofoldClient client;
+    private final OutcomeLookup lookup;
     private final boolean isDataImported;
     private final ProgressLog progress = new ProgressLog();
     private final List<OutcomeBatch.Entry> entries = new ArrayList<>();
     private int byteCount;
     private long sentCount;
 
-    Sender(TwofoldClient client, boolean isDataImported) {
+    Sender(TwofoldClient client, OutcomeLookup lookup, boolean isDataImported) {
       this.client = client;
+      this.lookup = lookup;
       this.isDataImported = isDataImported;
     }
 
@@ -288,7 +290,8 @@ record OutcomeFiles(Path directory) {
               "This cluster keeps its own, different outcome of id "
                   + ImportTarget.formatValue(Value.of(id)));
         } else if (batch.entries().stream()
-            .anyMatch(entry -> entry.id().equals(id) && isCommit(entry))) {
+                .anyMatch(entry -> entry.id().equals(id) && isCommit(entry))
+            && client.await(lookup.getStatus(id)) == Status.ABORTED) {
           throw createConflictError(id);
         }
       }

@@ -19,10 +19,12 @@ public final class CoordinatorSettings {
           1_536,
           "One-shot transactions that a coordinator shard always runs at once. It runs more as its rate rises, and queues the rest.");
   public static final Setting<Integer> MAX_QUEUED_REQUESTS =
-      Setting.ofCount(
-          "max_queued_requests",
-          4_096,
-          "Requests that may wait to start on a coordinator node before it refuses new transactions. HTTP batches may fill six times as many.");
+      Setting.addMinimum(
+          "1",
+          Setting.ofCount(
+              "max_queued_requests",
+              4_096,
+              "Requests that may wait to start on a coordinator node before it refuses new transactions. HTTP batches may fill six times as many."));
 
   public static final List<Setting<?>> ALL =
       List.of(MAX_QUEUED_REQUESTS, OUTCOME_RETENTION, FEED_RETENTION, ADMISSION_WINDOW);

@@ -6,20 +6,28 @@ import java.util.List;
 /** The settings of Raft. */
 public final class RaftSettings {
   public static final Setting<Long> HEARTBEAT_INTERVAL =
-      Setting.ofDuration(
-          "heartbeat_interval", "50ms", "Time between a leader's heartbeats to a follower.");
+      Setting.addMaximum(
+          "10s",
+          Setting.ofDuration(
+              "heartbeat_interval", "50ms", "Time between a leader's heartbeats to a follower."));
   public static final Setting<Long> ELECTION_TIMEOUT =
-      Setting.ofDuration(
-          "election_timeout",
-          "300ms",
-          "Shortest silence of a leader that starts an election; the longest is 5/3 of it. Keep it"
-              + " above four heartbeat intervals and two round trips.");
+      Setting.addMaximum(
+          "10m",
+          Setting.ofDuration(
+              "election_timeout",
+              "300ms",
+              "Shortest silence of a leader that starts an election; the longest is 5/3 of it. Keep it"
+                  + " above four heartbeat intervals and two round trips."));
   public static final Setting<Long> CATCH_UP_RATE =
-      Setting.ofSize(
-          "catch_up_rate",
-          "64MiB",
-          "Bytes per second that a node sends to all lagging replicas together, on top of twice"
-              + " the rate at which their logs grow.");
+      Setting.addMaximum(
+          "1024GiB",
+          Setting.addMinimum(
+              "4KiB",
+              Setting.ofSize(
+                  "catch_up_rate",
+                  "64MiB",
+                  "Bytes per second that a node sends to all lagging replicas together, on top of twice"
+                      + " the rate at which their logs grow.")));
 
   public static final List<Setting<?>> ALL =
       List.of(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, CATCH_UP_RATE);

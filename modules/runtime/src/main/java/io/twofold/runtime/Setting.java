@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -52,6 +53,34 @@ public record Setting<T>(
             throw new IllegalArgumentException("expected one of " + constants.keySet());
           }
           return constant;
+        });
+  }
+
+  /** Returns {@code setting} with a lower limit, which its description states. */
+  public static <T extends Comparable<T>> Setting<T> addMinimum(
+      String minimum, Setting<T> setting) {
+    T limit = setting.parser.apply(minimum);
+    return setting.addConstraint("at least " + minimum, value -> value.compareTo(limit) >= 0);
+  }
+
+  /** Returns {@code setting} with an upper limit, which its description states. */
+  public static <T extends Comparable<T>> Setting<T> addMaximum(
+      String maximum, Setting<T> setting) {
+    T limit = setting.parser.apply(maximum);
+    return setting.addConstraint("at most " + maximum, value -> value.compareTo(limit) <= 0);
+  }
+
+  private Setting<T> addConstraint(String constraint, Predicate<T> isValid) {
+    return new Setting<>(
+        key,
+        defaultValue,
+        description + " Must be " + constraint + ".",
+        text -> {
+          T value = parser.apply(text);
+          if (!isValid.test(value)) {
+            throw new IllegalArgumentException("expected " + constraint);
+          }
+          return value;
         });
   }
 

@@ -15,16 +15,20 @@ public final class TransactionSettings {
           "How long a lock is held before compatible requests pass those that wait for it.");
 
   public static final Setting<Integer> PARTICIPANT_ATTEMPT_LIMIT =
-      Setting.ofCount(
-          "participant_attempt_limit",
-          16_384,
-          "The most open transactions on one row or document shard.");
+      Setting.addMinimum(
+          "1",
+          Setting.ofCount(
+              "participant_attempt_limit",
+              16_384,
+              "The most open transactions on one row or document shard."));
 
   public static final Setting<Integer> MAX_RUNNING_TRANSACTIONS =
-      Setting.ofCount(
-          "max_running_transactions",
-          20_000,
-          "Transactions that one coordinator shard runs or queues, or one node forwards, before new ones are refused.");
+      Setting.addMinimum(
+          "1",
+          Setting.ofCount(
+              "max_running_transactions",
+              20_000,
+              "Transactions that one coordinator shard runs or queues, or one node forwards, before new ones are refused."));
 
   public static final List<Setting<?>> ALL =
       List.of(

@@ -6,10 +6,12 @@ import java.util.List;
 /** The settings of the shared log. */
 public final class LogSettings {
   public static final Setting<Long> RETENTION_SIZE =
-      Setting.ofSize(
-          "log_retention_size",
-          "512MiB",
-          "Log that a node keeps for lagging replicas. It refuses new work at four times this size, unless a replica that is catching up needs more.");
+      Setting.addMinimum(
+          "16KiB",
+          Setting.ofSize(
+              "log_retention_size",
+              "512MiB",
+              "Log that a node keeps for lagging replicas. It refuses new work at four times this size, unless a replica that is catching up needs more."));
   public static final Setting<Long> CACHE_SIZE =
       Setting.ofSize("log_cache_size", "128MiB", "Memory for recent log entries in each node.");
   public static final Setting<Long> DISK_RESERVE =

@@ -21,22 +21,25 @@ public final class RuntimeSettings {
           "tls, none, or auto: tls unless every address of the cluster is a loopback address.");
 
   public static final Setting<Integer> BATCH_INTERVAL_US =
-      Setting.ofCount(
-          "batch_interval_us",
-          2_000,
-          "Microseconds for which a fully loaded event loop collects work. It waits less at less load.");
+      Setting.addMaximum(
+          "20000",
+          Setting.ofCount(
+              "batch_interval_us",
+              2_000,
+              "Microseconds for which a fully loaded event loop collects work. It waits less at less load."));
   public static final Setting<Integer> NETWORK_INTERVAL_US =
-      Setting.ofCount(
-          "network_interval_us",
-          800,
-          "Microseconds for which a busy network thread collects messages. An idle one never waits.");
+      Setting.addMaximum(
+          "20000",
+          Setting.ofCount(
+              "network_interval_us",
+              800,
+              "Microseconds for which a busy network thread collects messages. An idle one never waits."));
   public static final Setting<OptionalInt> FRAMES_PER_SECOND =
       new Setting<>(
           "frames_per_second",
           "auto",
-          "Frames that a node sends to all peers together, or auto for 600 for each core, and 32000 on loopback. Beyond this rate, frames grow instead.",
-          text ->
-              text.equals("auto") ? OptionalInt.empty() : OptionalInt.of(Setting.parseCount(text)));
+          "Frames that a node sends to all peers together, or auto for 600 for each core, and 32000 on loopback. Beyond this rate, frames grow instead. Must be at least 100.",
+          RuntimeSettings::parseFrameRate);
   public static final Setting<Path> WITNESS_DIRECTORY =
       new Setting<>(
           "witness_directory",
@@ -64,7 +67,21 @@ public final class RuntimeSettings {
   /** The largest request or result must fit the half that large buffers may use. */
   private static final long MIN_BUFFER_BUDGET_BYTES = 96 << 20;
 
+  /** At lower rates, heartbeats wait for a frame until their links count as cut. */
+  private static final int MIN_FRAMES_PER_SECOND = 100;
+
   private RuntimeSettings() {}
+
+  private static OptionalInt parseFrameRate(String text) {
+    if (text.equals("auto")) {
+      return OptionalInt.empty();
+    }
+    int framesPerSecond = Setting.parseCount(text);
+    if (framesPerSecond < MIN_FRAMES_PER_SECOND) {
+      throw new IllegalArgumentException("expected auto or at least " + MIN_FRAMES_PER_SECOND);
+    }
+    return OptionalInt.of(framesPerSecond);
+  }
 
   private static long parseBufferBudget(String text) {
     if (text.equals("auto")) {

@@ -266,7 +266,8 @@ final class CallRunner {
     if (local.version() > call.catalog.version()) {
       call.catalog = local;
       rerun(call, waitedMs);
-    } else if (waitedMs >= Math.min(call.getRequest().timeoutMs(), PENDING_CHANGE_TIMEOUT_MS)) {
+    } else if (waitedMs >= PENDING_CHANGE_TIMEOUT_MS
+        || timerLoop.nowMs() - call.bindTimeMs >= call.getRequest().timeoutMs()) {
       refuseAsUnavailable(
           call, "a schema change that the request depends on is not in the feed yet");
     } else {

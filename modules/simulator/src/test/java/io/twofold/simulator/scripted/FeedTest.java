@@ -328,6 +328,23 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void writeWaitsItsWholeTimeoutForAPendingChangeWhileAnotherArrives() {
+    startFeed(StoreKind.ROWS);
+    Interceptor completion = holdCompletionOfChanges();
+    Host gateway = getLeader(COORDINATOR);
+    var _ = gateway.node().cluster().changeSchema(RENAME);
+    waitUntilCaptured(completion);
+    long startTimeMs = world.nowMs();
+    CompletableFuture<Reply> reply =
+        gateway.node().transactions().submit(createOneShot(ID, 400, first.delete()));
+    world.runFor(150);
+    var _ = gateway.node().cluster().changeSchema(new SchemaChange.CreateCollection("other"));
+
+    assertThat(waitFor(reply).error().message()).contains("not in the feed yet");
+    assertThat(world.nowMs() - startTimeMs).isBetween(400L, 450L);
+  }
+
+  @Test
   void noSnapshotOpensWhileAChangeIsPending() {
     startFeed(StoreKind.ROWS);
     Interceptor completion = holdCompletionOfChanges();

@@ -15,6 +15,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.Cancellable;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulation.SimulatedWorld;
@@ -28,6 +29,7 @@ import io.twofold.transaction.ParticipantResponse.Executed;
 import io.twofold.transaction.ParticipantResponse.Inquire;
 import io.twofold.transaction.PreparedAttemptGauge;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -87,6 +89,42 @@ final class InDoubtTest extends ScriptedCluster {
           .isEqualTo(expected);
     }
     assertThat(readCounts(first, other)).containsExactly(count, count);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void idsResolveWithinThirtySecondsOfTheCoordinatorsRestartWithoutAnyStore(StoreKind kind) {
+    startCluster(kind);
+    Interceptor commits = network.hold(matchRequests(Commit.class, first.shard()));
+    var _ = submit("decided", first.increment());
+    waitUntilCaptured(commits);
+    Interceptor votes = network.hold(matchResponses(Executed.class, second.shard()));
+    var _ = submit("prepared", second.increment());
+    waitUntilCaptured(votes);
+
+    long restartTimeMs = world.nowMs();
+    for (Host host : cluster.hosts()) {
+      if (host.config().canHold(Role.COORDINATOR)) {
+        host.machine().restart(CrashMode.POWER_LOSS);
+      } else {
+        host.machine().crash(CrashMode.POWER_LOSS);
+      }
+    }
+    world.runFor(300);
+
+    Map.of("decided", Status.COMMITTED, "prepared", Status.ABORTED, "unsent", Status.ABORTED)
+        .entrySet()
+        .stream()
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(
+            expected ->
+                cluster.waitUntil(
+                    "the outcome is " + expected,
+                    restartTimeMs + 30_000 - world.nowMs(),
+                    () ->
+                        call(new Request.Resolve(expected.getKey())).status()
+                            == expected.getValue()));
+    assertThat(world.nowMs() - restartTimeMs).isLessThan(30_000);
   }
 
   @ParameterizedTest

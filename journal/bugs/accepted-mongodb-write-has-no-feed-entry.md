@@ -1,12 +1,15 @@
-# An accepted foreign write to MongoDB has no feed entry
+# An accepted foreign write to MongoDB had no feed entry
 
-`connectors-10`, found by a tester of connectors. It is open.
+`connectors-10`, found by a tester of connectors.
 
-**Symptom.** Another program deletes a document, and an operator accepts that. The document reads as absent, but the feed has no entry after its put, and cursors stay valid.
-A reader's copy differs until it copies the collection again.
+**Symptom.** Another program deleted a document, and an operator accepted that. The document read as absent, but the feed had no entry after its put, and cursors stayed valid.
 
-**Cause.** The acceptance is only a flag in MongoDB (`Findings`), and never reaches the catalog.
+**Cause.** The acceptance was only a flag in MongoDB (`Findings`), and never reached the catalog.
 
-**Possible fix.** Make the acceptance a catalog change that emits `collection.attach`, as PostgreSQL's repair emits `table.attach`. That was not attempted.
+**Fix.** The leader of the database's first shard turns an acceptance into the catalog change `collection.attach`, and then records the finding's time as `publishedTime`.
+Until then the collection takes no transaction, so the entry precedes every commit on the accepted state. A new leader repeats the change. An acceptance under an earlier
+release has no `publishedTime`, and gets its entry after the upgrade.
 
-**Test.** `MongoClusterTest.acceptedForeignWriteHasAFeedEntry`, marked `@ExpectedToFail`: the commits before and after the acceptance are adjacent in the feed.
+**Tests.** `MongoClusterTest.acceptedForeignWriteHasAFeedEntry`, `DeferredWritesTest.acceptedWriteIsServedOnlyOnceItIsPublished`.
+
+**Cost.** An accepted collection resumes two checks of the change stream later. That needs a leader of the metadata shard and, with the feed enabled, of each coordinator shard.

@@ -13,9 +13,9 @@ is past a limit. Collections that are already attached get the first two checks 
 invalid `_id` fails, and an edit of a document with an ambiguous object is refused before the vote. Making that last kind unreadable too was tried and dropped, because its reads are correct.
 
 **Tests.** `documentWithInvalidUtf8OrARepeatedNameIsNeitherAttachedNorRead`, `attachRefusesADocumentThatIsNestedBeyondTheLimit` and `attachNamesTheObstacle` in
-`MongoStoreTest`; `MongoStoreContract.attachedObjectInTheFormOfAWrapperIsReadAndReplacedButNotEdited`.
+`MongoStoreTest`; `MongoStoreContract.valueWithoutAValidWrapperIsReplacedButNotEdited`.
 
 **Cost.** Attaching transfers the whole collection to one node: 11 s for 2,400 documents of 260 KB, in one run on four cores that the cluster and MongoDB shared.
 Decoding each of them took over 30 s, so `PlainBson` first passes the ordinary ones without a tree. The client waits as long as for a change of bounds. Each read makes that pass too.
 
-**Left.** An ambiguous object in a document that an earlier release has appended to, or that a restore writes, still becomes its wrapper's type.
+[A later fix](objects-in-the-form-of-a-wrapper-changed-type.md) replaced the refusal of edits, and covers restores.

@@ -21,4 +21,4 @@ its fence past the reserved range, so that an image from just before the change 
 
 **Cost.** A leader looks for a new catalog every 25 ms, and each schema change makes it raise its fence once. With no leader, a change stays pending.
 
-**Left.** `collection create` still adopts documents that another program inserts between its check and the creation.
+The same review found that [`collection create` adopted documents](collection-create-adopted-documents.md).

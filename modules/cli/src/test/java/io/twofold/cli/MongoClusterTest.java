@@ -2,7 +2,6 @@ package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -45,8 +44,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A running node whose documents are in a real MongoDB, reached with TLS and a password. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -171,9 +168,6 @@ class MongoClusterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the acceptance of a foreign write is stored only in MongoDB",
-      withExceptions = MultipleFailuresError.class)
   void acceptedForeignWriteHasAFeedEntry() throws IOException {
     try (EmbeddedCluster cluster = new EmbeddedCluster(writeConfig("feed"), true)) {
       cluster.getService().changeSchema(new SchemaChange.CreateCollection("trips")).join();
@@ -190,9 +184,11 @@ class MongoClusterTest {
       waitUntil(() -> cluster.submit("after", APPEND).join().isCommitted());
       waitUntil(() -> readFeedIds(cluster, cursor).containsAll(List.of("before", "after")));
 
-      List<String> ids = readFeedIds(cluster, cursor);
+      Reply reply = cluster.submit(new Request.ReadFeed(cursor, 0)).join();
 
-      assertSoftly(softly -> softly.assertThat(ids).doesNotContainSequence("before", "after"));
+      assertThat(reply.findFeedPage().transactions())
+          .map(FeedTransaction::schemaChange)
+          .containsExactly(null, new SchemaChange.AttachCollection("trips"), null);
     }
   }
 

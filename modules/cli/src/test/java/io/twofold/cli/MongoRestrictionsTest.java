@@ -138,9 +138,6 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an import refuses a $date that an earlier release stored as an object",
-      withExceptions = MultipleFailuresError.class)
   void exportOfAStoredDateWithMicrosecondsIsImported() throws IOException {
     database
         .getCollection("c")

@@ -12,10 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonNull;
 import org.bson.BsonTimestamp;
 import org.bson.BsonValue;
@@ -24,28 +29,42 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The documents {@code {_id: "changed/NAME", collectionId, time, documentId, accepted,
- * pendingShards}} in {@link Registration#COLLECTION}. Each is another program's latest write to a
- * collection, and stops that until an operator sets {@code accepted}. Transactions resume once no
- * shard is pending. Thread-safe.
+ * pendingShards, publishedTime}} in {@link Registration#COLLECTION}. Each is another program's
+ * latest write to a collection, and stops that until an operator sets {@code accepted}.
+ * Transactions resume once no shard is pending and the change feed has an entry for it.
+ * Thread-safe.
  */
 final class Findings {
   private static final String PREFIX = "changed/";
 
   private static final String PENDING_SHARDS = "pendingShards";
 
+  /** The latest {@code time} whose acceptance is in the change feed. */
+  private static final String PUBLISHED_TIME = "publishedTime";
+
   /** {@code pendingShards} may still commit a transaction that saw the state before the write. */
   record Finding(
       int collectionId,
       long time,
       boolean isAccepted,
+      boolean isPublished,
       List<Integer> pendingShards,
-      String problem) {}
+      String problem) {
+    /** Returns a filter that matches until a later write is recorded. */
+    BsonDocument createFilter() {
+      return new BsonDocument("collectionId", new BsonInt32(collectionId))
+          .append("time", new BsonTimestamp(time));
+    }
+  }
 
   /** The findings that a shard has been told of, and the collections that they stop, by id. */
   record Report(List<Finding> findings, Map<Integer, String> stopped) {
     static final Report EMPTY = new Report(List.of(), Map.of());
 
-    /** Describes each collection, by its id, whose accepted finding has pending shards. */
+    /**
+     * Describes each collection, by its id, whose finding is accepted but still refuses
+     * transactions.
+     */
     Map<Integer, String> describeResuming() {
       Map<Integer, String> problems = new HashMap<>();
       for (Finding finding : findings) {
@@ -54,6 +73,10 @@ final class Findings {
               finding.collectionId,
               "a write of another program is accepted, but document shards %s have not ended their earlier transactions yet"
                   .formatted(finding.pendingShards));
+        } else if (finding.isAccepted && !finding.isPublished) {
+          problems.put(
+              finding.collectionId,
+              "a write of another program is accepted, but the change feed has not been notified yet");
         }
       }
       return problems;
@@ -65,6 +88,9 @@ final class Findings {
 
   /** A shard must learn of a finding even after its acceptance, to invalidate its cache. */
   private final Map<Integer, List<Finding>> reportedByShard = new ConcurrentHashMap<>();
+
+  /** The calls that {@link #publishAcceptances} has started, by the filter of their finding. */
+  private final Map<BsonDocument, CompletableFuture<?>> publications = new ConcurrentHashMap<>();
 
   private volatile List<Finding> latest = List.of();
 
@@ -118,11 +144,28 @@ final class Findings {
     for (Finding finding : report.findings) {
       if (collectionIds.contains(finding.collectionId)
           && finding.pendingShards.contains(shardIndex)) {
-        metadata.updateOne(
-            Filters.and(
-                Filters.eq("collectionId", finding.collectionId),
-                Filters.eq("time", new BsonTimestamp(finding.time))),
-            Updates.pull(PENDING_SHARDS, shardIndex));
+        metadata.updateOne(finding.createFilter(), Updates.pull(PENDING_SHARDS, shardIndex));
+      }
+    }
+  }
+
+  /**
+   * Starts {@code publisher} with the collection id of each accepted finding that is not published,
+   * without waiting for it, and records each earlier call that has succeeded.
+   */
+  void publishAcceptances(IntFunction<CompletableFuture<?>> publisher) {
+    List<Finding> due =
+        latest.stream().filter(finding -> finding.isAccepted && !finding.isPublished).toList();
+    publications
+        .keySet()
+        .retainAll(due.stream().map(Finding::createFilter).collect(Collectors.toSet()));
+    publications.values().removeIf(CompletableFuture::isCompletedExceptionally);
+    for (Finding finding : due) {
+      BsonDocument filter = finding.createFilter();
+      Future<?> call =
+          publications.computeIfAbsent(filter, _ -> publisher.apply(finding.collectionId));
+      if (call.state() == Future.State.SUCCESS) {
+        metadata.updateOne(filter, Updates.set(PUBLISHED_TIME, new BsonTimestamp(finding.time)));
       }
     }
   }
@@ -170,6 +213,7 @@ final class Findings {
         document.getNumber("collectionId").intValue(),
         document.getTimestamp("time").getValue(),
         !BsonBoolean.FALSE.equals(document.get("accepted")),
+        document.getTimestamp("time").equals(document.get(PUBLISHED_TIME)),
         document.getArray(PENDING_SHARDS, new BsonArray()).stream()
             .map(index -> index.asNumber().intValue())
             .toList(),

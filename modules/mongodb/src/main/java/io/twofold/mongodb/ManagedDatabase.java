@@ -13,12 +13,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
+import org.bson.BsonTimestamp;
+import org.bson.BsonValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,12 +55,15 @@ final class ManagedDatabase {
   private final List<Integer> shardIndexes;
   private final MongoCollections collections;
   private final Fences fences;
+  private final AttachmentMarkers attachments;
   private final Findings findings;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
+  private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
+      _ -> CompletableFuture.allOf();
 
   ManagedDatabase(
       MongoConnection connection,
@@ -70,6 +77,7 @@ final class ManagedDatabase {
     this.collections = new MongoCollections(connection, connection.database());
     this.findings = new Findings(Registration.getCollection(connection), shardIndexes);
     this.detector = new ForeignWriteDetector(connection, findings, () -> verified = null);
+    this.attachments = new AttachmentMarkers(Registration.getCollection(connection));
     this.fences = new Fences(Registration.getCollection(connection));
   }
 
@@ -129,11 +137,34 @@ final class ManagedDatabase {
     return owner.foundingId().get();
   }
 
+  void setAcceptancePublisher(IntFunction<CompletableFuture<?>> publisher) {
+    acceptancePublisher = publisher;
+  }
+
+  /** Only the database's first shard publishes, so that the feed has no entry for each node. */
+  void publishAcceptances(int shardIndex) {
+    if (shardIndex == shardIndexes.getFirst()) {
+      findings.publishAcceptances(acceptancePublisher);
+    }
+  }
+
+  /** Checks a collection, and lets the next creation of {@code name} keep its documents. */
+  void prepareAttachment(String name) {
+    if (readRegistration(Catalog.EMPTY).collections().stream()
+        .anyMatch(managed -> managed.name().equals(name))) {
+      throw TwofoldException.unavailable("a schema change of collection " + name + " is pending");
+    }
+    attachments.add(
+        name,
+        new MongoCollections(connection, connection.getUntimedDatabase()).requireAttachable(name));
+  }
+
   void checkCatalog(Catalog current, Catalog next) {
     for (Catalog.DocumentCollection collection : next.collections().values()) {
       if (collection.id() >= current.nextId()) {
         awaitCatalog(current);
         collections.requireUnused(collection.name());
+        attachments.remove(collection.name());
       }
     }
   }
@@ -283,8 +314,22 @@ final class ManagedDatabase {
         collections.drop(collection);
       }
     }
-    missing.values().forEach(collection -> managed.add(collections.create(collection)));
+    missing.values().forEach(collection -> managed.add(createCollection(collection)));
     replaceRegistration(current, createRegistration(catalog.version(), managed));
+  }
+
+  /** Records a document that preceded the validator as a foreign write, unless it was attached. */
+  private ManagedCollection createCollection(Catalog.DocumentCollection collection) {
+    ManagedCollection created = collections.create(collection);
+    BsonValue documentId =
+        attachments.contains(created) ? null : collections.findAnyId(created.name());
+    // Once another node has registered the collection, the document can be a flushed one.
+    if (documentId != null
+        && readRegistration(Catalog.EMPTY).collections().stream()
+            .noneMatch(each -> each.id() >= created.id())) {
+      findings.recordWrite(created, documentId, new BsonTimestamp(created.startTime()));
+    }
+    return created;
   }
 
   private Registration requireOwned(Registration registration) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.MongoCommandException;
+import com.mongodb.ReadConcern;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.MongoCursor;
 import com.mongodb.client.MongoDatabase;
@@ -16,7 +17,9 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
+import io.twofold.mongodb.bson.JsonToBson;
 import io.twofold.mongodb.bson.PlainBson;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,13 +161,18 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     }
   }
 
+  /** Returns the _id of any document, even if that is not majority-committed yet, or null. */
+  @Nullable BsonValue findAnyId(String name) {
+    return findId(name, Filters.exists(RecordFormat.ABSENT_PATH, false));
+  }
+
   /** Throws unless a new collection can have {@code name}. */
   void requireUnused(String name) {
     BsonDocument description = findDescription(name);
     if (description == null) {
       return;
     }
-    if (findId(name, Filters.exists(RecordFormat.ABSENT_PATH, false)) != null) {
+    if (findAnyId(name) != null) {
       throw TwofoldException.invalid(
           ErrorCode.ALREADY_EXISTS,
           "collection %s already holds documents; take it over with `collection attach %s`"
@@ -173,8 +181,11 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     requireNoObstacle(name, listDefinitionObstacles(name, description));
   }
 
-  /** Throws, naming every obstacle, unless an existing collection can enter the catalog. */
-  void requireAttachable(String name) {
+  /**
+   * Throws, naming every obstacle, unless an existing collection can enter the catalog. Returns its
+   * UUID.
+   */
+  BsonBinary requireAttachable(String name) {
     BsonDocument description = findDescription(name);
     if (description == null) {
       throw TwofoldException.invalid(ErrorCode.UNKNOWN_COLLECTION, "it has no collection " + name);
@@ -196,6 +207,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
         obstacles, name, IS_TOO_LARGE, "exceeds " + RecordFormat.MAX_BODY_SIZE + " bytes");
     requireNoObstacle(name, obstacles);
     requireRepresentable(name);
+    return getUuid(description);
   }
 
   /** Throws unless each document has a JSON text within the limits, which converts back to it. */
@@ -221,6 +233,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
       StoredDocument document = ReadLimiter.decodeRecord(record);
       ParsedJson.parse(new String(requireNonNull(document.text()), UTF_8), 0);
       return document.isEditable()
+              && !BsonMapping.hasObjectInWrapperForm(JsonToBson.parse(document.text()))
           ? null
           : "a value would change its type in Extended JSON, as an object with only $date does";
     } catch (RuntimeException e) {
@@ -293,7 +306,11 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
 
   private @Nullable BsonValue findId(String name, Bson filter) {
     BsonDocument document =
-        getCollection(name).find(filter).projection(Projections.include(RecordFormat.ID)).first();
+        getCollection(name)
+            .withReadConcern(ReadConcern.LOCAL)
+            .find(filter)
+            .projection(Projections.include(RecordFormat.ID))
+            .first();
     return document == null ? null : document.get(RecordFormat.ID);
   }
 

@@ -145,6 +145,7 @@ record MongoShard(
           database
               .getFindings()
               .acknowledgeReport(requireNonNull(lastReport.get()), shard.index(), drainedIds);
+          database.publishAcceptances(shard.index());
           database.getDetector().refreshFindings(registration);
           // Without a failure, the caller's next write creates the pending collections.
           Map<Integer, String> problems =

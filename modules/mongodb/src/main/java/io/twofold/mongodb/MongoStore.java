@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -109,6 +110,11 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
+  public void setAcceptancePublisher(IntFunction<CompletableFuture<?>> publisher) {
+    databases.forEach(database -> database.setAcceptancePublisher(publisher));
+  }
+
+  @Override
   public CompletableFuture<?> checkCatalog(Catalog current, Catalog next) {
     return runOnAll(database -> database.checkCatalog(current, next));
   }
@@ -132,14 +138,7 @@ public final class MongoStore implements DocumentDatabases {
             database -> {
               // The first call validates the name, and the second one the ownership.
               Catalog.EMPTY.apply(change);
-              if (database.readRegistration(Catalog.EMPTY).collections().stream()
-                  .anyMatch(managed -> managed.name().equals(name))) {
-                throw TwofoldException.unavailable(
-                    "a schema change of collection " + name + " is pending");
-              }
-              MongoConnection connection = database.getConnection();
-              new MongoCollections(connection, connection.getUntimedDatabase())
-                  .requireAttachable(name);
+              database.prepareAttachment(name);
             })
         .thenApply(_ -> change);
   }

@@ -60,7 +60,8 @@ final class RecordFormat {
 
   /** Throws if the record is unreadable. */
   static StoredDocument decodeRecord(RawBsonDocument encoded) {
-    if (!isDecodable(encoded)) {
+    boolean isPlain = PlainBson.isPlain(encoded);
+    if (!isPlain && !DecodingLossDetector.isLossless(encoded)) {
       throw TwofoldException.unavailable(
           "its _id or another field has invalid UTF-8 or a repeated name");
     }
@@ -82,9 +83,9 @@ final class RecordFormat {
     String json = BsonToJson.format(body);
     byte[] text = json.getBytes(UTF_8);
     StoredDocument document = new StoredDocument(version, attachment, text, toBytes(record).length);
-    // Another program can store an ordinary object that has the form of a wrapper.
+    // Another program can store a value that has no valid wrapper, such as a binary of subtype 7.
     boolean isAmbiguous =
-        version == ATTACHED_VERSION
+        (version == ATTACHED_VERSION || !isPlain)
             && json.contains("{\"$")
             && !JsonToBson.parse(text).equals(body);
     return isAmbiguous ? document.toUneditable() : document;

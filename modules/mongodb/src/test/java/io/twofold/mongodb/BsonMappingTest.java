@@ -10,8 +10,14 @@ import io.twofold.mongodb.bson.JsonToBson;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Random;
+import org.bson.BsonArray;
+import org.bson.BsonDateTime;
 import org.bson.BsonDecimal128;
+import org.bson.BsonDocument;
 import org.bson.BsonDouble;
+import org.bson.BsonInt64;
+import org.bson.BsonJavaScriptWithScope;
+import org.bson.BsonString;
 import org.bson.BsonValue;
 import org.bson.types.Decimal128;
 import org.junit.jupiter.api.Test;
@@ -31,8 +37,8 @@ final class BsonMappingTest {
           {"$date":"2027-01-08T05:00:00.000Z"}     | DATE_TIME  | {"$date":"2027-01-08T05:00:00Z"}
           {"$date":"2027-01-08t06:30:00.1+0130"}   | DATE_TIME  | {"$date":"2027-01-08T05:00:00.100Z"}
           {"$date":"1969-12-31T23:59:59Z"}         | DATE_TIME  | {"$date":{"$numberLong":"-1000"}}
-          {"$date":"2027-02-30T05:00:00Z"}         | DOCUMENT   |
-          {"$date":"+999999999-01-01T00:00:00Z"}   | DOCUMENT   |
+          {"$date":"2027-02-30T05:00:00Z"}         | DOCUMENT   | {"$\\u0064ate":"2027-02-30T05:00:00Z"}
+          {"$date":"+999999999-01-01T00:00:00Z"}   | DOCUMENT   | {"$\\u0064ate":"+999999999-01-01T00:00:00Z"}
           {"$oid":"65A1B2C3D4E5F60718293A4B"}      | OBJECT_ID  | {"$oid":"65a1b2c3d4e5f60718293a4b"}
           {"$binary":{"subType":"0","base64":""}}  | BINARY     | {"$binary":{"base64":"","subType":"00"}}
           {"$type":"8a","$binary":"AP8="}          | BINARY     | {"$binary":{"base64":"AP8=","subType":"8A"}}
@@ -98,6 +104,28 @@ final class BsonMappingTest {
       assertThat(new BigDecimal(BsonToJson.format(value))).as(text).isEqualByComparingTo(expected);
       assertThat(parse(BsonToJson.format(value))).as(text).isEqualTo(value);
     }
+  }
+
+  @Test
+  void objectInTheFormOfAWrapperKeepsItsTypeAtAnyOffsetOfALongText() {
+    List<BsonValue> values =
+        List.of(
+            new BsonDocument("$numberInt", new BsonString("5")),
+            new BsonDocument("$date", new BsonInt64(5)),
+            new BsonDocument("$date", new BsonDocument("$numberLong", new BsonString("5"))),
+            new BsonDocument("$type", new BsonString("00")).append("$binary", new BsonString("")),
+            new BsonJavaScriptWithScope("x", new BsonDocument("$numberInt", new BsonString("5"))),
+            new BsonDateTime(-1),
+            new BsonInt64(5));
+    BsonArray array =
+        new BsonArray(random.ints(50_000, 0, values.size()).mapToObj(values::get).toList());
+
+    assertThat(parse(BsonToJson.format(array)).equals(array)).isTrue();
+  }
+
+  @Test
+  void wrapperWhoseWholeNameIsEscapedHasItsType() {
+    assertThat(parse("{\"\\u0024\\u0064\\u0061\\u0074\\u0065\":5}").isDateTime()).isTrue();
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
@@ -27,6 +28,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
@@ -366,6 +369,56 @@ final class DeferredWritesTest extends MongoStoreContract {
     compareAndSet(KEY, version, DocumentStore.NO_ATTACHMENT, append("/a", "2"));
     world.runUntil("the problem ends", 5_000, () -> state.isServing());
     assertThat(findBodies()).containsExactly(parseBody("a: [7, 2]"));
+  }
+
+  @Test
+  void acceptedWriteIsServedOnlyOnceItIsPublished() {
+    writeAndFlushArray();
+    for (String array : List.of("[7]", "[8]")) {
+      List<CompletableFuture<Integer>> calls = new CopyOnWriteArrayList<>();
+      mongo.setAcceptancePublisher(
+          _ -> {
+            calls.add(new CompletableFuture<>());
+            return calls.getLast();
+          });
+      setArrayWithBypass(array);
+      awaitProblem("collection trips");
+      assertThat(calls).isEmpty();
+
+      setAccepted();
+      awaitProblem("change feed");
+      calls.getFirst().completeExceptionally(new IllegalStateException("no leader"));
+      awaitProblem("change feed");
+      calls.getLast().complete(1);
+
+      world.runUntil("the problem ends", 5_000, () -> state.isServing());
+      assertThat(calls).hasSize(2);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void insertBetweenTheCheckAndTheCreationStopsTheCollection(boolean followsAbandonedAttachment) {
+    catalog = catalog.apply(new SchemaChange.DropCollection("trips"));
+    world.runFor(300);
+    if (followsAbandonedAttachment) {
+      runCommand("{create: 'trips'}");
+      mongo.attach("trips").join();
+    }
+    Catalog next = catalog.apply(new SchemaChange.CreateCollection("trips"));
+    mongo.checkCatalog(catalog, next).join();
+    runCommand("{insert: 'trips', documents: [{_id: 'k'}]}");
+    catalog = next;
+    ByteKey key = DocumentKeys.encode(2, "k");
+    List<Document> answers = new ArrayList<>();
+
+    store.get(key, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
+    world.runFor(2_000);
+
+    assertThat(answers).isEmpty();
+    assertThat(store.findOutage(key)).contains("document \"k\" of collection trips");
+    acceptContents();
+    assertThat(get(key, "").value()).isEqualTo(toBytes("{}"));
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.twofold.databases.MongoReplicaSet;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.ParsedJson;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
@@ -46,6 +47,7 @@ import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.bson.BsonDocument;
+import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
@@ -56,7 +58,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
@@ -307,21 +308,67 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   }
 
   @Test
-  void attachedObjectInTheFormOfAWrapperIsReadAndReplacedButNotEdited() {
+  void attachedObjectInTheFormOfAWrapperKeepsItsTypeThroughEdits() {
     write(DocumentKeys.encode(1, "registers the database"));
     replaceUndetected(
         "trips",
         BsonDocument.parse("{_id: '1234567/12', a: []}")
             .append("b", new BsonDocument("$numberInt", new BsonString("5"))));
 
-    assertThat(read("/b")).isEqualTo("{\"$numberInt\":\"5\"}");
+    assertThat(ParsedJson.areEqual(toBytes(read("/b")), toBytes("{\"$numberInt\":\"5\"}")))
+        .isTrue();
+    assertThat(read("/b/$numberInt")).isEqualTo("\"5\"");
+    for (Edit edit :
+        List.of(
+            append("/a", "1"),
+            new Edit.Assign("/c", toBytes(read("/b"))),
+            new Edit.Assign("/b/$numberInt", toBytes("\"6\"")))) {
+      assertThat(validate(edit)).isEmpty();
+      write(KEY, edit);
+      awaitFlush();
+    }
+
+    assertThat(findBodies())
+        .containsExactly(
+            BsonDocument.parse("{_id: '1234567/12', a: [1]}")
+                .append("b", new BsonDocument("$numberInt", new BsonString("6")))
+                .append("c", new BsonDocument("$numberInt", new BsonString("5"))));
+  }
+
+  @Test
+  void restoreKeepsAnObjectInTheFormOfAWrapper() {
+    write(DocumentKeys.encode(1, "registers the database"));
+    BsonDocument original =
+        BsonDocument.parse("{_id: '1234567/12'}")
+            .append("b", new BsonDocument("$date", new BsonString("2020-01-01T02:00:00+02:00")));
+    replaceUndetected("trips", original);
+    byte[] text = toBytes(read(""));
+    write(KEY, new Edit.Delete());
+    assertThat(findBodies()).isEmpty();
+
+    DocumentFormat.encodeDocument(KEY, text)
+        .forEach(entry -> records.put(entry.key(), entry.value()));
+    world.runFor(10);
+    startLeader();
+
+    assertThat(findBodies()).containsExactly(original);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "_twofold: {version: 2},"})
+  void valueWithoutAValidWrapperIsReplacedButNotEdited(String metadata) {
+    write(DocumentKeys.encode(1, "registers the database"));
+    replaceUndetected(
+        "trips",
+        BsonDocument.parse("{_id: '1234567/12', " + metadata + " a: []}")
+            .append("b", new BsonRegularExpression("x", "1")));
+
     assertThat(validate(new Edit.Assign("/c", toBytes("1")))).contains(ErrorCode.TYPE_MISMATCH);
     assertThat(validate(append("/a", "1"))).contains(ErrorCode.TYPE_MISMATCH);
     assertThat(validate(replace("{}"))).isEmpty();
   }
 
   @Test
-  @ExpectedToFail("a record with a version cannot be told from one that release 0.2.0 wrote")
   void editKeepsAnObjectInTheFormOfAWrapperAfterAnAppendOfAnEarlierRelease() {
     write(DocumentKeys.encode(1, "registers the database"));
     BsonDocument object = new BsonDocument("$numberInt", new BsonString("5"));
@@ -330,9 +377,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         BsonDocument.parse("{_id: '1234567/12', _twofold: {version: 2}}").append("b", object));
     Edit edit = new Edit.Assign("/c", toBytes("1"));
 
-    if (validate(edit).isEmpty()) {
-      write(KEY, edit);
-    }
+    assertThat(validate(edit)).isEmpty();
+    write(KEY, edit);
 
     assertThat(findBodies().getFirst().get("b")).isEqualTo(object);
   }

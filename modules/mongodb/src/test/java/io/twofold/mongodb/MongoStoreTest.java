@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
@@ -65,6 +66,8 @@ final class MongoStoreTest {
     raiseFence(store, 0, CATALOG, 1);
 
     assertThat(database.getCollection("c").countDocuments()).isOne();
+    DocumentDatabase shard = store.getDatabase(ShardId.of(Role.DOCUMENT, 0));
+    assertThat(shard.findForeignWrites(CATALOG, Set.of()).join().stopped()).isEmpty();
   }
 
   @ParameterizedTest

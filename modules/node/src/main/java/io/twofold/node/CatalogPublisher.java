@@ -3,6 +3,7 @@ package io.twofold.node;
 import io.twofold.coordinator.feed.FeedShards;
 import io.twofold.coordinator.gateway.Gateway;
 import io.twofold.model.Catalog;
+import io.twofold.model.SchemaChange;
 import io.twofold.replication.LeaderService;
 import io.twofold.topology.ClusterMetadata;
 import io.twofold.topology.Topology;
@@ -20,7 +21,8 @@ record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShard
 
   /** Returns the service of the metadata shard's leader. */
   LeaderService createService() {
-    return LeaderService.createPeriodic(POLL_INTERVAL_MS, this::publishIfPending);
+    return LeaderService.createPeriodic(
+        POLL_INTERVAL_MS, () -> publishIfPending(topology.getMetadata().catalog()));
   }
 
   /** Fails if a change could not reach the feed now, and would only hold writes back. */
@@ -40,8 +42,32 @@ record CatalogPublisher(Topology topology, Gateway gateway, FeedShards feedShard
                     : recordChanges(catalog));
   }
 
-  private CompletableFuture<?> publishIfPending() {
-    Catalog catalog = topology.getMetadata().catalog();
+  /**
+   * Adds {@code collection.attach} to the feed, unless that is disabled or the collection is
+   * dropped.
+   */
+  CompletableFuture<?> publishAttachment(int collectionId) {
+    return topology
+        .updateMetadata(
+            metadata -> metadata.withCatalog(addAttachment(metadata.catalog(), collectionId)))
+        .thenCompose(metadata -> publishIfPending(metadata.catalog()));
+  }
+
+  /** A pending attachment suffices, since no snapshot opens until the feed has it. */
+  private static Catalog addAttachment(Catalog catalog, int collectionId) {
+    return catalog.collections().values().stream()
+        .filter(collection -> collection.id() == collectionId)
+        .map(collection -> new SchemaChange.AttachCollection(collection.name()))
+        .filter(
+            change ->
+                catalog.pendingChanges().stream()
+                    .noneMatch(pending -> pending.change().equals(change)))
+        .findAny()
+        .map(catalog::apply)
+        .orElse(catalog);
+  }
+
+  private CompletableFuture<?> publishIfPending(Catalog catalog) {
     return catalog.pendingChanges().isEmpty() ? CompletableFuture.allOf() : publishCatalog(catalog);
   }
 

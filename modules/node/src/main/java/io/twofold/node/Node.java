@@ -181,6 +181,9 @@ public final class Node implements AutoCloseable {
             runtime.createWorker("feed-reader", 2),
             limits.applyAsInt(FeedShards.MAX_PAGE_BYTES));
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
+    if (externalDocuments != null) {
+      externalDocuments.setAcceptancePublisher(catalogPublisher::publishAttachment);
+    }
     feedService = new FeedService(firstLoop, topology, feedShards, catalogPublisher);
     BackupDriver backupDriver =
         new BackupDriver(

@@ -2,9 +2,18 @@ package io.twofold.document.external;
 
 import io.twofold.model.ShardId;
 import io.twofold.replication.external.ExternalStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 
 /** The external databases of all document shards. Thread-safe. */
 public interface DocumentDatabases extends ExternalStore {
   /** Returns a shard's part of its database, without contacting it. */
   DocumentDatabase getDatabase(ShardId shard);
+
+  /**
+   * Sets the function that is called, at least once, with the id of a collection in which an
+   * operator has accepted another program's write. The collection resumes only after a call has
+   * succeeded. The default suits databases that have no other writers.
+   */
+  default void setAcceptancePublisher(IntFunction<CompletableFuture<?>> publisher) {}
 }

@@ -73,7 +73,7 @@ sealed interface PatchPlan {
       for (Edit given : patch) {
         Edit edit = normalizeEdit(mapping, given, isVote);
         if (isVote) {
-          mapping.validateEdit(edit, draft);
+          mapping.validateEdit(given, draft);
         }
         if (!draft.tryApply(edit)) {
           return new NeedsBody();

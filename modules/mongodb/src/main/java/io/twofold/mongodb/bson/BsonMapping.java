@@ -11,7 +11,7 @@ import io.twofold.document.json.ValueMapping;
 import io.twofold.model.ErrorCode;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonString;
+import org.bson.BsonJavaScriptWithScope;
 import org.bson.BsonValue;
 
 /** JSON values as BSON stores them: a wrapper of Extended JSON is a scalar of its type. */
@@ -26,7 +26,7 @@ public enum BsonMapping implements ValueMapping {
   @Override
   public void validateEdit(Edit edit, Draft draft) {
     if (edit instanceof Edit.WithValue write) {
-      requireValidDates(JsonToBson.parse(write.value()));
+      JsonToBson.requireValidDates(write.value());
     }
     String path = edit.path();
     if (!draft.hasBody()
@@ -67,18 +67,15 @@ public enum BsonMapping implements ValueMapping {
     }
   }
 
-  /** Refuses a date that would be stored as an object, which MongoDB's date queries would miss. */
-  private static void requireValidDates(BsonValue value) {
-    if (value instanceof BsonArray array) {
-      array.forEach(BsonMapping::requireValidDates);
-    } else if (value instanceof BsonDocument object) {
-      if (object.size() == 1 && object.get("$date") instanceof BsonString text) {
-        throw new EditException(
-            ErrorCode.TYPE_MISMATCH,
-            "MongoDB cannot store the $date '%.60s': expected an RFC 3339 time with an offset and whole milliseconds, such as 2027-01-08T05:00:00.120Z"
-                .formatted(text.getValue()));
-      }
-      object.values().forEach(BsonMapping::requireValidDates);
-    }
+  /** Returns whether {@code value} has an ordinary object with the members of a valid wrapper. */
+  public static boolean hasObjectInWrapperForm(BsonValue value) {
+    return switch (value) {
+      case BsonArray array -> array.stream().anyMatch(BsonMapping::hasObjectInWrapperForm);
+      case BsonDocument object ->
+          ExtendedJson.hasWrapperForm(object)
+              || object.values().stream().anyMatch(BsonMapping::hasObjectInWrapperForm);
+      case BsonJavaScriptWithScope code -> hasObjectInWrapperForm(code.getScope());
+      default -> false;
+    };
   }
 }

@@ -2,6 +2,7 @@ package io.twofold.mongodb.bson;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDecimal128;
@@ -9,6 +10,7 @@ import org.bson.BsonDocument;
 import org.bson.BsonDouble;
 import org.bson.BsonInt32;
 import org.bson.BsonInt64;
+import org.bson.BsonJavaScriptWithScope;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
@@ -45,21 +47,41 @@ public final class BsonToJson {
           when decimal.getValue().isFinite()
               && (hasPlainNumbers || BsonNumbers.isImplicitDecimal(decimal)) ->
           text.append(decimal.getValue());
-      case BsonDocument object -> writeObject(object);
+      case BsonDocument object -> writeOrdinaryObject(object);
       case BsonArray array -> writeArray(array);
       case BsonBoolean flag -> text.append(flag.getValue());
       case BsonNull _ -> text.append("null");
-      default -> writeObject(ExtendedJson.wrap(value));
+      case BsonJavaScriptWithScope _ -> writeObject(ExtendedJson.wrap(value), this::writeValue);
+      default -> writeWrapperPart(ExtendedJson.wrap(value));
     }
   }
 
-  private void writeObject(BsonDocument object) {
+  /** Adds {@link JsonToBson#LITERAL_NAME_PREFIX} to an object that would be parsed as a wrapper. */
+  private void writeOrdinaryObject(BsonDocument object) {
+    int nameIndex = text.length() + 1;
+    writeObject(object, this::writeValue);
+    if (ExtendedJson.hasDateForm(object) || ExtendedJson.hasWrapperForm(object)) {
+      int letterIndex = nameIndex + "\"$".length();
+      String digits = Integer.toHexString(text.charAt(letterIndex));
+      text.replace(nameIndex, letterIndex + 1, JsonToBson.LITERAL_NAME_PREFIX + digits);
+    }
+  }
+
+  private void writeWrapperPart(BsonValue value) {
+    if (value instanceof BsonDocument object) {
+      writeObject(object, this::writeWrapperPart);
+    } else {
+      writeValue(value);
+    }
+  }
+
+  private void writeObject(BsonDocument object, Consumer<BsonValue> memberWriter) {
     int start = text.append('{').length();
     for (Map.Entry<String, BsonValue> member : object.entrySet()) {
       text.append(text.length() > start ? "," : "");
       writeString(member.getKey());
       text.append(':');
-      writeValue(member.getValue());
+      memberWriter.accept(member.getValue());
     }
     text.append('}');
   }

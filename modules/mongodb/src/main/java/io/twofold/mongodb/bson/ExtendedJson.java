@@ -102,6 +102,16 @@ final class ExtendedJson {
     }
   }
 
+  /** Returns whether {@code object} has the members of a valid wrapper. */
+  static boolean hasWrapperForm(BsonDocument object) {
+    return !unwrap(object).isDocument();
+  }
+
+  /** Returns whether the only member of {@code object} is a {@code $date} string, valid or not. */
+  static boolean hasDateForm(BsonDocument object) {
+    return object.size() == 1 && object.isString("$date");
+  }
+
   /** Returns the wrapper of a value that is no string, boolean, null, array or object. */
   static BsonDocument wrap(BsonValue value) {
     return switch (value) {

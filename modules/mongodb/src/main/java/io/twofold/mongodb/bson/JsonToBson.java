@@ -32,11 +32,38 @@ public final class JsonToBson {
                   .build())
           .build();
 
-  private JsonToBson() {}
+  /**
+   * Starts a name with a plain dollar sign and an escaped letter. An object with such a name is no
+   * wrapper. The escape does not change the JSON value, and no ordinary encoder writes it.
+   */
+  static final String LITERAL_NAME_PREFIX = "\"$\\u00";
+
+  private final String text;
+  private final boolean mayHaveLiteralName;
+  private final boolean refusesInvalidDates;
+
+  private JsonToBson(byte[] text, boolean refusesInvalidDates) {
+    this.text = new String(text, UTF_8);
+    this.mayHaveLiteralName = this.text.contains(LITERAL_NAME_PREFIX);
+    this.refusesInvalidDates = refusesInvalidDates;
+  }
 
   /** Throws {@link EditException} if BSON cannot represent the value. */
   public static BsonValue parse(byte[] text) {
-    try (JsonParser parser = FACTORY.createParser(new String(text, UTF_8))) {
+    return new JsonToBson(text, false).parseText();
+  }
+
+  /** Refuses a date that would be stored as an object, which MongoDB's date queries would miss. */
+  static void requireValidDates(byte[] text) {
+    new JsonToBson(text, true).parseText();
+  }
+
+  private BsonValue parseText() {
+    // The parser reads a long string in chunks, and the offset of a name that spans two is wrong.
+    try (JsonParser parser =
+        mayHaveLiteralName
+            ? FACTORY.createParser(text.toCharArray())
+            : FACTORY.createParser(text)) {
       return parseValue(parser, parser.nextToken());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -52,15 +79,9 @@ public final class JsonToBson {
     return requireWellFormed(name);
   }
 
-  private static BsonValue parseValue(JsonParser parser, JsonToken token) throws IOException {
+  private BsonValue parseValue(JsonParser parser, JsonToken token) throws IOException {
     return switch (token) {
-      case START_OBJECT -> {
-        BsonDocument object = new BsonDocument();
-        for (String name; (name = parser.nextFieldName()) != null; ) {
-          object.put(requireValidName(name), parseValue(parser, parser.nextToken()));
-        }
-        yield ExtendedJson.unwrap(object);
-      }
+      case START_OBJECT -> parseObject(parser);
       case START_ARRAY -> {
         BsonArray array = new BsonArray();
         for (JsonToken next; (next = parser.nextToken()) != JsonToken.END_ARRAY; ) {
@@ -74,6 +95,29 @@ public final class JsonToBson {
       case VALUE_NULL -> BsonNull.VALUE;
       default -> throw new IllegalStateException("token " + token + " does not start a value");
     };
+  }
+
+  private BsonValue parseObject(JsonParser parser) throws IOException {
+    BsonDocument object = new BsonDocument();
+    boolean isLiteral = false;
+    for (String name; (name = parser.nextFieldName()) != null; ) {
+      isLiteral |=
+          mayHaveLiteralName
+              && text.startsWith(
+                  LITERAL_NAME_PREFIX, (int) parser.currentTokenLocation().getCharOffset());
+      object.put(requireValidName(name), parseValue(parser, parser.nextToken()));
+    }
+    if (isLiteral) {
+      return object;
+    }
+    BsonValue value = ExtendedJson.unwrap(object);
+    if (refusesInvalidDates && value.isDocument() && ExtendedJson.hasDateForm(object)) {
+      throw new EditException(
+          ErrorCode.TYPE_MISMATCH,
+          "MongoDB cannot store the $date '%.60s': expected an RFC 3339 time with an offset and whole milliseconds, such as 2027-01-08T05:00:00.120Z"
+              .formatted(object.getString("$date").getValue()));
+    }
+    return value;
   }
 
   private static String requireWellFormed(String text) {

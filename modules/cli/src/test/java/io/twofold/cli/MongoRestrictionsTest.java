@@ -11,11 +11,14 @@ import io.twofold.client.Operations;
 import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.databases.MongoReplicaSet;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.TransactionError;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Waiting;
 import java.io.IOException;
@@ -55,9 +58,6 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "attach accepts an index with a collation, which cannot hold a symbol",
-      withExceptions = MultipleFailuresError.class)
   void symbolUnderAnIndexWithACollationIsRefusedOrFlushed() throws IOException {
     database.runCommand(
         Document.parse(
@@ -83,9 +83,6 @@ final class MongoRestrictionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each read requires every collection of the snapshot's catalog",
-      withExceptions = MultipleFailuresError.class)
   void snapshotSurvivesTheDropOfAnotherCollection() throws IOException {
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
@@ -107,7 +104,18 @@ final class MongoRestrictionsTest {
                 new Request.ReadSnapshot(
                     snapshot.getHandle(), List.of(Operations.scanDocuments("c", "", 10, null)), 0));
 
-        assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+        assertThat(reply.error()).isNull();
+        for (Operation read :
+            List.of(
+                Operations.getDocument("dropped", "k", ""),
+                Operations.scanDocuments("dropped", "", 10, null))) {
+          assertThat(
+                  client
+                      .call(new Request.ReadSnapshot(snapshot.getHandle(), List.of(read), 0))
+                      .error())
+              .extracting(TransactionError::code)
+              .isEqualTo(ErrorCode.SNAPSHOT_LOST);
+        }
       }
     }
   }

@@ -3,6 +3,7 @@ package io.twofold.mongodb;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.ReplaceOptions;
 import io.twofold.mongodb.Registration.ManagedCollection;
+import java.util.function.Supplier;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonString;
@@ -12,21 +13,25 @@ import org.bson.BsonString;
  * a collection that has passed the checks of an attachment. A catalog does not tell such a
  * collection from a created one, which must start empty.
  */
-record AttachmentMarkers(MongoCollection<BsonDocument> metadata) {
+record AttachmentMarkers(Supplier<MongoCollection<BsonDocument>> metadata) {
   private static final String UUID = "uuid";
 
   void add(String name, BsonBinary uuid) {
-    metadata()
+    metadata
+        .get()
         .replaceOne(
             createFilter(name), new BsonDocument(UUID, uuid), new ReplaceOptions().upsert(true));
   }
 
   void remove(String name) {
-    metadata().deleteOne(createFilter(name));
+    metadata.get().deleteOne(createFilter(name));
   }
 
   boolean contains(ManagedCollection collection) {
-    return metadata().find(createFilter(collection.name()).append(UUID, collection.uuid())).first()
+    return metadata
+            .get()
+            .find(createFilter(collection.name()).append(UUID, collection.uuid()))
+            .first()
         != null;
   }
 

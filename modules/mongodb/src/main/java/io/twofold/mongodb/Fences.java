@@ -9,6 +9,7 @@ import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * The documents {@code {_id: "FOUNDING_ID/SHARD", fence, minCatalogVersion, session,
  * earlierSessions}} in the collection {@link Registration#COLLECTION}.
  */
-record Fences(MongoCollection<BsonDocument> collection) {
+record Fences(Supplier<MongoCollection<BsonDocument>> collection) {
   static final String FENCE = "fence";
   private static final String MIN_CATALOG_VERSION = "minCatalogVersion";
 
@@ -96,29 +97,32 @@ record Fences(MongoCollection<BsonDocument> collection) {
         Updates.combine(
             Updates.setOnInsert(FENCE, 0L), Updates.setOnInsert(MIN_CATALOG_VERSION, 0L));
     UpdateOptions upsert = new UpdateOptions().upsert(true);
-    collection.bulkWrite(
-        shardIndexes.stream()
-            .map(
-                index ->
-                    new UpdateOneModel<BsonDocument>(
-                        createFilter(foundingId, index), update, upsert))
-            .toList());
+    collection
+        .get()
+        .bulkWrite(
+            shardIndexes.stream()
+                .map(
+                    index ->
+                        new UpdateOneModel<BsonDocument>(
+                            createFilter(foundingId, index), update, upsert))
+                .toList());
   }
 
   /** Stops every leader whose catalog is older than {@code version}, until it has the newer one. */
   void requireCatalogVersion(long version) {
-    collection.updateMany(Filters.exists(FENCE), Updates.max(MIN_CATALOG_VERSION, version));
+    collection.get().updateMany(Filters.exists(FENCE), Updates.max(MIN_CATALOG_VERSION, version));
   }
 
   List<BsonValue> readSessionIds() {
     List<BsonValue> ids = new ArrayList<>();
     for (String field : List.of(SESSION, EARLIER_SESSIONS)) {
-      collection.distinct(field + ".id", BsonValue.class).into(ids);
+      collection.get().distinct(field + ".id", BsonValue.class).into(ids);
     }
     return ids;
   }
 
   long readLinearizably(BsonDocument filter) {
-    return decodeFence(collection.withReadConcern(ReadConcern.LINEARIZABLE).find(filter).first());
+    return decodeFence(
+        collection.get().withReadConcern(ReadConcern.LINEARIZABLE).find(filter).first());
   }
 }

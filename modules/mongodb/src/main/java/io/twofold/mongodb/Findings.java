@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -83,7 +84,7 @@ final class Findings {
     }
   }
 
-  private final MongoCollection<BsonDocument> metadata;
+  private final Supplier<MongoCollection<BsonDocument>> metadata;
   private final List<Integer> shardIndexes;
 
   /** A shard must learn of a finding even after its acceptance, to invalidate its cache. */
@@ -94,7 +95,7 @@ final class Findings {
 
   private volatile List<Finding> latest = List.of();
 
-  Findings(MongoCollection<BsonDocument> metadata, List<Integer> shardIndexes) {
+  Findings(Supplier<MongoCollection<BsonDocument>> metadata, List<Integer> shardIndexes) {
     this.shardIndexes = shardIndexes;
     this.metadata = metadata;
   }
@@ -106,26 +107,31 @@ final class Findings {
   void recordWrite(
       ManagedCollection collection, @Nullable BsonValue documentId, BsonTimestamp time) {
     Bson filter = Filters.eq(PREFIX + collection.name());
-    metadata.updateOne(
-        filter, Updates.setOnInsert("collectionId", -1), new UpdateOptions().upsert(true));
+    metadata
+        .get()
+        .updateOne(
+            filter, Updates.setOnInsert("collectionId", -1), new UpdateOptions().upsert(true));
     Bson isOlder =
         Filters.or(
             Filters.lt("collectionId", collection.id()),
             Filters.and(Filters.eq("collectionId", collection.id()), Filters.lt("time", time)));
-    metadata.updateOne(
-        Filters.and(filter, isOlder),
-        Updates.combine(
-            Updates.set("collectionId", collection.id()),
-            Updates.set("time", time),
-            Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
-            Updates.set("accepted", false),
-            Updates.set(PENDING_SHARDS, shardIndexes)));
+    metadata
+        .get()
+        .updateOne(
+            Filters.and(filter, isOlder),
+            Updates.combine(
+                Updates.set("collectionId", collection.id()),
+                Updates.set("time", time),
+                Updates.set("documentId", documentId == null ? BsonNull.VALUE : documentId),
+                Updates.set("accepted", false),
+                Updates.set(PENDING_SHARDS, shardIndexes)));
   }
 
   /** Reads the findings of all nodes. Calls must not overlap. */
   void reload() {
     latest =
         metadata
+            .get()
             .find(Filters.and(Filters.regex(RecordFormat.ID, "^" + PREFIX), Filters.exists("time")))
             .map(Findings::decode)
             .into(new ArrayList<>());
@@ -144,7 +150,7 @@ final class Findings {
     for (Finding finding : report.findings) {
       if (collectionIds.contains(finding.collectionId)
           && finding.pendingShards.contains(shardIndex)) {
-        metadata.updateOne(finding.createFilter(), Updates.pull(PENDING_SHARDS, shardIndex));
+        metadata.get().updateOne(finding.createFilter(), Updates.pull(PENDING_SHARDS, shardIndex));
       }
     }
   }
@@ -165,7 +171,9 @@ final class Findings {
       Future<?> call =
           publications.computeIfAbsent(filter, _ -> publisher.apply(finding.collectionId));
       if (call.state() == Future.State.SUCCESS) {
-        metadata.updateOne(filter, Updates.set(PUBLISHED_TIME, new BsonTimestamp(finding.time)));
+        metadata
+            .get()
+            .updateOne(filter, Updates.set(PUBLISHED_TIME, new BsonTimestamp(finding.time)));
       }
     }
   }

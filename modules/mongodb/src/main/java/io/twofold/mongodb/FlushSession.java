@@ -4,9 +4,12 @@ import static io.twofold.document.external.DocumentDatabase.NO_RECORD;
 import static java.util.Objects.requireNonNull;
 
 import com.mongodb.ClientSessionOptions;
+import com.mongodb.MongoTimeoutException;
 import com.mongodb.ReadConcern;
 import com.mongodb.TransactionOptions;
 import com.mongodb.client.ClientSession;
+import com.mongodb.client.MongoClient;
+import com.mongodb.client.TransactionBody;
 import io.twofold.document.external.DocumentDatabase.Write;
 import io.twofold.document.external.DocumentDatabase.WriteResult;
 import io.twofold.document.store.DocumentKeys;
@@ -15,6 +18,7 @@ import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -35,25 +39,25 @@ final class FlushSession {
    * With the read concern {@code majority}, a transaction would see the latest data but report the
    * older majority commit point as its operation time.
    */
-  private static final TransactionOptions TRANSACTION_OPTIONS =
-      TransactionOptions.builder().readConcern(ReadConcern.SNAPSHOT).build();
+  private static final ReadConcern READ_CONCERN = ReadConcern.SNAPSHOT;
 
   private final MongoConnection connection;
   private final Findings findings;
-  private final ClientSession session;
+  private final FlushTimeouts timeouts;
+  private MongoClient client;
+  private ClientSession session;
   private boolean mayHaveOpenTransaction;
 
   FlushSession(MongoConnection connection, Findings findings) {
     this.connection = connection;
     this.findings = findings;
-    this.session =
-        connection
-            .client()
-            .startSession(
-                ClientSessionOptions.builder()
-                    .causallyConsistent(false)
-                    .defaultTransactionOptions(TRANSACTION_OPTIONS)
-                    .build());
+    this.timeouts = new FlushTimeouts(connection.getTimeoutMs());
+    startSession();
+  }
+
+  private void startSession() {
+    client = connection.client();
+    session = client.startSession(ClientSessionOptions.builder().causallyConsistent(false).build());
   }
 
   /**
@@ -68,6 +72,13 @@ final class FlushSession {
       BsonDocument raiseFilter,
       long newFence,
       LongFunction<Map<Integer, String>> findForeignWrites) {
+    if (!client.equals(connection.client())) {
+      if (!writes.isEmpty()) {
+        // The fence must name a session before that opens a transaction.
+        throw TwofoldException.unavailable("the connections were replaced after a logout");
+      }
+      startSession();
+    }
     BsonDocument sessionId = session.getServerSession().getIdentifier();
     BulkWrite raise = new BulkWrite(connection.database().getName());
     BsonDocument previousId = writes.isEmpty() ? endOpenTransaction(raiseFilter, sessionId) : null;
@@ -89,7 +100,8 @@ final class FlushSession {
             .toList();
     mayHaveOpenTransaction = true;
     WriteResult failure =
-        session.<@Nullable WriteResult>withTransaction(
+        runTransaction(
+            writes,
             () -> {
               WriteResult result =
                   isRaised(runInSession(raise))
@@ -106,6 +118,26 @@ final class FlushSession {
             });
     mayHaveOpenTransaction = failure != null;
     return failure != null ? failure : new WriteResult.Committed(getOperationTime());
+  }
+
+  private @Nullable WriteResult runTransaction(
+      List<Write> writes, TransactionBody<@Nullable WriteResult> body) {
+    long timeoutMs = timeouts.getTimeoutMs(writes);
+    TransactionOptions options =
+        TransactionOptions.builder()
+            .readConcern(READ_CONCERN)
+            .timeout(timeoutMs, TimeUnit.MILLISECONDS)
+            .build();
+    try {
+      WriteResult failure = session.<@Nullable WriteResult>withTransaction(body, options);
+      if (failure == null) {
+        timeouts.recordCommit(writes);
+      }
+      return failure;
+    } catch (MongoTimeoutException e) {
+      timeouts.recordTimeout(writes);
+      throw e;
+    }
   }
 
   /**
@@ -187,10 +219,7 @@ final class FlushSession {
   }
 
   private BsonDocument runInSession(BulkWrite bulk) {
-    return connection
-        .client()
-        .getDatabase("admin")
-        .runCommand(session, bulk.toCommand(), BsonDocument.class);
+    return client.getDatabase("admin").runCommand(session, bulk.toCommand(), BsonDocument.class);
   }
 
   private long getOperationTime() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.mongodb.MongoException;
 import com.mongodb.MongoNamespace;
 import com.mongodb.MongoTimeoutException;
+import com.mongodb.WriteConcern;
 import com.mongodb.client.MongoChangeStreamCursor;
 import com.mongodb.client.MongoCollection;
 import com.mongodb.client.model.Aggregates;
@@ -24,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
 import org.bson.conversions.Bson;
@@ -45,10 +48,13 @@ final class ForeignWriteDetector {
   private static final Set<Integer> GAP_ERROR_CODES = Set.of(286, 10334, 16490);
 
   private static final List<String> REMOVAL_TYPES = List.of("drop", "rename");
+  private static final List<String> INDEX_CHANGE_TYPES = List.of("createIndexes", "dropIndexes");
   private static final int MAX_EVENT_COUNT = 10_000;
   private static final int MAX_TIMEOUT_FACTOR = 256;
   private static final int POLLS_PER_OPLOG_WRITE = 20;
-  private static final long SAVE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Shorter than an initial sync, so that the oplog of a new member has the saved position. */
+  private static final long SAVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The findings have each write to {@code registration}'s collections up to {@code time}. */
   private record Position(Registration registration, long time) {
@@ -58,15 +64,20 @@ final class ForeignWriteDetector {
   }
 
   private final MongoConnection connection;
-  private final MongoCollection<BsonDocument> metadata;
+  private final Supplier<MongoCollection<BsonDocument>> metadata;
   private final Findings findings;
   private final Runnable onCollectionRemoved;
+  private final Consumer<Registration> onIndexesChanged;
   private final AtomicBoolean isRestartRequested = new AtomicBoolean();
 
   /** Guards the fields below. It is fair, since a thread may poll in a loop. */
   private final Lock lock = new ReentrantLock(true);
 
   private volatile @Nullable Position position;
+
+  /** Outlasts a restart, and replaces a saved position that the oplog lacks. */
+  private @Nullable Position lastChecked;
+
   private @Nullable MongoChangeStreamCursor<ChangeStreamDocument<BsonDocument>> cursor;
 
   /** The fence update of the cursor's latest flush, whose other events follow it. */
@@ -77,13 +88,20 @@ final class ForeignWriteDetector {
   /** Grows while the stream times out, since it reports no progress through a long oplog. */
   private int timeoutFactor = 1;
 
-  /** Runs {@code onCollectionRemoved} after any drop or rename in the database, Twofold's too. */
+  /**
+   * Runs {@code onCollectionRemoved} after any drop or rename in the database, Twofold's too, and
+   * {@code onIndexesChanged} whenever an index may have been created or dropped.
+   */
   ForeignWriteDetector(
-      MongoConnection connection, Findings findings, Runnable onCollectionRemoved) {
+      MongoConnection connection,
+      Findings findings,
+      Runnable onCollectionRemoved,
+      Consumer<Registration> onIndexesChanged) {
+    this.onIndexesChanged = onIndexesChanged;
     this.onCollectionRemoved = onCollectionRemoved;
     this.connection = connection;
     this.findings = findings;
-    this.metadata = Registration.getCollection(connection);
+    this.metadata = () -> Registration.getCollection(connection);
   }
 
   /**
@@ -91,12 +109,14 @@ final class ForeignWriteDetector {
    * collection.
    */
   void prepareCatalog(long catalogVersion) {
-    metadata.updateOne(
-        POSITION_FILTER,
-        Updates.combine(
-            Updates.max("catalogVersion", catalogVersion),
-            Updates.setOnInsert(CHECKED_TIME, connection.readClusterTime())),
-        new UpdateOptions().upsert(true));
+    metadata
+        .get()
+        .updateOne(
+            POSITION_FILTER,
+            Updates.combine(
+                Updates.max("catalogVersion", catalogVersion),
+                Updates.setOnInsert(CHECKED_TIME, connection.readClusterTime())),
+            new UpdateOptions().upsert(true));
   }
 
   /** Reads the stream to its end, and reloads the findings. */
@@ -112,7 +132,8 @@ final class ForeignWriteDetector {
 
   /** Returns once the findings have each write up to {@code clusterTime}. Callers share polls. */
   void awaitFindings(Registration registration, long clusterTime) {
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(getTimeoutMs());
+    long deadlineNanos =
+        System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(connection.getTimeoutMs());
     for (int pollCount = 1; !hasChecked(registration, clusterTime); pollCount++) {
       if (System.nanoTime() - deadlineNanos > 0) {
         // The cursor may be on a former primary.
@@ -121,7 +142,7 @@ final class ForeignWriteDetector {
       }
       if (pollCount % POLLS_PER_OPLOG_WRITE == 0) {
         // The stream's time advances only with majority-committed oplog entries.
-        metadata.updateOne(POSITION_FILTER, Updates.inc("writeCount", 1L));
+        metadata.get().updateOne(POSITION_FILTER, Updates.inc("writeCount", 1L));
       }
       lock.lock();
       try {
@@ -146,10 +167,6 @@ final class ForeignWriteDetector {
     return current != null && current.covers(registration, clusterTime);
   }
 
-  private long getTimeoutMs() {
-    return requireNonNull(connection.database().getTimeout(TimeUnit.MILLISECONDS));
-  }
-
   private void pollStream(Registration registration) {
     boolean isRestart = isRestartRequested.getAndSet(false) || !hasChecked(registration, 0);
     try {
@@ -167,7 +184,13 @@ final class ForeignWriteDetector {
           || !GAP_ERROR_CODES.contains(error.getCode())) {
         throw e;
       }
-      skipToPresent(registration);
+      if (lastChecked == null) {
+        skipToPresent(registration);
+      } else {
+        savePosition(lastChecked, MongoConnection.WRITE_CONCERN);
+        lastChecked = null;
+        pollStream(registration);
+      }
     }
   }
 
@@ -181,12 +204,13 @@ final class ForeignWriteDetector {
 
   private void loadPosition(Registration registration) {
     closeStream();
-    BsonDocument saved = metadata.find(POSITION_FILTER).first();
+    BsonDocument saved = metadata.get().find(POSITION_FILTER).first();
     Position loaded =
         saved != null && saved.get(CHECKED_TIME) instanceof BsonTimestamp time
             ? new Position(registration, time.getValue())
             : skipToPresent(registration);
     findings.reload();
+    onIndexesChanged.accept(registration);
     position = loaded;
   }
 
@@ -196,7 +220,7 @@ final class ForeignWriteDetector {
     registration.collections().forEach(collection -> findings.recordWrite(collection, null, now));
     prepareCatalog(registration.catalogVersion());
     Position present = new Position(registration, now.getValue());
-    savePosition(present);
+    savePosition(present, MongoConnection.WRITE_CONCERN);
     return present;
   }
 
@@ -206,14 +230,16 @@ final class ForeignWriteDetector {
       cursor =
           connection
               .database()
-              .withTimeout(timeoutFactor * getTimeoutMs(), TimeUnit.MILLISECONDS)
+              .withTimeout(timeoutFactor * connection.getTimeoutMs(), TimeUnit.MILLISECONDS)
               .watch(createPipeline(registration), BsonDocument.class)
+              .showExpandedEvents(true)
               .maxAwaitTime(1, TimeUnit.MILLISECONDS)
               .startAtOperationTime(new BsonTimestamp(start.time))
               .cursor();
     }
     Map<String, ChangeStreamDocument<BsonDocument>> latestByName = new HashMap<>();
     int foreignCount = 0;
+    boolean hasIndexChange = false;
     ChangeStreamDocument<BsonDocument> event;
     while (foreignCount < MAX_EVENT_COUNT && (event = cursor.tryNext()) != null) {
       String name = requireNonNull(event.getNamespace()).getCollectionName();
@@ -221,6 +247,8 @@ final class ForeignWriteDetector {
       if (REMOVAL_TYPES.contains(event.getOperationTypeString())) {
         onCollectionRemoved.run();
         foreignCount += time > start.time ? recordRename(registration, event) : 0;
+      } else if (INDEX_CHANGE_TYPES.contains(event.getOperationTypeString())) {
+        hasIndexChange = true;
       } else if (name.equals(Registration.COLLECTION)) {
         lastFlush = event.getTxnNumber() != null ? event : lastFlush;
       } else if (!isInLastFlush(event)
@@ -235,6 +263,9 @@ final class ForeignWriteDetector {
                 registration.getCollection(name),
                 requireNonNull(latest.getDocumentKey()).get(RecordFormat.ID),
                 requireNonNull(latest.getClusterTime())));
+    if (hasIndexChange) {
+      onIndexesChanged.accept(registration);
+    }
     if (foreignCount > 0) {
       findings.reload();
     }
@@ -268,8 +299,10 @@ final class ForeignWriteDetector {
   /** Follows the end of the stream, which is never inside a transaction. */
   private void advancePosition(Position end) {
     position = end;
+    lastChecked = end;
     if (timeoutFactor > 1 || System.nanoTime() - lastSaveNanos > SAVE_INTERVAL_NANOS) {
-      savePosition(end);
+      // Reads wait for this write, and its loss only repeats a part of the stream.
+      savePosition(end, WriteConcern.W1.withJournal(false));
     }
     if (timeoutFactor > 1 || lastFlush != null) {
       // The next cursor has the normal timeout, and omits the new leader's session.
@@ -289,11 +322,14 @@ final class ForeignWriteDetector {
         && Objects.equals(event.getLsid(), lastFlush.getLsid());
   }
 
-  private void savePosition(Position end) {
-    metadata.updateOne(
-        Filters.and(
-            POSITION_FILTER, Filters.lte("catalogVersion", end.registration.catalogVersion())),
-        Updates.max(CHECKED_TIME, new BsonTimestamp(end.time)));
+  private void savePosition(Position end, WriteConcern writeConcern) {
+    metadata
+        .get()
+        .withWriteConcern(writeConcern)
+        .updateOne(
+            Filters.and(
+                POSITION_FILTER, Filters.lte("catalogVersion", end.registration.catalogVersion())),
+            Updates.max(CHECKED_TIME, new BsonTimestamp(end.time)));
     lastSaveNanos = System.nanoTime();
   }
 
@@ -307,7 +343,9 @@ final class ForeignWriteDetector {
             Filters.in(
                 "ns.coll",
                 registration.collections().stream().map(ManagedCollection::name).toList()),
-            Filters.in("operationType", "insert", "update", "replace", "delete"));
+            Filters.or(
+                Filters.in("operationType", "insert", "update", "replace", "delete"),
+                Filters.in("operationType", INDEX_CHANGE_TYPES)));
     return List.of(
         Aggregates.match(
             Filters.and(

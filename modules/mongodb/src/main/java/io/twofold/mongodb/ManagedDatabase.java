@@ -10,8 +10,10 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -59,6 +61,7 @@ final class ManagedDatabase {
   private final Findings findings;
   private final ForeignWriteDetector detector;
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
+  private final Map<Integer, IndexRestrictions> indexesByCollectionId = new ConcurrentHashMap<>();
   private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
@@ -75,10 +78,11 @@ final class ManagedDatabase {
     this.serverIndex = serverIndex;
     this.shardIndexes = shardIndexes;
     this.collections = new MongoCollections(connection, connection.database());
-    this.findings = new Findings(Registration.getCollection(connection), shardIndexes);
-    this.detector = new ForeignWriteDetector(connection, findings, () -> verified = null);
-    this.attachments = new AttachmentMarkers(Registration.getCollection(connection));
-    this.fences = new Fences(Registration.getCollection(connection));
+    this.findings = new Findings(() -> Registration.getCollection(connection), shardIndexes);
+    this.detector =
+        new ForeignWriteDetector(connection, findings, () -> verified = null, this::reloadIndexes);
+    this.attachments = new AttachmentMarkers(() -> Registration.getCollection(connection));
+    this.fences = new Fences(() -> Registration.getCollection(connection));
   }
 
   /**
@@ -98,6 +102,7 @@ final class ManagedDatabase {
         connection.runCommand(BsonDocument.parse(probe));
       } catch (MongoCommandException e) {
         if (e.getErrorCode() == MongoConnection.UNAUTHORIZED) {
+          connection.reconnectIfLoggedOut(e);
           throw TwofoldException.invalid(
               ErrorCode.MALFORMED,
               "its user needs the roles readWrite and dbAdmin on the database, or else readWrite and"
@@ -133,6 +138,20 @@ final class ManagedDatabase {
     return detector;
   }
 
+  IndexRestrictions getIndexRestrictions(int collectionId) {
+    return indexesByCollectionId.getOrDefault(collectionId, IndexRestrictions.NONE);
+  }
+
+  private void reloadIndexes(Registration registration) {
+    Set<Integer> ids = new HashSet<>();
+    for (ManagedCollection collection : registration.collections()) {
+      ids.add(collection.id());
+      indexesByCollectionId.put(
+          collection.id(), IndexRestrictions.read(connection, collection.name()));
+    }
+    indexesByCollectionId.keySet().retainAll(ids);
+  }
+
   String getFoundingId() {
     return owner.foundingId().get();
   }
@@ -156,7 +175,7 @@ final class ManagedDatabase {
     }
     attachments.add(
         name,
-        new MongoCollections(connection, connection.getUntimedDatabase()).requireAttachable(name));
+        new MongoCollections(connection, connection.getDatabaseForScans()).requireAttachable(name));
   }
 
   void checkCatalog(Catalog current, Catalog next) {

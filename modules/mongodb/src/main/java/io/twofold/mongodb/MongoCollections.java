@@ -25,9 +25,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.bson.BsonArray;
 import org.bson.BsonBinary;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
+import org.bson.BsonInt32;
 import org.bson.BsonString;
 import org.bson.BsonType;
 import org.bson.BsonValue;
@@ -131,6 +133,18 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     MongoConnection.requireDurable(
         connection.runCommand(
             command.append("writeConcern", MongoConnection.WRITE_CONCERN.asDocument())));
+  }
+
+  /** Creates the index of release 0.2.0, but never the collection. */
+  void createIntentIndex(ManagedCollection collection) {
+    BsonDocument index =
+        new BsonDocument("name", new BsonString(INTENT_INDEX))
+            .append("key", new BsonDocument(RecordFormat.SHARD_PATH, new BsonInt32(1)))
+            .append("sparse", BsonBoolean.TRUE);
+    runDurably(
+        new BsonDocument("createIndexes", new BsonString(collection.name()))
+            .append("collectionUUID", collection.uuid())
+            .append("indexes", new BsonArray(List.of(index))));
   }
 
   /** Drops a collection, but never a later one of the same name, however long this is delayed. */

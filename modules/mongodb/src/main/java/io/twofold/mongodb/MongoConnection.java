@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.mongodb.ConnectionString;
 import com.mongodb.MongoClientSettings;
 import com.mongodb.MongoCommandException;
+import com.mongodb.MongoCompressor;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
 import com.mongodb.ReadConcern;
@@ -21,29 +22,29 @@ import io.twofold.model.TwofoldException;
 import java.io.File;
 import java.net.URLDecoder;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.zip.Deflater;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import org.bson.BsonDocument;
 import org.bson.BsonInt32;
 import org.bson.BsonTimestamp;
 
-/**
- * A driver's client for one URL. What safety rests on overrides the URL's options.
- *
- * @param name the URL without user, password or options
- */
-record MongoConnection(String name, MongoClient client, MongoDatabase database)
-    implements AutoCloseable {
+/** A driver's client for one URL. What safety rests on overrides the URL's options. Thread-safe. */
+final class MongoConnection implements AutoCloseable {
   static final WriteConcern WRITE_CONCERN = WriteConcern.MAJORITY.withJournal(true);
   static final int UNAUTHORIZED = 13;
   private static final int SNAPSHOT_TOO_OLD = 239;
   private static final long TIMEOUT_MS = 5_000;
+
+  /** As long as a client waits for an attachment. */
+  private static final long SCAN_TIMEOUT_MS = TimeUnit.MINUTES.toMillis(15);
 
   /** How soon the driver learns that a silent primary has been replaced. */
   private static final long HEARTBEAT_INTERVAL_MS = 1_000;
@@ -71,10 +72,31 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
               .strip()
               .split("\\s+", -1));
 
+  private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final String name;
+  private final MongoClientSettings settings;
+  private volatile MongoClient client;
+  private volatile MongoDatabase database;
+  private long lastReconnectNanos = System.nanoTime() - RECONNECT_INTERVAL_NANOS;
+  private boolean isClosed;
+
+  private MongoConnection(String name, MongoClientSettings settings, String databaseName) {
+    this.name = name;
+    this.settings = settings;
+    this.client = MongoClients.create(settings);
+    this.database = client.getDatabase(databaseName);
+  }
+
   /** Connects lazily. Throws {@link IllegalArgumentException} if {@code url} is invalid. */
   static MongoConnection open(String url) {
     Map<String, File> tlsFiles = new HashMap<>();
     ConnectionString parsed = parseUrl(url, tlsFiles);
+    if (parsed.getTimeout() != null && parsed.getTimeout() <= 0) {
+      throw new IllegalArgumentException(
+          "a MongoDB URL has timeoutMS=%d, expected a positive value"
+              .formatted(parsed.getTimeout()));
+    }
     MongoClientSettings.Builder settings =
         MongoClientSettings.builder()
             .applicationName("twofold")
@@ -82,6 +104,7 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
             .applyToServerSettings(
                 server -> server.heartbeatFrequency(HEARTBEAT_INTERVAL_MS, TimeUnit.MILLISECONDS))
             .applyConnectionString(parsed)
+            .compressorList(selectCompressors(parsed.getCompressorList()))
             .readPreference(ReadPreference.primary())
             .readConcern(ReadConcern.MAJORITY)
             .writeConcern(WRITE_CONCERN)
@@ -92,16 +115,73 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
     }
     String databaseName = requireNonNull(parsed.getDatabase());
     String scheme = parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://";
-    MongoClient client = MongoClients.create(settings.build());
+
     return new MongoConnection(
         scheme + String.join(",", parsed.getHosts()) + "/" + databaseName,
-        client,
-        client.getDatabase(databaseName));
+        settings.build(),
+        databaseName);
   }
 
-  /** Returns the database without a timeout, for work that grows with a collection's size. */
-  MongoDatabase getUntimedDatabase() {
-    return database.withTimeout(0, TimeUnit.MILLISECONDS);
+  /** The driver's other compressors need native libraries, which Twofold does not include. */
+  private static List<MongoCompressor> selectCompressors(List<MongoCompressor> requested) {
+    List<MongoCompressor> supported =
+        requested.stream().filter(compressor -> compressor.getName().equals("zlib")).toList();
+    if (supported.isEmpty() && !requested.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a MongoDB URL has compressors=%s, but only zlib is supported"
+              .formatted(requested.getFirst().getName()));
+    }
+    for (MongoCompressor compressor : supported) {
+      int level =
+          compressor.getPropertyNonNull(MongoCompressor.LEVEL, Deflater.DEFAULT_COMPRESSION);
+      if (level < Deflater.DEFAULT_COMPRESSION || level > Deflater.BEST_COMPRESSION) {
+        throw new IllegalArgumentException(
+            "a MongoDB URL has zlibCompressionLevel=%d, expected -1 to 9".formatted(level));
+      }
+    }
+    return supported;
+  }
+
+  /** Returns the URL without user, password or options. */
+  String name() {
+    return name;
+  }
+
+  /**
+   * Like {@link #database}, the result must not be kept: {@link #reconnectIfLoggedOut} closes it.
+   */
+  MongoClient client() {
+    return client;
+  }
+
+  MongoDatabase database() {
+    return database;
+  }
+
+  /**
+   * Replaces the client if {@code failure} comes from a connection without a user. The server logs
+   * out the connections of a dropped user, and the driver authenticates only new ones.
+   */
+  synchronized void reconnectIfLoggedOut(MongoException failure) {
+    if (!isClosed
+        && failure.getCode() == UNAUTHORIZED
+        && String.valueOf(failure.getMessage()).contains("requires authentication")
+        && System.nanoTime() - lastReconnectNanos >= RECONNECT_INTERVAL_NANOS) {
+      MongoClient previous = client;
+      client = MongoClients.create(settings);
+      database = client.getDatabase(database.getName());
+      previous.close();
+      lastReconnectNanos = System.nanoTime();
+    }
+  }
+
+  /** Returns the database with a long timeout, for work that grows with a collection's size. */
+  MongoDatabase getDatabaseForScans() {
+    return database.withTimeout(Math.max(SCAN_TIMEOUT_MS, getTimeoutMs()), TimeUnit.MILLISECONDS);
+  }
+
+  long getTimeoutMs() {
+    return requireNonNull(settings.getTimeout(TimeUnit.MILLISECONDS));
   }
 
   BsonDocument runCommand(BsonDocument command) {
@@ -140,7 +220,8 @@ record MongoConnection(String name, MongoClient client, MongoDatabase database)
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    isClosed = true;
     client.close();
   }
 

@@ -54,6 +54,11 @@ record MongoShard(
   }
 
   @Override
+  public boolean tryCheckIndexes(int collectionId, EncodedPatch patch) {
+    return database.getIndexRestrictions(collectionId).tryValidate((MongoPatch) patch);
+  }
+
+  @Override
   public CompletableFuture<Long> readFence(Catalog catalog) {
     database.getFindings().resetShard(shard.index());
     return call(
@@ -181,7 +186,9 @@ record MongoShard(
             "it lacks collection "
                 + expected.name()
                 + ", since "
-                + database.describePendingChange();
+                + (database.getRegistration(catalog).hasApplied(catalog)
+                    ? "that has been dropped"
+                    : database.describePendingChange());
         problems.put(expected.id(), problem);
       }
     }
@@ -210,7 +217,9 @@ record MongoShard(
     Map<Integer, ManagedCollection> collections = new HashMap<>();
     registration.collections().forEach(each -> collections.put(each.id(), each));
     for (Catalog.DocumentCollection expected : catalog.collections().values()) {
-      if (!collections.containsKey(expected.id()) && registration.hasApplied(catalog)) {
+      if (snapshotTime == LATEST
+          && !collections.containsKey(expected.id())
+          && registration.hasApplied(catalog)) {
         throw TwofoldException.unavailable("collection " + expected.name() + " has been dropped");
       }
     }
@@ -227,6 +236,7 @@ record MongoShard(
               try {
                 return task.get();
               } catch (MongoException e) {
+                database.getConnection().reconnectIfLoggedOut(e);
                 database.forgetCatalog();
                 throw TwofoldException.unavailable(MongoConnection.describeFailure(e));
               }

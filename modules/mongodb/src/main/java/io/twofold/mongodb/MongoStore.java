@@ -166,6 +166,7 @@ public final class MongoStore implements DocumentDatabases {
     try {
       task.run();
     } catch (MongoException e) {
+      connection.reconnectIfLoggedOut(e);
       throw TwofoldException.unavailable(prefix + MongoConnection.describeFailure(e));
     } catch (TwofoldException e) {
       throw new TwofoldException(

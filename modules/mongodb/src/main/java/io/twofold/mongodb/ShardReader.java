@@ -2,6 +2,7 @@ package io.twofold.mongodb;
 
 import static java.util.Objects.requireNonNull;
 
+import com.mongodb.MongoCommandException;
 import com.mongodb.ReadConcern;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.DocumentDatabase.ReadResult;
@@ -44,6 +45,9 @@ record ShardReader(
     ReadLimiter limiter,
     long snapshotTime) {
   private static final int MAX_SCANNED_KEYS = 10_000;
+
+  /** The error code for a hint that names no index. */
+  private static final int BAD_VALUE = 2;
 
   /** What a read has found so far. */
   private static final class PartialRead {
@@ -214,11 +218,7 @@ record ShardReader(
       List<ByteKey> page =
           filter == KeyFilter.WITH_BODY
               ? findKeys(collectionId, query, "_id_", pageSize)
-              : findKeys(
-                  collectionId,
-                  query.append(RecordFormat.SHARD_PATH, new BsonInt32(shard.index())),
-                  MongoCollections.INTENT_INDEX,
-                  limit);
+              : findIntentKeys(collectionId, query, limit);
       if (page.isEmpty()) {
         return;
       }
@@ -227,6 +227,22 @@ record ShardReader(
       keys.addAll(
           matches.stream().filter(key -> isBelow(key, toKey)).limit(limit - keys.size()).toList());
       fromKey = DocumentKeys.getSuccessor(page.getLast());
+    }
+  }
+
+  /** Creates a dropped index again, since a scan without it reads the whole collection. */
+  private List<ByteKey> findIntentKeys(int collectionId, BsonDocument query, int limit) {
+    query.append(RecordFormat.SHARD_PATH, new BsonInt32(shard.index()));
+    try {
+      return findKeys(collectionId, query, MongoCollections.INTENT_INDEX, limit);
+    } catch (MongoCommandException e) {
+      if (e.getErrorCode() != BAD_VALUE) {
+        throw e;
+      }
+      new MongoCollections(connection, connection.database())
+          .createIntentIndex(requireNonNull(collections.get(collectionId)));
+      // An earlier snapshot cannot use the new index.
+      return findKeys(collectionId, query, "_id_", limit);
     }
   }
 

@@ -504,7 +504,8 @@ final class DeferredWritesTest extends MongoStoreContract {
   @Test
   void gapInTheChangeStreamStopsEachCollection() {
     writeAndFlushArray();
-    failCommand("getMore', 'aggregate", 2, "errorCode: 286");
+    // The open cursor, the saved position and the last checked position are all lost.
+    failCommand("getMore', 'aggregate", 3, "errorCode: 286");
     awaitProblem("the oplog no longer");
     acceptContents();
     assertThat(read("/a")).isEqualTo("[1]");
@@ -606,6 +607,46 @@ final class DeferredWritesTest extends MongoStoreContract {
     trips.dropIndex("i");
     world.runUntil("the problem ends", 5_000, () -> state.isServing());
     assertThat(findBodies()).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void symbolIsRejectedBeforeTheVoteOnlyUnderAnIndexWithACollation(boolean restartsNode) {
+    writeAndFlushArray();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {a: 1}, collation: {locale: 'en'}}]}");
+    world.runFor(3_000);
+    if (restartsNode) {
+      restartNode();
+    }
+    String symbol = "{\"$symbol\":\"x\"}";
+
+    assertThat(validate(append("/a", symbol))).contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(replace("{\"a\":{\"b\":" + symbol + "}}")))
+        .contains(ErrorCode.TYPE_MISMATCH);
+    assertThat(validate(append("/a", "\"x\""))).isEmpty();
+    assertThat(validate(append("/b", symbol))).isEmpty();
+
+    runCommand("{dropIndexes: 'trips', index: 'i'}");
+    world.runFor(3_000);
+    assertThat(validate(append("/a", symbol))).isEmpty();
+  }
+
+  @Test
+  void documentWhosePathsOverflowAWildcardIndexIsRejectedBeforeTheVote() {
+    String path = "/" + "n".repeat(1_000);
+    String elements = "[" + "{\"a\":0},".repeat(20_000) + "{}]";
+    Edit longName = replace("{\"" + "n".repeat(30_000) + "\":" + elements + "}");
+    assertThat(validate(longName)).isEmpty();
+    runCommand("{createIndexes: 'trips', indexes: [{name: 'i', key: {'$**': 1}}]}");
+    world.runFor(3_000);
+
+    assertThat(validate(longName)).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(append(path, elements))).isEmpty();
+    write(KEY, append(path, elements));
+    awaitFlush();
+    assertThat(validate(append(path, elements))).contains(ErrorCode.TOO_LARGE);
+    assertThat(validate(new Edit.Delete())).isEmpty();
   }
 
   @Test

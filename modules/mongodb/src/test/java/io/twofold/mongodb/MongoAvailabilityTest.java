@@ -3,7 +3,6 @@ package io.twofold.mongodb;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -38,8 +37,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** URL options, indexes and administrative actions that must not stop a shard. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -78,51 +77,28 @@ final class MongoAvailabilityTest {
     stores.forEach(MongoStore::close);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the check of the change stream takes timeoutMS=0 for an expired deadline",
-      withExceptions = MultipleFailuresError.class)
-  void unlimitedTimeoutIsRefusedOrWorks() {
-    assertOptionIsRefusedOrWorks("?timeoutMS=0");
+  @ParameterizedTest
+  @CsvSource({
+    "timeoutMS=0, timeoutMS",
+    "timeoutMS=-1, timeoutMS",
+    "compressors=zstd, compressors=zstd",
+    "compressors=snappy, compressors=snappy",
+    "compressors=zlib&zlibCompressionLevel=10, zlibCompressionLevel"
+  })
+  void unusableOptionIsRefusedByName(String query, String expectedText) {
+    assertThatThrownBy(() -> openShard("?" + query))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedText);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the driver's optional zstd library is missing",
-      withExceptions = MultipleFailuresError.class)
-  void zstdCompressorIsRefusedOrWorks() {
-    assertOptionIsRefusedOrWorks("?compressors=zstd");
+  void zlibIsUsedAmongOtherCompressors() {
+    initializeShard();
+
+    assertThat(openShard("?compressors=zstd,snappy,zlib").readFence(CATALOG).join()).isOne();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the driver's optional snappy library is missing",
-      withExceptions = MultipleFailuresError.class)
-  void snappyCompressorIsRefusedOrWorks() {
-    assertOptionIsRefusedOrWorks("?compressors=snappy");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "attach accepts a wildcard index, whose keys for one document can exceed the server's cache",
-      withExceptions = MultipleFailuresError.class)
-  void attachRefusesAWildcardIndex() {
-    runCommand("{createIndexes: 'c', indexes: [{name: 'i', key: {'$**': 1}}]}");
-
-    String outcome =
-        createStore("")
-            .attach("c")
-            .handle((_, failure) -> failure == null ? "attached" : failure.getMessage())
-            .join();
-
-    assertSoftly(softly -> softly.assertThat(outcome).contains("index i"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "every attempt of a flush has the same timeout",
-      withExceptions = MultipleFailuresError.class)
   void writeThatOutlastsTheTimeoutIsFlushedByALaterAttempt() {
     initializeShard();
     DocumentDatabase shard = openShard("?timeoutMS=500");
@@ -140,18 +116,10 @@ final class MongoAvailabilityTest {
             .mapToObj(fence -> awaitOutcome(shard.write(CATALOG, writes, 1, fence)))
             .toList();
 
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(outcomes)
-                .hasAtLeastOneElementOfType(DocumentDatabase.WriteResult.Committed.class));
+    assertThat(outcomes).hasAtLeastOneElementOfType(DocumentDatabase.WriteResult.Committed.class);
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "a failed call discards the stream position in memory, which is newer than the saved one",
-      withExceptions = MultipleFailuresError.class)
   void oplogThatLacksOnlyTheSavedPositionStopsNothing() {
     DocumentDatabase shard = initializeShard();
     assertThat(shard.findForeignWrites(CATALOG, Set.of()).join().stopped()).isEmpty();
@@ -162,13 +130,10 @@ final class MongoAvailabilityTest {
 
     Map<Integer, String> stopped = shard.findForeignWrites(CATALOG, Set.of()).join().stopped();
 
-    assertSoftly(softly -> softly.assertThat(stopped).isEmpty());
+    assertThat(stopped).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "pooled connections stay logged out",
-      withExceptions = MultipleFailuresError.class)
   void serviceResumesAfterTheUserIsCreatedAgain() {
     DocumentDatabase shard = initializeShard();
     runCommand("{dropUser: 'app'}");
@@ -178,13 +143,10 @@ final class MongoAvailabilityTest {
     List<Object> outcomes =
         Stream.generate(() -> awaitOutcome(shard.readFence(CATALOG))).limit(5).toList();
 
-    assertSoftly(softly -> softly.assertThat(outcomes.getLast()).isEqualTo(1L));
+    assertThat(outcomes.getLast()).isEqualTo(1L);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "hasIntentIndex is never cleared",
-      withExceptions = MultipleFailuresError.class)
   void intentsAreScannedAfterTheIndexOfAnEarlierReleaseIsDropped() {
     initializeShard();
     // Release 0.2.0 registered collections without this field.
@@ -203,27 +165,9 @@ final class MongoAvailabilityTest {
                 1,
                 DocumentDatabase.LATEST));
 
-    assertSoftly(softly -> softly.assertThat(outcome).isEqualTo(List.of()));
-  }
-
-  private void assertOptionIsRefusedOrWorks(String query) {
-    initializeShard();
-    DocumentDatabase shard;
-    try {
-      shard = openShard(query);
-    } catch (IllegalArgumentException refusal) {
-      assertThat(refusal).hasMessageContaining("URL");
-      return;
-    }
-    List<Object> outcomes = new ArrayList<>();
-    for (int readIndex = 0; readIndex < 3; readIndex++) {
-      // The insert advances the cluster time past the checked position of the change stream.
-      runCommand("{insert: 'unmanaged', documents: [{}]}");
-      outcomes.add(awaitOutcome(shard.read(CATALOG, List.of(KEY), DocumentDatabase.LATEST)));
-    }
-    assertSoftly(
-        softly ->
-            softly.assertThat(outcomes).hasOnlyElementsOfType(DocumentDatabase.ReadResult.class));
+    assertThat(outcome).isEqualTo(List.of());
+    assertThat(database.getCollection("c").listIndexes().map(index -> index.getString("name")))
+        .contains(MongoCollections.INTENT_INDEX);
   }
 
   /** Returns the result of {@code future}, or the text of its failure. */

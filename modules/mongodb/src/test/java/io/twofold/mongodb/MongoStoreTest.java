@@ -162,7 +162,8 @@ final class MongoStoreTest {
               BsonDocument.parse(
                   "{update: 'c', updates: [{q: {}, u: {$set: {a: 7}}}], bypassDocumentValidation: true, writeConcern: {w: 1}}"));
 
-      new FlushSession(connection, new Findings(Registration.getCollection(connection), List.of(0)))
+      new FlushSession(
+              connection, new Findings(() -> Registration.getCollection(connection), List.of(0)))
           .write(
               Map.of(1, collection),
               List.of(new DocumentDatabase.Write(DocumentKeys.encode(1, "00"), 1, 2, null)),
@@ -345,7 +346,7 @@ final class MongoStoreTest {
   void findingThatNamesAnEarlierCollectionOfTheSameNameIsReplaced() {
     Findings findings =
         new Findings(
-            database.getCollection(Registration.COLLECTION, BsonDocument.class), List.of(0));
+            () -> database.getCollection(Registration.COLLECTION, BsonDocument.class), List.of(0));
     for (int collectionId : new int[] {1, 2, 1}) {
       findings.recordWrite(
           new Registration.ManagedCollection(

@@ -103,6 +103,16 @@ public interface DocumentDatabase {
   @Nullable EncodedPatch encodePatch(
       List<Edit> patch, int storedSize, @Nullable StoredDocument document);
 
+  /**
+   * Checks a new patch against the indexes of a collection. May be called on any thread.
+   *
+   * @return false if that needs a patch that was encoded with its document
+   * @throws EditException if an index cannot hold the result
+   */
+  default boolean tryCheckIndexes(int collectionId, EncodedPatch patch) {
+    return true;
+  }
+
   /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 

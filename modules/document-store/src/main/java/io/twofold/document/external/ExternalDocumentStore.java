@@ -263,7 +263,13 @@ public final class ExternalDocumentStore
           runOnWorker(
               Edit.estimateSize(unflushed) + Edit.estimateSize(patch),
               usesBody ? state.outline().size() : 0,
-              () -> PatchPlan.compute(database, state, document, unflushed, patch, isVote),
+              () -> {
+                PatchPlan plan =
+                    PatchPlan.compute(database, state, document, unflushed, patch, isVote);
+                return isVote
+                    ? plan.checkIndexes(database, DocumentKeys.getCollectionId(key))
+                    : plan;
+              },
               plan -> {
                 if (plan instanceof PatchPlan.NeedsBody) {
                   planPatch(key, version, patch, isVote, true, onPlanned, onConflict);

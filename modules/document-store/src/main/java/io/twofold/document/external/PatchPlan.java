@@ -34,7 +34,7 @@ sealed interface PatchPlan {
 
   record NeedsBody() implements PatchPlan {}
 
-  /** {@code validCount} edits of the patch precede the failure. */
+  /** Up to {@code validCount} edits of the patch precede the failure. */
   record Invalid(EditException cause, int validCount) implements PatchPlan {}
 
   /** Plans the flush of edits that are in the log. */
@@ -107,6 +107,17 @@ sealed interface PatchPlan {
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e, validCount);
+    }
+  }
+
+  /** Returns this plan, unless the indexes of a collection refuse it or need the body to tell. */
+  default PatchPlan checkIndexes(DocumentDatabase database, int collectionId) {
+    try {
+      return this instanceof Ready ready && !database.tryCheckIndexes(collectionId, ready.patch)
+          ? new NeedsBody()
+          : this;
+    } catch (EditException e) {
+      return new Invalid(e, Integer.MAX_VALUE);
     }
   }
 

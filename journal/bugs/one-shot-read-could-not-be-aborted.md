@@ -10,4 +10,4 @@
 
 **Test.** `PreemptionTest.rollbackAbortsAOneShotReadAndTheCopiesThatItsGatewayResent`.
 
-**Cost.** Such a rollback visits every running attempt of its coordinator shard.
+**Cost.** Such a rollback visited every running attempt of its coordinator shard, until [copies came to wait for the original](resends-behind-a-running-copy.md).

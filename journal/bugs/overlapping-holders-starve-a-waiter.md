@@ -8,7 +8,7 @@ over a thousand later adds committed.
 **Cause.** A request may pass a waiter that a stalled holder blocks anyway. A holder that had itself passed counted as stalled after a fixed 250 ms, so longer holders
 admitted each other for ever. An add that waited for a condition was no waiter at all for that rule.
 
-**Fix.** Each holder that passes a waiter and then stalls triples the threshold of the next (`Waiter.detectStall`). The oldest condition waiter conflicts with new adds.
+**Fix.** Each holder that passes a waiter and then stalls triples the threshold of the next (`StallDetector`). The oldest condition waiter conflicts with new adds.
 
 **What failed.** The first fix made the threshold twice the time that the waiter had waited. A tester of the fixes showed that one idle adder, granted 4 s into a reader's wait, then blocked
 all other adds until their timeout (`recheck-core-2`; `LockTableTest.idleAdderThatJoinedDuringALongWaitDelaysNoOtherAdder`).
@@ -18,7 +18,4 @@ all other adds until their timeout (`recheck-core-2`; `LockTableTest.idleAdderTh
 **Tests.** `LockTableTest.overlappingHoldersDoNotStarveAWaiter` and `laterAddsDoNotStarveAnAddThatDependsOnPendingAdds`.
 
 **Cost.** While an add waits for pending adds, new adds to its row wait for up to `lock_stall_timeout`, or longer behind a slow add that has passed it.
-An idle holder cannot be told from a slow one, so a succession of idle adders during one wait delays other adds by up to 250 ms, then 750 ms, and so on.
-
-**Open.** A second tester of the fixes measured that delay at 4 s, against 0.02 s on 0.3.0 (`recheck-tools-4`; `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is expected to fail).
-The fix stays, because the starvation needed no idle client and never ended. Left to try: let one-shot requests, whose holds are short, keep the first threshold.
+The growing threshold also [let successive idle adders delay other adds](successive-idle-adders-delayed-other-adds.md).

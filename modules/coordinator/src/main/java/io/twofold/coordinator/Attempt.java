@@ -123,7 +123,7 @@ final class Attempt implements AttemptRef {
       }
       case ParticipantResponse.Refused refused -> {
         if (markAnswered(refused.participant().code(), refused.requestNumber()) != NOT_FOUND) {
-          transaction.onRefused(refused.error());
+          transaction.onRefusedBy(refused.participant(), refused.error());
         }
       }
       case ParticipantResponse.Wound wound -> {
@@ -205,6 +205,10 @@ final class Attempt implements AttemptRef {
   /** Reads what a decision needs if one more answer may cause it, for {@link AttemptPreloader}. */
   int preloadDecision() {
     return awaitedCount == 1 ? transaction.preloadDecision() + work.groupKey() : 0;
+  }
+
+  boolean isAwaitingLeaders() {
+    return phase == Phase.AWAITING_LEADERS;
   }
 
   boolean isLastStep() {
@@ -317,6 +321,7 @@ final class Attempt implements AttemptRef {
         catalogVersion,
         (int) Math.max(1, deadlineMs - coordinator.loop.nowMs()),
         transaction.isPreemptible(),
+        transaction.isCommitting(),
         partOffset == NO_PART
             ? view.wrap(NO_COMMANDS)
             : PartCursor.wrapCommands(work, partOffset, view));

@@ -57,6 +57,7 @@ public final class Coordinator {
   final CommitDelivery commitDelivery;
   final DurabilityQueue<Transaction> committing;
   final DecisionGate decisionGate = new DecisionGate();
+  final RunningReads reads = new RunningReads();
   final Admission admission;
   final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
@@ -223,7 +224,7 @@ public final class Coordinator {
   private void handle(Call call, boolean isAdmitted) {
     byte[] key = call.key;
     if (key == null) {
-      handleUndecided(call, null);
+      handleUndecided(call, reads.findOriginal(call.getRequest()));
     } else if (seenIds.add(CoordinatorKeys.decodeTimeMs(key), call.keyHash)
         && !decisionLog.isExpired(key)) {
       handleUndecided(call, null);

@@ -173,6 +173,7 @@ public sealed interface CoordinatorRequest extends Message {
       @Nullable String id,
       @Nullable AttemptId attempt,
       int stepNumber,
+      int timeoutMs,
       @Nullable CommitStep commitStep)
       implements CoordinatorRequest {
     private static final byte[] UNMATCHED_FINGERPRINT = {1};
@@ -183,10 +184,16 @@ public sealed interface CoordinatorRequest extends Message {
     }
 
     @Override
+    public CheckId withTimeoutMs(int newTimeoutMs) {
+      return new CheckId(id, attempt, stepNumber, newTimeoutMs, commitStep);
+    }
+
+    @Override
     public void encode(ByteWriter writer) {
       writeHeader(writer, 5, id)
           .writeOptional(attempt, AttemptId::encode)
           .writeVarint(stepNumber)
+          .writeVarint(timeoutMs)
           .writeOptional(commitStep, CommitStep::encode);
     }
   }
@@ -257,6 +264,7 @@ public sealed interface CoordinatorRequest extends Message {
           new CheckId(
               readId(reader),
               reader.readOptional(AttemptId::decode),
+              reader.readVarintAsInt(),
               reader.readVarintAsInt(),
               reader.readOptional(CommitStep::decode));
       case 6 -> new RequireCatalogVersion(reader.readVarint());

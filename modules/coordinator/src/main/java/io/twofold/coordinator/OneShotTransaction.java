@@ -3,6 +3,8 @@ package io.twofold.coordinator;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import java.util.ArrayList;
@@ -11,6 +13,10 @@ import java.util.List;
 /** A transaction that arrives whole, so that the coordinator can retry it by itself. */
 final class OneShotTransaction extends Transaction {
   private static final int MAX_RETRY_DELAY_MS = 20;
+
+  /** A group that has timed out runs again only with a deadline that is this much later. */
+  private static final int MIN_DEADLINE_EXTENSION_MS = 100;
+
   private static final TransactionError ROLLED_BACK =
       new TransactionError(
           ErrorCode.ROLLED_BACK, "a rollback request named the attempt of this read");
@@ -32,6 +38,9 @@ final class OneShotTransaction extends Transaction {
    */
   private boolean preparesSeparately;
 
+  /** Whether a group with this transaction has timed out in the lock queue of its document. */
+  private boolean hasGroupTimedOut;
+
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call, call.getRequest().fingerprint());
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
@@ -41,6 +50,7 @@ final class OneShotTransaction extends Transaction {
         coordinator.participantLoad.needsSlowShard(work)
             ? Admission.NO_PERMIT
             : coordinator.admission.acquirePermit();
+    coordinator.reads.addIfRead(request, this);
   }
 
   void run() {
@@ -63,7 +73,10 @@ final class OneShotTransaction extends Transaction {
     return requireNonNull(activeCall).deadlineMs;
   }
 
-  /** Runs a group that starts with this transaction, and leaves each member time to run alone. */
+  /**
+   * Runs a group that starts with this transaction. It leaves each member time to run alone, unless
+   * the wait is known to be for the document that all of them need.
+   */
   void runGroup(List<OneShotTransaction> group) {
     members = group.subList(1, group.size());
     long deadlineMs =
@@ -71,7 +84,16 @@ final class OneShotTransaction extends Transaction {
     attempt.runStep(
         Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
         !preparesSeparately,
-        (coordinator.loop.nowMs() + deadlineMs) / 2);
+        hasGroupTimedOut ? deadlineMs : (coordinator.loop.nowMs() + deadlineMs) / 2);
+  }
+
+  /** Later transactions may not need the shard whose leader this one awaits without locks. */
+  @Override
+  void onTick() {
+    super.onTick();
+    if (attempt.isAwaitingLeaders()) {
+      endGroupLeadership();
+    }
   }
 
   /** Any members continue alone, since the cause may lie with one of them. */
@@ -120,7 +142,13 @@ final class OneShotTransaction extends Transaction {
   @Override
   void onEnded() {
     coordinator.admission.releasePermit(admissionPermit);
+    coordinator.reads.removeIfRead(request);
+    endGroupLeadership();
+  }
+
+  private void endGroupLeadership() {
     if (isGroupLeader) {
+      isGroupLeader = false;
       coordinator.writeGroups.onLeaderEnded(work.groupKey());
     }
   }
@@ -137,10 +165,8 @@ final class OneShotTransaction extends Transaction {
       super.onRejected(error);
       return;
     }
-    List<OneShotTransaction> group = new ArrayList<>(takeMembers());
-    group.addFirst(this);
+    List<OneShotTransaction> group = replaceAttempt();
     group.forEach(member -> member.preparesSeparately = true);
-    replaceAttempt();
     group.remove(Math.max(0, error.operationIndex())).runAfter(0);
     coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(group));
   }
@@ -162,13 +188,7 @@ final class OneShotTransaction extends Transaction {
 
   /** Aborts a transaction without an id, and the copies of it that its gateway has resent. */
   void rollBack(Call call) {
-    for (Attempt other : coordinator.table.listAttempts().toList()) {
-      if (other.transaction instanceof OneShotTransaction copy
-          && copy.id == null
-          && copy.request.callId() == request.callId()) {
-        copy.abort(ROLLED_BACK);
-      }
-    }
+    abort(ROLLED_BACK);
     call.reply(CoordinatorReply.ofError(Status.ABORTED, ROLLED_BACK));
   }
 
@@ -191,11 +211,41 @@ final class OneShotTransaction extends Transaction {
     }
   }
 
+  /** Alone, each member would need its own turn in the queue that was too slow for all together. */
+  @Override
+  void onRefusedBy(ShardId participant, TransactionError error) {
+    if (members.isEmpty()
+        || participant.role() != Role.DOCUMENT
+        || (work.groupKey() & Work.MULTIPLE_DOCUMENTS_FLAG) != 0
+        || error.code() != ErrorCode.LOCK_TIMEOUT) {
+      onRefused(error);
+      return;
+    }
+    long refusedDeadlineMs = Math.max(attempt.getDeadlineMs(), coordinator.loop.nowMs());
+    List<OneShotTransaction> remaining = new ArrayList<>();
+    for (OneShotTransaction member : replaceAttempt()) {
+      if (member.getDeadlineMs() >= refusedDeadlineMs + MIN_DEADLINE_EXTENSION_MS) {
+        member.hasGroupTimedOut = true;
+        remaining.add(member);
+      } else if (member.getDeadlineMs() > coordinator.loop.nowMs()) {
+        member.runAfter(0);
+      } else if (!member.hasEnded()) {
+        member.refuse(error);
+      }
+    }
+    coordinator.writeGroups.rerunTogether(remaining, 0);
+  }
+
   @Override
   void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
     if (!members.isEmpty()) {
-      restart();
+      if (error.code() == ErrorCode.DEADLOCK) {
+        coordinator.writeGroups.rerunTogether(replaceAttempt(), getRetryDelayMs());
+        retryCount++;
+      } else {
+        restart();
+      }
       return;
     }
     boolean isTransient = error.code() == ErrorCode.DEADLOCK || error.code() == ErrorCode.LOCK_LOST;
@@ -210,20 +260,24 @@ final class OneShotTransaction extends Transaction {
     restart();
   }
 
+  /** Aborts the attempt, and returns this transaction and any members, each idle or ended. */
+  private List<OneShotTransaction> replaceAttempt() {
+    List<OneShotTransaction> group = new ArrayList<>(takeMembers());
+    group.addFirst(this);
+    coordinator.retryCounter.increment();
+    discardAttempt();
+    attempt = coordinator.table.addAttempt(this);
+    return group;
+  }
+
+  /** Runs this transaction and any members again, each alone and in arrival order. */
   private void restart() {
-    replaceAttempt();
-    runAfter(getRetryDelayMs());
+    replaceAttempt().forEach(member -> member.runAfter(getRetryDelayMs()));
     retryCount++;
   }
 
   private int getRetryDelayMs() {
     return Math.min(retryCount, MAX_RETRY_DELAY_MS);
-  }
-
-  private void replaceAttempt() {
-    coordinator.retryCounter.increment();
-    discardAttempt();
-    attempt = coordinator.table.addAttempt(this);
   }
 
   private void runAfter(int delayMs) {

@@ -4,18 +4,31 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
-import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A running transaction: it holds its id, runs attempts and makes the decision. */
 abstract sealed class Transaction permits OneShotTransaction, InteractiveTransaction {
   private static final InternalLimit MAX_WAITING_CALLS =
       new InternalLimit("waiting_call_count", 64, 1);
+
+  /** A deferred call may outlast its deadline by this much, to get the active call's refusal. */
+  private static final int DEFERRAL_GRACE_MS = 100;
+
+  private static final CoordinatorReply DEFERRAL_TIMEOUT =
+      CoordinatorReply.ofError(
+          Status.UNKNOWN,
+          ErrorCode.UNAVAILABLE,
+          "the timeout passed while an earlier request of this transaction was running");
 
   final Coordinator coordinator;
   final @Nullable String id;
@@ -26,7 +39,10 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
   final int keyHash;
   final long startTimeMs;
   private final byte[] fingerprint;
-  private @Nullable List<Call> waitingCalls;
+
+  /** The deferred calls in arrival order, each with the timer of its deadline. */
+  private @Nullable Map<Call, Cancellable> waitingCalls;
+
   private boolean hasEnded;
 
   Attempt attempt;
@@ -55,6 +71,11 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
 
   /** The attempt cannot continue, for a cause that a retry may not meet. */
   abstract void onRefused(TransactionError error);
+
+  /** Like {@link #onRefused}, for a refusal that {@code participant} has sent. */
+  void onRefusedBy(ShardId participant, TransactionError error) {
+    onRefused(error);
+  }
 
   /** An operation's condition failed, and that is confirmed. */
   void onRejected(TransactionError error) {
@@ -108,10 +129,13 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     attempt.abort();
   }
 
-  /** Holds a call back until the running step has ended, and then handles it anew. */
+  /**
+   * Holds a call back until the running step has ended, and then handles it anew. It gets UNKNOWN
+   * if its deadline comes first.
+   */
   final void defer(Call call) {
     if (waitingCalls == null) {
-      waitingCalls = new ArrayList<>();
+      waitingCalls = new LinkedHashMap<>();
     }
     if (waitingCalls.size() >= coordinator.loop.getLimit(MAX_WAITING_CALLS)) {
       call.replyWithError(
@@ -122,7 +146,17 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
               + " requests wait for this transaction");
       return;
     }
-    waitingCalls.add(call);
+    boolean expiresFirst =
+        call.deadlineMs + DEFERRAL_GRACE_MS < requireNonNull(activeCall).deadlineMs;
+    long remainingMs = Math.max(0, call.deadlineMs - coordinator.loop.nowMs());
+    waitingCalls.put(
+        call,
+        expiresFirst ? coordinator.loop.schedule(remainingMs, () -> expireCall(call)) : () -> {});
+  }
+
+  private void expireCall(Call call) {
+    requireNonNull(waitingCalls).remove(call);
+    call.reply(DEFERRAL_TIMEOUT);
   }
 
   /** Answers the active call, if there is one, and resumes the deferred ones. */
@@ -133,7 +167,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
       call.reply(reply);
     }
     if (waitingCalls != null) {
-      List<Call> resumed = waitingCalls;
+      Set<Call> resumed = waitingCalls.keySet();
+      waitingCalls.values().forEach(Cancellable::cancel);
       waitingCalls = null;
       coordinator.loop.execute(() -> resumed.forEach(waiting -> resumeCall(waiting, reply)));
     }
@@ -147,6 +182,8 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
         && call.getRequest() instanceof CoordinatorRequest.OneShot
         && coordinator.loop.nowMs() >= call.deadlineMs) {
       call.reply(earlierReply);
+    } else if (RunningReads.isRead(call.getRequest())) {
+      call.reply(RunningReads.createReplyToCopy(earlierReply));
     } else {
       coordinator.handle(call);
     }

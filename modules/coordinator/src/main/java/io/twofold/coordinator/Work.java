@@ -33,6 +33,10 @@ public record Work(
     implements Message {
   public static final byte[] NO_FEED_WRITES = {};
   public static final int NO_GROUP = 0;
+
+  /** The bit of a {@link #groupKey} whose requests write other documents after their shared one. */
+  public static final int MULTIPLE_DOCUMENTS_FLAG = 1;
+
   public static final Work NONE = createEmpty(0, new byte[0]);
 
   public static Work createEmpty(long catalogVersion, byte[] fingerprint) {

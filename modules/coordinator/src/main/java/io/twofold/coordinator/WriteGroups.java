@@ -31,8 +31,11 @@ final class WriteGroups {
   private static final InternalLimit MAX_RERUN_MEMBER_COUNT =
       new InternalLimit("rerun_member_count", 128, 1);
 
-  /** The earlier transaction may be waiting for a shard or key that the later ones do not need. */
-  private static final int MAX_WAIT_MS = 100;
+  /**
+   * A group that starts before its predecessor has ended only queues behind it. All coordinator
+   * shards together must start fewer such groups than a slow document serves, or its queue grows.
+   */
+  private static final int MAX_WAIT_MS = 2_000;
 
   private static final int MAX_WAIT_PERCENT_OF_TIMEOUT = 20;
 
@@ -85,6 +88,11 @@ final class WriteGroups {
         .forEach(this::runTogether);
   }
 
+  /** Runs the members of an aborted group again, after {@code delayMs}. */
+  void rerunTogether(List<OneShotTransaction> members, int delayMs) {
+    loop.schedule(delayMs, () -> runTogether(members));
+  }
+
   /** Runs idle transactions of one group key, with one attempt for each catalog version. */
   private void runTogether(List<OneShotTransaction> transactions) {
     Map<Long, List<OneShotTransaction>> groupsByCatalogVersion = new TreeMap<>();
@@ -118,15 +126,19 @@ final class WriteGroups {
             MAX_WAIT_MS);
     long latestStartMs = loop.nowMs() + maxWaitMs;
     WaitingGroup group = waitingGroupsByKey.get(key);
-    if (group == null) {
+    if (group == null || latestStartMs < group.latestStartMs) {
+      if (group != null) {
+        group.timeout.cancel();
+      }
       group =
           new WaitingGroup(
-              new ArrayList<>(), latestStartMs, loop.schedule(maxWaitMs, () -> startWaiters(key)));
+              group == null ? new ArrayList<>() : group.members,
+              latestStartMs,
+              loop.schedule(maxWaitMs, () -> startWaiters(key)));
       waitingGroupsByKey.put(key, group);
     }
     group.members.add(transaction);
-    if (group.members.size() == loop.getLimit(MAX_MEMBER_COUNT)
-        || latestStartMs < group.latestStartMs) {
+    if (group.members.size() == loop.getLimit(MAX_MEMBER_COUNT)) {
       startWaiters(key);
     }
   }

@@ -229,6 +229,7 @@ class ParticipantProtocolTest {
                 newCatalog.version(),
                 1000,
                 false,
+                false,
                 Command.encodeList(List.of()));
 
     shard.send(request);

@@ -235,6 +235,7 @@ final class RowShardFixture implements ShardRouter {
                   catalog.version(),
                   60_000,
                   false,
+                  false,
                   Command.encodeList(commands));
       send(lastRequest);
       return this;

@@ -41,6 +41,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   boolean isPrepared;
   boolean isPreemptible;
+  boolean isCommitting;
   boolean isDistributed = true;
 
   /** Whether the latest Execute ends with a prepare. */
@@ -177,6 +178,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   protected final boolean isPreemptible() {
     return isPreemptible;
+  }
+
+  @Override
+  protected final boolean isCommitting() {
+    return isCommitting;
   }
 
   /** Returns whether it writes a key from {@code fromKey} up to but excluding {@code toKey}. */

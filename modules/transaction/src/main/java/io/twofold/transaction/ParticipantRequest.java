@@ -31,6 +31,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private long catalogVersion;
     private int timeoutMs;
     private boolean isPreemptible;
+    private boolean isCommitting;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -46,6 +47,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      *     resent
      * @param timeoutMs the longest wait for locks
      * @param isPreemptible whether the attempt loses its locks once it keeps a writer waiting
+     * @param isCommitting whether the client has asked to commit, so that the attempt cannot idle
      * @param commands a list as {@link Command#encodeList} writes it, which is not copied and must
      *     never change
      */
@@ -58,6 +60,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
         long catalogVersion,
         int timeoutMs,
         boolean isPreemptible,
+        boolean isCommitting,
         ByteSlice commands) {
       setAttempt(attempt);
       this.requestNumber = requestNumber;
@@ -67,6 +70,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       this.catalogVersion = catalogVersion;
       this.timeoutMs = timeoutMs;
       this.isPreemptible = isPreemptible;
+      this.isCommitting = isCommitting;
       this.commands.wrap(commands.array(), commands.offset(), commands.length());
       return this;
     }
@@ -99,6 +103,10 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       return isPreemptible;
     }
 
+    public boolean isCommitting() {
+      return isCommitting;
+    }
+
     public ByteSlice commands() {
       return commands;
     }
@@ -111,7 +119,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeLong(startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
-          .writeBoolean(isPreemptible);
+          .writeBoolean(isPreemptible)
+          .writeBoolean(isCommitting);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -134,6 +143,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();
+      isCommitting = reader.readBoolean();
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

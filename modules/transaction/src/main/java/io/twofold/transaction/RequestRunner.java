@@ -96,6 +96,7 @@ final class RequestRunner<A extends Branch> {
     branch.isDistributed = request.mode() != Mode.CONFIRM;
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
     branch.isPreemptible = request.isPreemptible();
+    branch.isCommitting = request.isCommitting();
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
     branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();

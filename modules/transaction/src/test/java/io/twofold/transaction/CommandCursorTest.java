@@ -23,6 +23,7 @@ class CommandCursorTest {
               0,
               100,
               false,
+              false,
               Command.encodeList(
                   List.of(createCommand(0, "a"), createCommand(200, ""), createCommand(7, "ccc"))))
           .toBytes();

@@ -53,7 +53,17 @@ class RequestPreloaderTest {
     ByteSlice commands = Command.encodeList(List.of(new Command(0, new byte[1])));
     byte[] message =
         new Execute()
-            .set(new AttemptId(1, 2, 3), 1, LockToken.NONE, Mode.LOCK, 0, 0, 1, false, commands)
+            .set(
+                new AttemptId(1, 2, 3),
+                1,
+                LockToken.NONE,
+                Mode.LOCK,
+                0,
+                0,
+                1,
+                false,
+                false,
+                commands)
             .toBytes();
     byte[] buffer = new ByteWriter().writeInt(message.length).writeRaw(message).toByteArray();
     MessageGroup group = new MessageGroup();

@@ -127,14 +127,22 @@ final class CallRunner {
       timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
-      CoordinatorRequest check = RequestBinder.createIdCheck(request);
-      checkId(call, check, () -> router.deliver(call), UnaryOperator.identity());
+      CoordinatorRequest check = RequestBinder.createIdCheck(request, call);
+      checkId(call, check, () -> deliverCheckedRead(call), UnaryOperator.identity());
     } else if (request.id().isPresent() && bound.attempt() == null) {
       TextView id = request.id();
       router.deliver(context.shardCounts().locateId(id.array(), id.offset(), id.length()), call);
     } else {
       router.deliver(call);
     }
+  }
+
+  /** Delivers a read with the timeout that the check of its id has left. */
+  private void deliverCheckedRead(ClientCall call) {
+    CoordinatorRequest read = call.getRequest();
+    long elapsedMs = timerLoop.readClockMs() - call.bindTimeMs;
+    call.setRequest(read.withTimeoutMs((int) Math.max(1, read.timeoutMs() - elapsedMs)));
+    router.deliver(call);
   }
 
   /** Binds a call again, with the rest of its timeout. */
@@ -210,7 +218,7 @@ final class CallRunner {
     } else {
       checkId(
           call,
-          RequestBinder.createIdCheck(call.openRequest()),
+          RequestBinder.createIdCheck(call.openRequest(), call),
           () -> responder.refuse(call, Status.INVALID, error),
           conflict ->
               new TransactionError(

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.api.wire.DocumentOperationView;
 import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
@@ -66,8 +67,12 @@ public final class OperationCodec {
       bindOperation(operation, index, catalog, builder.beginOperation());
       builder.endOperation(operation instanceof RowOperationView, operation.isWrite());
       onlyWrites &= operation.isWrite();
-      if (groupKey == Work.NO_GROUP && operation instanceof DocumentOperationView document) {
-        groupKey = computeGroupKey(document);
+      if (operation instanceof DocumentOperationView document) {
+        int key = computeGroupKey(document);
+        groupKey =
+            groupKey == Work.NO_GROUP || groupKey == key
+                ? key
+                : groupKey | Work.MULTIPLE_DOCUMENTS_FLAG;
       }
       if (feedWrites != null && operation.isWrite()) {
         request.copyOperation(index, operation, feedWrites);
@@ -132,12 +137,10 @@ public final class OperationCodec {
     }
   }
 
+  /** Writers of documents with equal group keys wait for each other, so collisions must be rare. */
   private static int computeGroupKey(DocumentOperationView operation) {
     TextView key = operation.key();
-    int keyHash = 0;
-    for (int index = key.offset(); index < key.offset() + key.length(); index++) {
-      keyHash = 31 * keyHash + key.array()[index];
-    }
-    return 31 * operation.collection().hashCode() + keyHash;
+    int keyHash = Hashing.xxh3_64().hashBytesToInt(key.array(), key.offset(), key.length());
+    return (keyHash + 2 * operation.collection().hashCode()) & ~Work.MULTIPLE_DOCUMENTS_FLAG;
   }
 }

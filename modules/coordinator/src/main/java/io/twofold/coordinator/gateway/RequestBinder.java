@@ -64,20 +64,21 @@ final class RequestBinder {
   }
 
   /** Returns the {@link CoordinatorRequest.CheckId} of a request whose id or handle is valid. */
-  static CoordinatorRequest createIdCheck(RequestView request) {
+  static CoordinatorRequest createIdCheck(RequestView request, ClientCall call) {
+    int timeoutMs = computeRemainingMs(request, call);
     return switch (request.kind()) {
       case TRANSACT ->
-          new CoordinatorRequest.CheckId(request.id().toOptionalString(), null, 0, null);
-      case EXECUTE -> createIdCheck(request, request.step());
-      case COMMIT -> createIdCheck(request, 0);
+          new CoordinatorRequest.CheckId(request.id().toOptionalString(), null, 0, timeoutMs, null);
+      case EXECUTE -> createIdCheck(request, request.step(), timeoutMs);
+      case COMMIT -> createIdCheck(request, 0, timeoutMs);
       default -> throw new IllegalArgumentException("request has no operations: " + request.kind());
     };
   }
 
-  private static CoordinatorRequest createIdCheck(RequestView request, int step) {
+  private static CoordinatorRequest createIdCheck(RequestView request, int step, int timeoutMs) {
     Handle handle = Handle.parse(request.handle());
     return new CoordinatorRequest.CheckId(
-        handle.id(), toAttemptId(handle), step, readCommitStep(request));
+        handle.id(), toAttemptId(handle), step, timeoutMs, readCommitStep(request));
   }
 
   private static @Nullable CommitStep readCommitStep(RequestView request) {
@@ -93,8 +94,8 @@ final class RequestBinder {
   private CoordinatorRequest bindOneShot(RequestView request, Catalog catalog, ClientCall call) {
     require(request.getOperationCount() > 0, "operations is empty");
     String id = request.id().isPresent() ? readId(request) : null;
-    Work work = bindWork(id, request, catalog);
     int timeoutMs = computeRemainingMs(request, call);
+    Work work = bindWork(id, request, catalog);
     return new CoordinatorRequest.OneShot(
         work.writes() ? id : null,
         timeoutMs,

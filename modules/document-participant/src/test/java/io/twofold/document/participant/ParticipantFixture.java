@@ -127,6 +127,7 @@ abstract class ParticipantFixture {
             catalog.version(),
             5_000,
             false,
+            false,
             Command.encodeList(commands));
   }
 

@@ -46,6 +46,36 @@ final class ForwardingTest extends ScriptedCluster {
   }
 
   @Test
+  void resendsOfASlowReadTakeNoLocks() {
+    startCluster(StoreKind.ROWS);
+    String holder = beginWith(createId(), first.increment());
+    CompletableFuture<Reply> reply = forward(createOneShot(null, LONG_TIMEOUT_MS, first.read()));
+    world.runFor(4_000);
+
+    call(createCommit(holder));
+
+    assertThat(waitFor(reply).results()).map(Tally::parseCount).containsExactly(1L);
+    assertThat(world.getCounter("twofold.lock.waits")).isOne();
+  }
+
+  @Test
+  void slowReadWhoseReplyIsLostRunsAgain() {
+    startCluster(StoreKind.ROWS);
+    String holder = beginWith(createId(), first.increment());
+    CompletableFuture<Reply> reply = forward(createOneShot(null, LONG_TIMEOUT_MS, first.read()));
+    world.runFor(1_000);
+    Host leader = getLeader(COORDINATOR);
+
+    network.blockOneWay(leader.id(), findFollowerGateway().id());
+    callGateway(leader, createCommit(holder));
+    world.runFor(50);
+    assertThat(reply).isNotDone();
+    network.heal();
+
+    assertThat(waitFor(reply).results()).map(Tally::parseCount).containsExactly(1L);
+  }
+
+  @Test
   void lockTimeoutPastAResendIsReportedAsSuch() {
     startCluster(StoreKind.ROWS);
     beginWith(createId(), first.readForUpdate());
@@ -54,6 +84,7 @@ final class ForwardingTest extends ScriptedCluster {
     List<CompletableFuture<Reply>> replies =
         List.of(
             forward(createOneShot(ID, 2_000, first.increment())),
+            forward(createOneShot(null, 2_000, first.read())),
             forward(new Request.Execute(handle, 2, List.of(first.read()), 2_000)));
 
     assertThat(replies)

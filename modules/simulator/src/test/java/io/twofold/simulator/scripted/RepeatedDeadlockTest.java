@@ -1,31 +1,27 @@
 package io.twofold.simulator.scripted;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One-shot readers and writers of one row and one document, at 1,000 transactions a second. */
 final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int STALL_MS = 1_000;
   private static final int DURATION_MS = 4_000;
 
-  /** Without the stall, or without the readers, about 20 transactions are pending. */
+  /** Without the stall, or without the readers, about 20 transactions are pending on 3 shards. */
   private static final int MAX_PENDING_COUNT = 200;
 
-  @Test
-  @ExpectedToFail(
-      value =
-          "queued readers and writers deadlock, and each victim locks its shards in parallel again",
-      withExceptions = MultipleFailuresError.class)
-  void backlogDrainsAfterAStall() {
-    coordinatorShardCount = 3;
+  @ParameterizedTest
+  @ValueSource(ints = {3, 16})
+  void backlogDrainsAfterAStall(int shardCount) {
+    coordinatorShardCount = shardCount;
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();
     Tally document = createTallyInOtherStore();
@@ -44,6 +40,6 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
     }
 
     long pendingCount = replies.stream().filter(reply -> !reply.isDone()).count();
-    assertSoftly(softly -> softly.assertThat(pendingCount).isLessThan(MAX_PENDING_COUNT));
+    assertThat(pendingCount).isLessThan(MAX_PENDING_COUNT);
   }
 }

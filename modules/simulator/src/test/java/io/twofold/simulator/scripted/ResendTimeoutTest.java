@@ -1,34 +1,53 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Status;
 import io.twofold.model.TransactionService;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A resend has its own timeout. */
 final class ResendTimeoutTest extends ScriptedCluster {
-  @Test
-  @ExpectedToFail(
-      value = "a call that waits for an earlier copy of its id has no timer",
-      withExceptions = MultipleFailuresError.class)
-  void resendIsAnsweredWithinItsTimeoutWhileTheFirstCopyWaitsForALock() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void requestIsAnsweredWithinItsTimeoutWhileAWriteOfItsIdWaitsForALock(boolean isRead) {
     startCluster(StoreKind.ROWS);
-    beginWith(createId(), first.readForUpdate());
+
+    assertResendTimesOut(
+        createOneShot(ID, LONG_TIMEOUT_MS, first.increment()),
+        createOneShot(ID, SHORT_TIMEOUT_MS, isRead ? second.read() : first.increment()),
+        Status.COMMITTED);
+  }
+
+  @Test
+  void repeatedStepIsAnsweredWithinItsTimeoutAndItsAttemptContinues() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, second.read());
+
+    assertResendTimesOut(
+        createStep(handle, 2, first.increment()),
+        new Request.Execute(handle, 2, List.of(first.increment()), SHORT_TIMEOUT_MS),
+        Status.ACTIVE);
+  }
+
+  private void assertResendTimesOut(Request original, Request resend, Status expectedStatus) {
+    String holder = beginWith(createId(), first.readForUpdate());
     TransactionService leader = getLeader(COORDINATOR).node().transactions();
-    CompletableFuture<Reply> original =
-        leader.submit(createOneShot(ID, LONG_TIMEOUT_MS, first.increment()));
+    CompletableFuture<Reply> originalReply = leader.submit(original);
     world.runFor(100);
 
-    CompletableFuture<Reply> resend =
-        leader.submit(createOneShot(ID, SHORT_TIMEOUT_MS, first.increment()));
-    world.runFor(SHORT_TIMEOUT_MS + 2_000);
+    CompletableFuture<Reply> resendReply = leader.submit(resend);
+    world.runFor(SHORT_TIMEOUT_MS + 50);
 
-    assertThat(original).isNotDone();
-    assertSoftly(softly -> softly.assertThat(resend).isDone());
+    assertThat(originalReply).isNotDone();
+    assertThat(resendReply).isCompletedWithValueMatching(reply -> reply.status() == Status.UNKNOWN);
+    call(new Request.Rollback(holder));
+    assertThat(waitFor(originalReply).status()).isEqualTo(expectedStatus);
   }
 }

@@ -4,6 +4,7 @@ import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -72,7 +74,7 @@ class WriteGroupTest extends ScriptedCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,20", "5,20", "1,300", "5,300"})
+  @CsvSource({"1,20", "5,20", "1,2300", "5,2300"})
   void memberThatIsResolvedWhileItWaitsOrRunsWritesNothing(int resolvedIndex, int delayMs) {
     startCluster(StoreKind.ROWS);
     String blocker = beginWith(ID, first.read());
@@ -166,6 +168,106 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(readAppendedIndexes()).hasSize(COUNT).doesNotHaveDuplicates();
   }
 
+  @Test
+  void writesThatArriveSlowlyBehindAQueuedOneShareOneAttempt() {
+    startCluster(StoreKind.DOCUMENTS);
+    String blocker = beginWith(ID, first.read());
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (int index = 0; index < COUNT; index++) {
+      replies.add(submit(createId(), first.increment()));
+      world.runFor(150);
+    }
+
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isEqualTo(COUNT - 1);
+  }
+
+  @Test
+  void groupThatTimesOutOnItsDocumentContinuesWithoutTheExpiredMember() {
+    startCluster(StoreKind.DOCUMENTS);
+    String blocker = beginWith(ID, first.read());
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createId(), first.increment())).limit(COUNT).toList();
+
+    Reply expired = call(createOneShot(createId(), SHORT_TIMEOUT_MS, first.increment()));
+    call(new Request.Rollback(blocker));
+
+    assertThat(expired.error().code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly((long) COUNT);
+    assertThat(world.getCounter("twofold.lock.waits")).isLessThan(COUNT / 2);
+  }
+
+  @Test
+  void groupThatIsADeadlockVictimRunsAgainAsOneAttempt() {
+    startCluster(StoreKind.ROWS);
+    String reader = beginWith(ID, second.read());
+    List<CompletableFuture<Reply>> replies = submitBurst(index -> index == 0 ? first : second);
+    world.runFor(50);
+
+    call(createCommit(reader, new Operation.DocumentGet(StoreKind.COLLECTION, "busy", "", false)));
+
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    assertThat(readCounts(first, second)).containsExactly(1L, COUNT - 1L);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions"))
+        .isEqualTo(2 * (COUNT - 1));
+  }
+
+  @Test
+  void memberThatNeedsASecondLockedDocumentFailsAlone() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally locked = createTally(second.shard());
+    beginWith(ID, locked.read());
+    List<CompletableFuture<Reply>> replies = new ArrayList<>();
+    for (Tally other : List.of(second, second, second, locked)) {
+      replies.add(submit(createOneShot(createId(), 1_000, first.increment(), other.increment())));
+    }
+
+    assertThat(waitForAll(replies))
+        .containsExactly(Status.COMMITTED, Status.COMMITTED, Status.COMMITTED, Status.RETRY);
+  }
+
+  /** The two keys have the same {@link String#hashCode}. */
+  @Test
+  void queuedWriteHoldsNoWriteOfAnotherDocumentBack() {
+    startCluster(StoreKind.DOCUMENTS);
+    beginWith(ID, createAppend("Aa", 0));
+    CompletableFuture<Reply> queued = submit(createId(), createAppend("Aa", 1));
+    CompletableFuture<Reply> other = submit(createId(), createAppend("BB", 2));
+
+    world.runFor(50);
+
+    assertThat(queued).isNotDone();
+    assertThat(other).isCompletedWithValueMatching(Reply::isCommitted);
+  }
+
+  @Test
+  void writeThatAwaitsAnElectionHoldsNoOtherWriteBack() {
+    startCluster(StoreKind.DOCUMENTS);
+    Tally row = createTallyInOtherStore();
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW))
+        .forEach(host -> host.machine().pause());
+    cluster.waitUntil(
+        "the row shard has no leader",
+        5_000,
+        () -> cluster.findLeader(getLeader(COORDINATOR), row.shard()).isEmpty());
+    CompletableFuture<Reply> waiting = submit(createId(), first.increment(), row.increment());
+    CompletableFuture<Reply> other = submit(createId(), first.increment());
+
+    world.runFor(150);
+
+    assertThat(waiting).isNotDone();
+    assertThat(other).isCompletedWithValueMatching(Reply::isCommitted);
+  }
+
+  private static Operation createAppend(String key, int value) {
+    return new Operation.DocumentAppend(
+        StoreKind.COLLECTION, key, "", Integer.toString(value), true);
+  }
+
   private List<CompletableFuture<Reply>> submitBurst(IntFunction<Tally> tallies) {
     return submitBurst(tallies, index -> "id-" + index);
   }
@@ -175,9 +277,7 @@ class WriteGroupTest extends ScriptedCluster {
     TransactionService gateway = getLeader(COORDINATOR).node().transactions();
     List<CompletableFuture<Reply>> replies = new ArrayList<>();
     for (int index = 0; index < COUNT; index++) {
-      Operation append =
-          new Operation.DocumentAppend(
-              StoreKind.COLLECTION, "busy", "", Integer.toString(index), true);
+      Operation append = createAppend("busy", index);
       replies.add(
           gateway.submit(
               createOneShot(

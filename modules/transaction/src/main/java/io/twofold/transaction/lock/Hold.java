@@ -15,6 +15,9 @@ public class Hold {
   /** Whether it was granted ahead of its turn, because the waiters were stalled anyway. */
   boolean hasPassedWaiters;
 
+  /** The value of {@link LockOwner#isCommitting} at the grant. */
+  boolean wasOwnerCommitting;
+
   /** The neighbours among the holds of the lock. */
   @Nullable Hold previousHolder;
 

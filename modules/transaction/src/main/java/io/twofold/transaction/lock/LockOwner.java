@@ -40,6 +40,11 @@ public abstract class LockOwner {
     return false;
   }
 
+  /** Returns whether the client has asked to commit, so that the owner cannot idle with locks. */
+  protected boolean isCommitting() {
+    return false;
+  }
+
   /** Reports that a lock will not be granted. The error is retryable. */
   public abstract void refuse(TransactionError error);
 

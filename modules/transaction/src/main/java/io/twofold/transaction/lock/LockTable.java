@@ -187,6 +187,7 @@ public final class LockTable {
     hold.owner = owner;
     hold.grantTimeMs = loop.nowMs();
     hold.hasPassedWaiters = hasPassedWaiters;
+    hold.wasOwnerCommitting = owner.isCommitting();
     lock.mode = mode;
     lock.addHold(hold);
     owner.addHold(hold, maxUnsortedHoldCount);

@@ -180,8 +180,11 @@ final class WaitQueue {
       return List.of(upgrader);
     }
     if (lock.isHeld()) {
-      return canJoinHolders(lock.mode, nowMs, stallTimeoutMs)
-          ? List.copyOf(getWaiters(lock.mode))
+      if (canJoinHolders(lock.mode, false, nowMs, stallTimeoutMs)) {
+        return List.copyOf(getWaiters(lock.mode));
+      }
+      return canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)
+          ? getWaiters(lock.mode).stream().filter(waiter -> waiter.owner.isCommitting()).toList()
           : List.of();
     }
     Waiter oldest = findOldestWaiterExcept(null);
@@ -199,8 +202,10 @@ final class WaitQueue {
   /**
    * Returns whether a request may be granted now: it is compatible with the holders, and either no
    * waiter conflicts with it or the waiters are blocked by a stalled holder anyway.
+   *
+   * @param isCommitting {@link LockOwner#isCommitting} of the request's owner
    */
-  boolean canJoinHolders(LockMode mode, long nowMs, long stallTimeoutMs) {
+  boolean canJoinHolders(LockMode mode, boolean isCommitting, long nowMs, long stallTimeoutMs) {
     if (!lock.admitsMode(mode)) {
       return false;
     }
@@ -212,9 +217,17 @@ final class WaitQueue {
     if (blocker == null) {
       return false;
     }
-    return blocker.hasPassedWaiters
-        ? blocked.detectStall(blocker, nowMs, LATE_HOLDER_STALL_FACTOR * stallTimeoutMs)
-        : nowMs - blocker.grantTimeMs >= stallTimeoutMs;
+    long ageMs = nowMs - blocker.grantTimeMs;
+    if (!blocker.hasPassedWaiters) {
+      return ageMs >= stallTimeoutMs;
+    }
+    long firstTimeoutMs = LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+    if (blocker.wasOwnerCommitting) {
+      return blocked.committingHolderStalls.detectStall(blocker, nowMs, firstTimeoutMs);
+    }
+    // A succession of interactive holders ends without keeping committing requests out.
+    return blocked.interactiveHolderStalls.detectStall(blocker, nowMs, firstTimeoutMs)
+        || (isCommitting && ageMs >= firstTimeoutMs);
   }
 
   /** Returns the first waiter that a new holder in {@code mode} would delay. */

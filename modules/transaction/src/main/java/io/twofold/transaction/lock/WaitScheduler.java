@@ -72,7 +72,8 @@ final class WaitScheduler {
 
   /** Grants a lock that has waiters or a conflicting holder, or queues or refuses the request. */
   @Nullable Hold acquire(Lock lock, LockOwner owner, LockMode mode, Runnable onGranted) {
-    if (lock.queue != null && lock.queue.canJoinHolders(mode, loop.nowMs(), stallTimeoutMs)) {
+    if (lock.queue != null
+        && lock.queue.canJoinHolders(mode, owner.isCommitting(), loop.nowMs(), stallTimeoutMs)) {
       reporter.onChanged(lock.queue);
       return table.grant(lock, owner, mode, isPassingWaiters(lock));
     }

@@ -20,10 +20,10 @@ final class Waiter {
   /** Refuses the request at its deadline. */
   @Nullable Cancellable timeout;
 
-  /** The grant time of the latest holder that passed this request and then stalled. */
-  private long stalledGrantTimeMs = Long.MIN_VALUE;
+  /** For the holders that have passed this request, by {@link Hold#wasOwnerCommitting}. */
+  final StallDetector committingHolderStalls = new StallDetector();
 
-  private long stallFactor = 1;
+  final StallDetector interactiveHolderStalls = new StallDetector();
 
   Waiter(
       Lock lock,
@@ -40,18 +40,5 @@ final class Waiter {
     this.continuation = continuation;
     this.sequence = sequence;
     this.startTimeMs = startTimeMs;
-  }
-
-  /**
-   * Returns whether {@code blocker}, which was granted past a waiter, is stalled. Each such holder
-   * triples the timeout of the next, so slow holders of any one duration stop admitting each other.
-   */
-  boolean detectStall(Hold blocker, long nowMs, long firstTimeoutMs) {
-    if (blocker.grantTimeMs > stalledGrantTimeMs
-        && nowMs - blocker.grantTimeMs >= stallFactor * firstTimeoutMs) {
-      stalledGrantTimeMs = blocker.grantTimeMs;
-      stallFactor *= 3;
-    }
-    return blocker.grantTimeMs <= stalledGrantTimeMs;
   }
 }

@@ -45,12 +45,19 @@ final class LockTableFixture {
 
   /** Returns a new owner that has requested a lock. */
   Owner request(String key, LockMode mode) {
-    return createOwner().request(key, mode);
+    return request(key, mode, false);
+  }
+
+  Owner request(String key, LockMode mode, boolean isCommitting) {
+    Owner owner = createOwner();
+    owner.isCommitting = isCommitting;
+    return owner.request(key, mode);
   }
 
   final class Owner extends LockOwner {
     long timeoutMs = 10_000;
     boolean isDistributed = true;
+    boolean isCommitting;
     boolean isGranted;
     @Nullable TransactionError error;
     private final Contender contender;
@@ -85,6 +92,11 @@ final class LockTableFixture {
     @Override
     protected boolean isDistributed() {
       return isDistributed;
+    }
+
+    @Override
+    protected boolean isCommitting() {
+      return isCommitting;
     }
 
     @Override

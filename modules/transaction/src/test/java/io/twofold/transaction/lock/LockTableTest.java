@@ -5,7 +5,6 @@ import static io.twofold.transaction.lock.LockMode.EXCLUSIVE;
 import static io.twofold.transaction.lock.LockMode.SHARED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
@@ -15,12 +14,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class LockTableTest {
   private final LockTableFixture locks = new LockTableFixture(Settings.DEFAULTS);
@@ -165,9 +163,16 @@ class LockTableTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ESCROW, SHARED, 400", "SHARED, ESCROW, 400", "SHARED, EXCLUSIVE, 2000"})
-  void overlappingHoldersDoNotStarveAWaiter(LockMode holderMode, LockMode waiterMode, int holdMs) {
-    startOverlappingHolders(holderMode, holdMs);
+  @CsvSource({
+    "ESCROW, SHARED, 400, false",
+    "SHARED, ESCROW, 400, false",
+    "SHARED, EXCLUSIVE, 2000, false",
+    "ESCROW, SHARED, 400, true",
+    "SHARED, EXCLUSIVE, 2000, true"
+  })
+  void overlappingHoldersDoNotStarveAWaiter(
+      LockMode holderMode, LockMode waiterMode, int holdMs, boolean areCommitting) {
+    startOverlappingHolders(holderMode, holdMs, () -> areCommitting);
     Owner waiter = locks.request("depot", waiterMode);
 
     locks.world.runFor(3L * holdMs);
@@ -176,8 +181,18 @@ class LockTableTest {
   }
 
   @Test
+  void committingAndInteractiveHoldersTogetherDoNotStarveAWaiter() {
+    startOverlappingHolders(ESCROW, 1_000, locks.loop.random()::nextBoolean);
+    Owner reader = locks.request("depot", SHARED);
+
+    locks.world.runFor(5_000);
+
+    assertThat(reader.isGranted).isTrue();
+  }
+
+  @Test
   void laterAddsDoNotStarveAnAddThatDependsOnPendingAdds() {
-    List<Owner> adders = startOverlappingHolders(ESCROW, 200);
+    List<Owner> adders = startOverlappingHolders(ESCROW, 200, () -> false);
     AtomicBoolean isResumed = new AtomicBoolean();
     Hold hold = locks.request("depot", ESCROW).getFirstHold();
     locks.table.awaitCondition(hold, adders::isEmpty, () -> isResumed.set(true));
@@ -214,10 +229,7 @@ class LockTableTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each idle adder triples the stall timeout of the next",
-      withExceptions = MultipleFailuresError.class)
-  void successiveIdleAddersDelayNoOtherAdder() {
+  void successiveIdleAddersDelayNoCommittingAdder() {
     Owner idleAdder = locks.request("depot", ESCROW);
     locks.request("depot", SHARED);
     for (int i = 0; i < 3; i++) {
@@ -228,17 +240,25 @@ class LockTableTest {
       idleAdder = nextAdder;
     }
 
-    locks.world.runFor(250);
+    Owner queuedAdder = locks.request("depot", ESCROW, true);
+    locks.world.runFor(255);
+    assertThat(queuedAdder.isGranted).isTrue();
+    assertThat(locks.request("depot", ESCROW, true).isGranted).isTrue();
 
-    Owner adder = locks.request("depot", ESCROW);
-    assertSoftly(softly -> softly.assertThat(adder.isGranted).isTrue());
+    // The two committing adders remain as holders that are in doubt.
+    idleAdder.release();
+    locks.world.runFor(250);
+    assertThat(locks.request("depot", ESCROW, true).isGranted).isTrue();
   }
 
   /** Starts four requests in each {@code holdMs}, and returns the live list of the holders. */
-  private List<Owner> startOverlappingHolders(LockMode mode, int holdMs) {
+  private List<Owner> startOverlappingHolders(
+      LockMode mode, int holdMs, BooleanSupplier isCommitting) {
     List<Owner> requesters = new ArrayList<>();
     List<Owner> holders = new ArrayList<>();
-    locks.loop.scheduleRepeating(holdMs / 4, () -> requesters.add(locks.request("depot", mode)));
+    locks.loop.scheduleRepeating(
+        holdMs / 4,
+        () -> requesters.add(locks.request("depot", mode, isCommitting.getAsBoolean())));
     locks.loop.scheduleRepeating(
         1,
         () -> {

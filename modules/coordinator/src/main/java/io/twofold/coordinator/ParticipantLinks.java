@@ -72,6 +72,12 @@ final class ParticipantLinks {
     send(shardCode, request);
   }
 
+  /** See {@link EventLoop#scaleTimeout}. */
+  long scaleTimeoutMs(int shardCode, long timeoutMs) {
+    return loop.scaleTimeout(
+        router.getLeaderNodeId(Endpoint.PARTICIPANT, ShardId.fromCode(shardCode)), timeoutMs);
+  }
+
   boolean hasResendBudget() {
     return resendBudget > 0;
   }

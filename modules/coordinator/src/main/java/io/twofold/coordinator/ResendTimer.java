@@ -25,6 +25,10 @@ final class ResendTimer {
             + (int) (Math.min(byteCount, Limits.MAX_REQUEST_BYTES) / MIN_TRANSFER_BYTES_PER_MS);
   }
 
+  int getDelayMs() {
+    return delayMs;
+  }
+
   long getSentAtMs() {
     return sentAtMs;
   }

@@ -50,15 +50,18 @@ final class RoundMonitor {
   void resendIfDue(IntFunction<Message> requests) {
     boolean hasNewLeader = false;
     boolean areAllElecting = true;
+    long delayMs = 0;
     for (int index = 0; index < participants.count(); index++) {
       if (participants.hasFlag(index, AWAITED)) {
         int shardCode = participants.getShardCode(index);
         hasNewLeader |= links.hasLeaderChangedSince(shardCode, resendTimer.getSentAtMs());
         areAllElecting &= links.getAvailability(shardCode) == Availability.ELECTING;
+        delayMs = Math.max(delayMs, links.scaleTimeoutMs(shardCode, resendTimer.getDelayMs()));
       }
     }
     long sentAtMs = resendTimer.getSentAtMs();
-    if (resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
+    if ((hasNewLeader || links.nowMs() - sentAtMs >= delayMs)
+        && resendTimer.restartIfDue(links, hasNewLeader, areAllElecting)) {
       for (int index = 0; index < participants.count(); index++) {
         int shardCode = participants.getShardCode(index);
         if (participants.hasFlag(index, AWAITED)

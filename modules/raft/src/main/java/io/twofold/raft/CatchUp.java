@@ -1,5 +1,7 @@
 package io.twofold.raft;
 
+import java.util.function.LongUnaryOperator;
+
 /**
  * A peer's progress from the start of a snapshot until it reaches the end of the leader's log.
  *
@@ -23,6 +25,7 @@ final class CatchUp {
   private long previousMatchIndex;
   private boolean hasAcknowledgedChunk;
   private long stalledTicks;
+  private boolean isStalled;
   private long ticksSinceGain;
 
   /** {@code isRepeated} if the peer has not caught up from the previous snapshot. */
@@ -40,11 +43,16 @@ final class CatchUp {
   void onChunkAcknowledged() {
     hasAcknowledgedChunk = true;
     stalledTicks = 0;
+    isStalled = false;
     ticksSinceGain = 0;
   }
 
-  void onTick(long matchIndex, long lastIndex) {
+  /** {@code timeoutScaler} extends a timeout while the link to the peer is saturated. */
+  void onTick(long matchIndex, long lastIndex, LongUnaryOperator timeoutScaler) {
     stalledTicks = matchIndex > previousMatchIndex ? 0 : stalledTicks + 1;
+    isStalled =
+        stalledTicks > 0
+            && (isStalled || stalledTicks >= timeoutScaler.applyAsLong(stallTimeoutTicks));
     previousMatchIndex = matchIndex;
     ticksSinceGain++;
     if (matchIndex >= snapshotIndex && lastIndex - matchIndex < lowestLag) {
@@ -54,7 +62,7 @@ final class CatchUp {
   }
 
   boolean isStalled() {
-    return stalledTicks >= stallTimeoutTicks;
+    return isStalled;
   }
 
   /** Returns the last index that the leader's log may discard. */

@@ -381,9 +381,17 @@ final class ReplicaState {
     return ticksSinceSync;
   }
 
-  /** Sends a message, followed by this replica's incarnation. */
+  /** Sends a message, followed by this replica's incarnation. Only data waits for earlier data. */
   void send(int targetNodeId, RaftMessage message) {
-    loop.send(targetNodeId, options.address(), new SentMessage(message, incarnation));
+    loop.send(
+        targetNodeId,
+        options.address(),
+        new SentMessage(message, incarnation, !(message instanceof DataMessage)));
+  }
+
+  /** Like {@link #send}, for an empty append that overtakes the queued data. */
+  void sendUrgent(int targetNodeId, RaftMessage.Append heartbeat) {
+    loop.send(targetNodeId, options.address(), new SentMessage(heartbeat, incarnation, true));
   }
 
   /** Returns whether a message with {@code payloadBytes} needs {@link #sendFragmented}. */
@@ -409,7 +417,8 @@ final class ReplicaState {
     }
   }
 
-  private record SentMessage(RaftMessage message, long incarnation) implements Message {
+  private record SentMessage(RaftMessage message, long incarnation, boolean isUrgent)
+      implements Message {
     @Override
     public void encode(ByteWriter writer) {
       message.encode(writer);

@@ -199,7 +199,8 @@ final class Replicator {
       search(nextIndex);
     }
     if (catchUp != null) {
-      catchUp.onTick(matchIndex, state.log.getLastIndex());
+      catchUp.onTick(
+          matchIndex, state.log.getLastIndex(), ticks -> state.loop.scaleTimeout(nodeId, ticks));
     }
     if (snapshotSender != null && snapshotSender.getCatchUp().isStalled()) {
       // The peer may lack the space for this checkpoint, but have it for the next.
@@ -216,6 +217,11 @@ final class Replicator {
     }
     sendEntries();
     sendHeartbeat();
+    if (silentTicks > 1) {
+      // The heartbeats may be queued behind data. Every log contains the origin, so one that names
+      // it can overtake that data without being rejected.
+      state.sendUrgent(nodeId, createAppend(LogPosition.ORIGIN, List.of()));
+    }
   }
 
   private void offerSnapshot() {

@@ -19,13 +19,15 @@ final class SnapshotReceiver {
 
   private static final class Transfer {
     final long id;
+    final int leaderNodeId;
     final SnapshotSink sink;
     long nextSequence;
     boolean writing;
     int idleTicks;
 
-    Transfer(long id, SnapshotSink sink) {
+    Transfer(long id, int leaderNodeId, SnapshotSink sink) {
       this.id = id;
+      this.leaderNodeId = leaderNodeId;
       this.sink = sink;
     }
   }
@@ -48,7 +50,10 @@ final class SnapshotReceiver {
   }
 
   void onTick() {
-    if (transfer != null && ++transfer.idleTicks > state.timing.toTicks(CatchUp.STALL_TIMEOUT_MS)) {
+    if (transfer != null
+        && ++transfer.idleTicks
+            > state.loop.scaleTimeout(
+                transfer.leaderNodeId, state.timing.toTicks(CatchUp.STALL_TIMEOUT_MS))) {
       state.logWarning("abandoning a snapshot transfer that makes no progress");
       abort();
     }
@@ -66,7 +71,9 @@ final class SnapshotReceiver {
       abort();
       transfer =
           new Transfer(
-              chunk.transferId(), stateMachine.installSnapshot(state.log.getHeadroomBytes()));
+              chunk.transferId(),
+              leaderNodeId,
+              stateMachine.installSnapshot(state.log.getHeadroomBytes()));
     }
     Transfer current = transfer;
     if (!needed || current == null || current.id != chunk.transferId()) {

@@ -73,7 +73,8 @@ final class SnapshotSender {
   void onTick() {
     if (unacknowledged == null) {
       readChunk();
-    } else if (++ticksSinceSend >= state.timing.unreachableTicks() << resendCount) {
+    } else if (++ticksSinceSend
+        >= state.loop.scaleTimeout(nodeId, (long) state.timing.unreachableTicks() << resendCount)) {
       resendCount = Math.min(resendCount + 1, MAX_BACKOFF_EXPONENT);
       send(unacknowledged);
     }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.twofold.raft.RaftMessage.SnapshotChunk;
 import io.twofold.raft.log.LogSettings;
 import io.twofold.runtime.Settings;
+import io.twofold.simulation.Envelope;
+import io.twofold.simulation.Interceptor;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Node 3 needs a snapshot while node 1 keeps writing. The log's retention size is 32 KiB. */
@@ -46,6 +49,27 @@ class CatchUpTest {
     writeFor(12_000);
     assertThat(countRetainedEntries()).isLessThan(1_000);
     assertThat(wasCongested).isFalse();
+  }
+
+  @Test
+  void chunkThatTakesHalfAMinuteOnASaturatedLinkIsSentOnce() {
+    startWithLaggingFollower(RaftCluster.SETTINGS);
+    cluster.network.setSaturated(true);
+    Interceptor firstChunks = cluster.network.record(matchChunks(0));
+    Interceptor secondChunks = cluster.network.hold(matchChunks(1));
+    cluster.network.heal();
+    cluster.world.runFor(30_000);
+    secondChunks.release();
+    cluster.awaitConvergence();
+
+    assertThat(firstChunks.messages()).hasSize(1);
+    assertThat(secondChunks.messages()).hasSize(1);
+  }
+
+  private static Predicate<Envelope> matchChunks(long sequence) {
+    return envelope ->
+        RaftMessage.decode(envelope.openReader()) instanceof SnapshotChunk chunk
+            && chunk.sequence() == sequence;
   }
 
   @Test

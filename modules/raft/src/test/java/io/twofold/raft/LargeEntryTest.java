@@ -62,6 +62,22 @@ class LargeEntryTest {
   }
 
   @Test
+  void dataQueuedBeforeTheHeartbeatsCausesNoElectionAndStopsNoRead() {
+    Interceptor queue = cluster.network.hold(envelope -> !envelope.isUrgent());
+    long command = cluster.propose(1);
+    AtomicBoolean isConfirmed = new AtomicBoolean();
+    cluster.getGroup(1).confirmLeadership(() -> isConfirmed.set(true));
+
+    cluster.world.runFor(200);
+    assertThat(isConfirmed).isTrue();
+    cluster.world.runFor(10_000);
+    queue.release();
+
+    awaitApplied(command);
+    assertThat(cluster.getCounter("elections.won")).isOne();
+  }
+
+  @Test
   void lostEntryIsResentWithinASecond() {
     Interceptor lostAppends = cluster.network.hold(LargeEntryTest::hasLargeEntry);
     long command = cluster.propose(1, ENTRY_BYTES);

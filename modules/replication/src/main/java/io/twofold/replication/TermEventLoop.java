@@ -75,6 +75,16 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isLinkSaturated(int peerNodeId) {
+    return loop.isLinkSaturated(peerNodeId);
+  }
+
+  @Override
+  public long getLinkOverloadMs(int peerNodeId) {
+    return loop.getLinkOverloadMs(peerNodeId);
+  }
+
+  @Override
   public Cancellable register(int address, MessageHandler handler) {
     if (closed) {
       return () -> {};

@@ -10,6 +10,9 @@ import java.util.random.RandomGenerator;
  * called from other threads. A callback that throws stops the node.
  */
 public interface EventLoop extends Executor {
+  /** Extends half a second to the time that the largest request takes at 10 Mbit/s. */
+  int SATURATED_TIMEOUT_FACTOR = 64;
+
   /** Returns the id of the node that this loop belongs to. */
   int nodeId();
 
@@ -42,6 +45,24 @@ public interface EventLoop extends Executor {
    * reordered or duplicated, but is never corrupted. {@code nodeId} may be this node.
    */
   void send(int nodeId, int address, Message message);
+
+  /** Returns whether a transfer to or from a peer is advancing, but limited by the link. */
+  boolean isLinkSaturated(int peerNodeId);
+
+  /**
+   * Returns for how long a backlog of ordinary messages has awaited a peer, or 0. Bulk transfers do
+   * not count. Messages for other addresses overtake that backlog, and so cannot measure it.
+   */
+  long getLinkOverloadMs(int peerNodeId);
+
+  /**
+   * Returns how long to wait now, in the unit of {@code timeout}, before a message to or from a
+   * peer counts as lost. On a saturated link it is probably queued, and a copy would lengthen the
+   * queue.
+   */
+  default long scaleTimeout(int peerNodeId, long timeout) {
+    return isLinkSaturated(peerNodeId) ? SATURATED_TIMEOUT_FACTOR * timeout : timeout;
+  }
 
   /**
    * Delivers this node's messages for {@code address} to {@code handler} on this loop, replacing

@@ -8,8 +8,8 @@ public interface Message {
   void encode(ByteWriter writer);
 
   /**
-   * Returns whether later messages wait for this one, even if it is large. Such a message shares no
-   * bytes, and has at most {@link #MAX_ORDERED_BYTES}.
+   * Returns whether later messages for its address wait for this one, even if it is large. Such a
+   * message shares no bytes, and has at most {@link #MAX_ORDERED_BYTES}.
    */
   default boolean keepsOrder() {
     return false;
@@ -17,9 +17,15 @@ public interface Message {
 
   /**
    * Returns whether this message travels in fragments even if it is small. Unless one is lost,
-   * fragmented messages overtake neither each other nor earlier messages. Later ones overtake them.
+   * fragmented messages overtake neither each other nor earlier messages for their address. Later
+   * ones overtake them.
    */
   default boolean isAlwaysFragmented() {
+    return false;
+  }
+
+  /** Returns whether this small message overtakes those that are queued for its address. */
+  default boolean isUrgent() {
     return false;
   }
 

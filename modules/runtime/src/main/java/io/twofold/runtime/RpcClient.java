@@ -6,7 +6,43 @@ import org.jspecify.annotations.Nullable;
 
 /** Pairs requests with responses from an {@link RpcServer}. Runs on one loop and never resends. */
 public final class RpcClient {
-  private record Call(Consumer<@Nullable ByteReader> callback, Cancellable timeout) {}
+  private final class Call implements Runnable {
+    private final long id;
+    private final int nodeId;
+    private final long timeoutMs;
+    private final long maxTimeoutMs;
+    private final Consumer<@Nullable ByteReader> callback;
+    private long scheduledMs;
+    private Cancellable timeout;
+
+    Call(
+        long id,
+        int nodeId,
+        long timeoutMs,
+        long maxTimeoutMs,
+        Consumer<@Nullable ByteReader> callback) {
+      this.id = id;
+      this.nodeId = nodeId;
+      this.timeoutMs = timeoutMs;
+      this.maxTimeoutMs = maxTimeoutMs;
+      this.callback = callback;
+      scheduledMs = timeoutMs;
+      timeout = loop.schedule(timeoutMs, this);
+    }
+
+    /** Extends the timeout that has just expired, or ends the call. */
+    @Override
+    public void run() {
+      long limitMs = Math.min(maxTimeoutMs, loop.scaleTimeout(nodeId, timeoutMs));
+      long extensionMs = Math.min(timeoutMs, limitMs - scheduledMs);
+      if (extensionMs > 0) {
+        scheduledMs += extensionMs;
+        timeout = loop.schedule(extensionMs, this);
+      } else {
+        complete(id, null);
+      }
+    }
+  }
 
   private final EventLoop loop;
   private final int responseAddress;
@@ -28,8 +64,22 @@ public final class RpcClient {
       Message request,
       long timeoutMs,
       Consumer<@Nullable ByteReader> callback) {
+    call(nodeId, address, request, timeoutMs, timeoutMs, callback);
+  }
+
+  /**
+   * Sends a request that may be large, or have a large response. The timeout is {@linkplain
+   * EventLoop#scaleTimeout extended} up to {@code maxTimeoutMs} while the link is saturated.
+   */
+  public void call(
+      int nodeId,
+      int address,
+      Message request,
+      long timeoutMs,
+      long maxTimeoutMs,
+      Consumer<@Nullable ByteReader> callback) {
     long callId = nextCallId++;
-    calls.put(callId, new Call(callback, loop.schedule(timeoutMs, () -> complete(callId, null))));
+    calls.put(callId, new Call(callId, nodeId, timeoutMs, maxTimeoutMs, callback));
     loop.send(
         nodeId,
         address,

@@ -74,6 +74,14 @@ class PartialFailureTest {
   }
 
   @Test
+  void nodeWhoseLinksCannotCarryItsOrdinaryTrafficLosesItsLeaderships() {
+    world.network().setOverloadMs(6, 150);
+    world.runFor(RECOVERY_MS);
+
+    assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-6");
+  }
+
+  @Test
   void nodeThatReconnectsLastAfterAnOutageKeepsItsShards() {
     long electionCount = world.getCounter("twofold.raft.elections");
     world.network().partition(COORDINATORS, List.of(3, 4, 5, 6, 7, 8));

@@ -19,6 +19,8 @@ final class CommitProbe {
   /** Counted in heartbeat intervals, so that a pause of the whole process is no stall. */
   private final AtomicLong timeSinceProgressMs = new AtomicLong();
 
+  private volatile boolean hasProgressed;
+
   /** Congestion is no stall while {@code isDiskFull}, which the status reports separately. */
   CommitProbe(ReplicatedStore store, BooleanSupplier isDiskFull) {
     this.store = store;
@@ -36,6 +38,7 @@ final class CommitProbe {
         () -> {
           if (hadPendingWrites.get() || !store.isCongested() || isDiskFull.getAsBoolean()) {
             timeSinceProgressMs.set(0);
+            hasProgressed = true;
           }
           scheduleProbe();
         });
@@ -51,6 +54,6 @@ final class CommitProbe {
   /** Thread-safe. */
   Heartbeat.Leadership describeLeadership() {
     return new Heartbeat.Leadership(
-        store.shard(), store.term(), timeSinceProgressMs.get() >= STALL_TIMEOUT_MS);
+        store.shard(), store.term(), hasProgressed, timeSinceProgressMs.get());
   }
 }

@@ -32,7 +32,13 @@ record Heartbeat(
     implements Message {
   static final int INTERVAL_MS = 100;
 
-  record Leadership(ShardId shard, long term, boolean isStalled) {}
+  /**
+   * A leadership and what its {@link CommitProbe} has found.
+   *
+   * @param hasProgressed whether a probe has succeeded in this term
+   * @param stallMs the time since the last such probe, or else since the start of the leadership
+   */
+  record Leadership(ShardId shard, long term, boolean hasProgressed, long stallMs) {}
 
   record Warning(ShardId shard, String text) {}
 
@@ -46,7 +52,12 @@ record Heartbeat(
         reader.readBoolean(),
         reader.readVarintAsInt(),
         reader.readList(
-            input -> new Leadership(decodeShard(input), input.readVarint(), input.readBoolean())),
+            input ->
+                new Leadership(
+                    decodeShard(input),
+                    input.readVarint(),
+                    input.readBoolean(),
+                    input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode));
@@ -72,7 +83,8 @@ record Heartbeat(
                 output
                     .writeVarint(leadership.shard.code())
                     .writeVarint(leadership.term)
-                    .writeBoolean(leadership.isStalled))
+                    .writeBoolean(leadership.hasProgressed)
+                    .writeVarint(leadership.stallMs))
         .writeList(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))

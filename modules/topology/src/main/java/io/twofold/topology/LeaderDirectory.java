@@ -6,6 +6,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.UnaryOperator;
 
@@ -25,6 +26,10 @@ final class LeaderDirectory implements ShardRouter {
   private final UnaryOperator<ShardId> participantHosts;
   private final AtomicReferenceArray<Leader> leaders;
   private final int[] silentIntervals;
+
+  /** By shard code, the time since the last successful {@link CommitProbe} of any term. */
+  private final AtomicLongArray stallsMs;
+
   private volatile Set<ShardId> fullShards = Set.of();
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
@@ -34,14 +39,20 @@ final class LeaderDirectory implements ShardRouter {
     int codeCount = shards.stream().mapToInt(ShardId::code).max().orElseThrow() + 1;
     leaders = new AtomicReferenceArray<>(codeCount);
     silentIntervals = new int[codeCount];
+    stallsMs = new AtomicLongArray(codeCount);
     shards.forEach(
         shard -> leaders.set(shard.code(), new Leader(NO_LEADER, 0, Availability.ELECTING)));
   }
 
-  void onAnnouncement(ShardId shard, int nodeId, long term) {
+  void onAnnouncement(int nodeId, Heartbeat.Leadership leadership) {
+    ShardId shard = leadership.shard();
+    long term = leadership.term();
     Leader known = leaders.get(shard.code());
     if (term >= known.term) {
       silentIntervals[shard.code()] = 0;
+      if (leadership.hasProgressed() || leadership.stallMs() > stallsMs.get(shard.code())) {
+        stallsMs.set(shard.code(), leadership.stallMs());
+      }
       if (term > known.term || known.availability != Availability.AVAILABLE) {
         leaders.set(shard.code(), new Leader(nodeId, term, Availability.AVAILABLE));
       }
@@ -73,6 +84,9 @@ final class LeaderDirectory implements ShardRouter {
 
   void onHeartbeatInterval() {
     for (ShardId shard : shards) {
+      if (getKnownTerm(shard) > 0) {
+        stallsMs.addAndGet(shard.code(), Heartbeat.INTERVAL_MS);
+      }
       int silence = ++silentIntervals[shard.code()];
       if (silence == ELECTING_AFTER_INTERVALS || silence == UNAVAILABLE_AFTER_INTERVALS) {
         Leader known = leaders.get(shard.code());
@@ -86,6 +100,12 @@ final class LeaderDirectory implements ShardRouter {
                     : Availability.UNAVAILABLE));
       }
     }
+  }
+
+  /** Returns whether a shard has a leader, but none of its leaders has committed for seconds. */
+  boolean isStalled(ShardId shard) {
+    return getLiveLeaderNodeId(shard) != NO_LEADER
+        && stallsMs.get(shard.code()) >= CommitProbe.STALL_TIMEOUT_MS;
   }
 
   /** Returns the node that leads a shard and was heard from recently, or {@link #NO_LEADER}. */

@@ -32,6 +32,7 @@ final class Link {
   private long intervalsSinceEcho;
   private long roundTripMs;
   private long peakRoundTripMs;
+  private long overloadMs;
   private long slowIntervalCount;
 
   /** The consecutive slow intervals that the queues of neither end explain. */
@@ -72,10 +73,18 @@ final class Link {
             : 0;
   }
 
-  /** Returns the last round trip, or by how much the next is overdue if that is longer. */
+  /** Sets the duration of a backlog that reports overtake. */
+  void setOverloadMs(long overloadMs) {
+    this.overloadMs = overloadMs;
+  }
+
+  /**
+   * Returns the longest of the last round trip, the overload, and the lateness of the next echo.
+   */
   long getDelayMs() {
     return Math.max(
-        roundTripMs, (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
+        Math.max(roundTripMs, overloadMs),
+        (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
   }
 
   LinkReport createReport(

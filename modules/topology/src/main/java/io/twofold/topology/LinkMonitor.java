@@ -105,6 +105,7 @@ public final class LinkMonitor {
     long maxRoundTripMs = computeMaxRoundTripMs(medianRoundTripMs);
     ownLink.onInterval(maxRoundTripMs, 0);
     long ownRoundTripMs = ownLink.getDelayMs();
+    links.forEach((nodeId, link) -> link.setOverloadMs(loop.getLinkOverloadMs(nodeId)));
     links.values().forEach(link -> link.onInterval(maxRoundTripMs, ownRoundTripMs));
     loop.send(loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, List.of()));
     links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));

@@ -71,6 +71,7 @@ final class MetadataClient {
             Endpoint.METADATA.getAddress(ShardId.METADATA),
             writer -> writer.writeOptional(proposal, ClusterMetadata::encode),
             CALL_TIMEOUT_MS,
+            TOTAL_TIMEOUT_MS,
             response -> {
               if (response == null) {
                 send(proposal);

@@ -7,10 +7,8 @@ import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,7 +26,6 @@ final class StatusBuilder {
   private final Map<Integer, String> namesById = new HashMap<>();
   private final Map<ShardId, List<String>> warningsByShard = new HashMap<>();
   private final Map<ShardId, ClusterStatus.DatabaseState> databasesByShard = new HashMap<>();
-  private final Set<ShardId> stalledShards = new HashSet<>();
 
   StatusBuilder(
       ClusterMetadata metadata,
@@ -44,7 +41,6 @@ final class StatusBuilder {
       Heartbeat heartbeat = peers.findHeartbeat(member.id());
       if (heartbeat != null) {
         heartbeat.warnings().forEach(warning -> addWarning(member, warning));
-        heartbeat.leaderships().forEach(leadership -> addLeadership(member, leadership));
         heartbeat.databases().forEach(report -> addDatabase(member, report));
       }
     }
@@ -95,7 +91,8 @@ final class StatusBuilder {
         warnings.add("no active node can take the replica of " + member.node().name());
       }
     }
-    if (stalledShards.contains(shard)) {
+    boolean isStalled = leaders.isStalled(shard);
+    if (isStalled) {
       warnings.addFirst(
           "the leader has been unable to commit for %d s or more"
               .formatted(CommitProbe.STALL_TIMEOUT_MS / 1000));
@@ -107,7 +104,7 @@ final class StatusBuilder {
         moving ? getNames(placement.desired()) : List.of(),
         warnings,
         databasesByShard.get(shard),
-        stalledShards.contains(shard));
+        isStalled);
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {
@@ -147,13 +144,6 @@ final class StatusBuilder {
                 Stream.of(match.group(1).split(", "))
                     .map(id -> namesById.getOrDefault(Integer.valueOf(id), "node " + id))
                     .collect(Collectors.joining(", ")));
-  }
-
-  private void addLeadership(Member reporter, Heartbeat.Leadership leadership) {
-    if (leadership.isStalled()
-        && leaders.getLiveLeaderNodeId(leadership.shard()) == reporter.id()) {
-      stalledShards.add(leadership.shard());
-    }
   }
 
   private void addDatabase(Member reporter, DatabaseReports.Report report) {

@@ -423,7 +423,7 @@ public final class Topology {
   private void onHeartbeat(int senderNodeId, Heartbeat heartbeat) {
     peers.onHeartbeat(senderNodeId, heartbeat);
     for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
-      directory.onAnnouncement(leadership.shard(), senderNodeId, leadership.term());
+      directory.onAnnouncement(senderNodeId, leadership);
     }
     if (heartbeat.metadataVersion() > getMetadata().version() && !hasRequestedMetadata) {
       hasRequestedMetadata = true;

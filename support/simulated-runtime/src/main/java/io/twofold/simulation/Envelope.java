@@ -19,9 +19,10 @@ public record Envelope(
     int address,
     byte[] payload,
     @Nullable List<ByteSlice> segments,
+    boolean isUrgent,
     @Nullable PeerIdentity senderIdentity) {
   public Envelope(int senderNodeId, int receiverNodeId, int address, byte[] payload) {
-    this(senderNodeId, receiverNodeId, address, payload, null, null);
+    this(senderNodeId, receiverNodeId, address, payload, null, false, null);
   }
 
   /** Returns a new reader over the payload. */

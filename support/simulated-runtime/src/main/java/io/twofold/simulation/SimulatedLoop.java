@@ -110,8 +110,20 @@ final class SimulatedLoop implements EventLoop {
     List<ByteSlice> parts =
         segments.isFragmented(message, length) ? segments.takeSegments(writer, 0) : null;
     byte[] payload = parts == null ? writer.toByteArray() : parts.getFirst().toByteArray();
-    outbox.add(new Envelope(nodeId(), nodeId, address, payload, parts, process.getIdentity()));
+    outbox.add(
+        new Envelope(
+            nodeId(), nodeId, address, payload, parts, message.isUrgent(), process.getIdentity()));
     scheduleIterationEnd();
+  }
+
+  @Override
+  public boolean isLinkSaturated(int peerNodeId) {
+    return peerNodeId != nodeId() && network.isSaturated();
+  }
+
+  @Override
+  public long getLinkOverloadMs(int peerNodeId) {
+    return network.getOverloadMs(nodeId());
   }
 
   @Override

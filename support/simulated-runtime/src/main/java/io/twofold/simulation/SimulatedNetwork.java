@@ -29,10 +29,12 @@ public final class SimulatedNetwork {
   private final Long2LongOpenHashMap lastArrivalUsByLink = new Long2LongOpenHashMap();
   private final Long2LongOpenHashMap lastFragmentArrivalUsByLink = new Long2LongOpenHashMap();
   private final Long2LongOpenHashMap sendDelaysUsByNode = new Long2LongOpenHashMap();
+  private final Long2LongOpenHashMap overloadsMsByNode = new Long2LongOpenHashMap();
   private final CRC32C payloadChecksum = new CRC32C();
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyUs = 100;
   private long maxLatencyUs = 500;
+  private boolean isSaturated;
   private long deliveredCount;
   private long traceHash;
 
@@ -56,6 +58,24 @@ public final class SimulatedNetwork {
   /** Adds a delay to all that one node sends to the others. */
   public void setSendDelayMs(int nodeId, long delayMs) {
     sendDelaysUsByNode.put(nodeId, delayMs * 1000);
+  }
+
+  /** Sets whether all links report that they are saturated. It delays no message. */
+  public void setSaturated(boolean isSaturated) {
+    this.isSaturated = isSaturated;
+  }
+
+  boolean isSaturated() {
+    return isSaturated;
+  }
+
+  /** Sets the overload that the links of one node report. It delays no message. */
+  public void setOverloadMs(int nodeId, long durationMs) {
+    overloadsMsByNode.put(nodeId, durationMs);
+  }
+
+  long getOverloadMs(int nodeId) {
+    return overloadsMsByNode.get(nodeId);
   }
 
   /** Drops the messages of one direction, including those in flight. */

@@ -16,6 +16,10 @@ import java.util.function.Function;
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
 public final class BackupDriver {
   private static final long CALL_TIMEOUT_MS = 10_000;
+
+  /** The time for a page while the link to its replica is saturated. */
+  private static final long MAX_CALL_TIMEOUT_MS = 120_000;
+
   public static final InternalLimit LEASE_MS = new InternalLimit("backup_lease_ms", 60_000, 2_000);
 
   private final EventLoop loop;
@@ -54,7 +58,12 @@ public final class BackupDriver {
               .thenApply(Message::toBytes);
       case DriverRequest.Call call ->
           client
-              .callView(call.view(), call.request(), CALL_TIMEOUT_MS, ErrorCode.UNAVAILABLE)
+              .callView(
+                  call.view(),
+                  call.request(),
+                  CALL_TIMEOUT_MS,
+                  MAX_CALL_TIMEOUT_MS,
+                  ErrorCode.UNAVAILABLE)
               .thenApply(body -> new ShardResponse(null, body.array()))
               .exceptionally(BackupDriver::toFinalResponse)
               .thenApply(Message::toBytes);

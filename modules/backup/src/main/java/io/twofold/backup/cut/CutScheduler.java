@@ -74,6 +74,7 @@ public final class CutScheduler {
             lease,
             FORWARD_TIMEOUT_MS,
             FORWARD_TIMEOUT_MS,
+            FORWARD_TIMEOUT_MS,
             () ->
                 ShardResponse.createError(
                     ErrorCode.UNAVAILABLE, SCHEDULING_SHARD, "no leader answered"))

@@ -19,12 +19,14 @@ public final class ViewClient {
   private static final long BROADCAST_TIMEOUT_MS = 1_000;
   private static final long FIRST_RESEND_DELAY_MS = 1_000;
 
+  private final EventLoop loop;
   private final RpcClient rpc;
 
   private final IntPredicate isMember;
 
   /** Creates a client that calls only members, since node ids come from a snapshot's name. */
   public ViewClient(EventLoop loop, IntPredicate isMember) {
+    this.loop = loop;
     this.isMember = isMember;
     this.rpc = new RpcClient(loop, Endpoint.BACKUP_NODE_ADDRESS);
   }
@@ -36,6 +38,16 @@ public final class ViewClient {
    */
   public CompletableFuture<ByteReader> callView(
       ViewAddress view, ShardRequest request, long timeoutMs, ErrorCode timeoutCode) {
+    return callView(view, request, timeoutMs, timeoutMs, timeoutCode);
+  }
+
+  /** Like the other overload, but waits up to {@code maxTimeoutMs} while the link is saturated. */
+  CompletableFuture<ByteReader> callView(
+      ViewAddress view,
+      ShardRequest request,
+      long timeoutMs,
+      long maxTimeoutMs,
+      ErrorCode timeoutCode) {
     String cause =
         view.nodeId() == ShardRouter.NO_LEADER
             ? "it has no leader"
@@ -49,6 +61,7 @@ public final class ViewClient {
         request,
         FIRST_RESEND_DELAY_MS,
         timeoutMs,
+        maxTimeoutMs,
         () -> ShardResponse.createError(timeoutCode, view.shard(), cause));
   }
 
@@ -68,22 +81,27 @@ public final class ViewClient {
       Message request,
       long resendDelayMs,
       long timeoutMs,
+      long maxTimeoutMs,
       Supplier<TwofoldException> timeoutError) {
+    long startMs = loop.nowMs();
     CompletableFuture<Optional<ByteReader>> response = new CompletableFuture<>();
     // The response's buffer is valid only during the callback, so the body is copied there.
     CompletableFuture<ByteReader> body =
         response.thenCompose(
-            reader ->
-                reader.isEmpty() && timeoutMs > resendDelayMs
-                    ? callNode(
-                        nodeId,
-                        address,
-                        request,
-                        2 * resendDelayMs,
-                        timeoutMs - resendDelayMs,
-                        timeoutError)
-                    : CompletableFuture.completedFuture(
-                        ShardResponse.decodeBody(reader.orElseThrow(timeoutError))));
+            reader -> {
+              long elapsedMs = Math.max(resendDelayMs, loop.nowMs() - startMs);
+              return reader.isEmpty() && timeoutMs > elapsedMs
+                  ? callNode(
+                      nodeId,
+                      address,
+                      request,
+                      2 * resendDelayMs,
+                      timeoutMs - elapsedMs,
+                      maxTimeoutMs - elapsedMs,
+                      timeoutError)
+                  : CompletableFuture.completedFuture(
+                      ShardResponse.decodeBody(reader.orElseThrow(timeoutError)));
+            });
     if (!isMember.test(nodeId)) {
       response.complete(Optional.empty());
     } else {
@@ -92,6 +110,7 @@ public final class ViewClient {
           address,
           request,
           Math.min(resendDelayMs, timeoutMs),
+          maxTimeoutMs,
           reader -> response.complete(Optional.ofNullable(reader)));
     }
     return body;

@@ -8,6 +8,7 @@ import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
@@ -35,6 +36,9 @@ final class Forwarder {
   private static final int FIRST_RESEND_DELAY_MS = 500;
 
   private static final int MIN_TRANSFER_BYTES_PER_MS = 2_000;
+
+  /** A reader of the feed sets no timeout, and cannot ask for less than one large entry. */
+  private static final int FEED_TRANSFER_TIMEOUT_MS = 120_000;
 
   private final EventLoop loop;
   private final ShardRouter router;
@@ -71,10 +75,14 @@ final class Forwarder {
     private final CoordinatorRequest request;
     private final Consumer<CoordinatorReply> responder;
     private final long deadlineMs;
+
+    /** Replaces {@link #deadlineMs} while the link to the leader is saturated. */
+    private final long maxDeadlineMs;
+
     private int sendCount;
     private int refusalCount;
     private long sentInTerm = NOT_SENT;
-    private long resendAtMs;
+    private long sentAtMs;
     private long resendDelayMs = FIRST_RESEND_DELAY_MS;
     private boolean isAnswered;
     private Cancellable timer = () -> {};
@@ -90,6 +98,8 @@ final class Forwarder {
       this.sendCount = sendCount;
       this.responder = responder;
       this.deadlineMs = arrivalTimeMs + request.timeoutMs() + GRACE_MS;
+      this.maxDeadlineMs =
+          deadlineMs + (request instanceof CoordinatorRequest.Feed ? FEED_TRANSFER_TIMEOUT_MS : 0);
       deliveryCount++;
     }
 
@@ -97,7 +107,7 @@ final class Forwarder {
       Relays.Route route = relays.findRoute(shard);
       boolean isUnavailable =
           route == null && router.getAvailability(shard) == ShardRouter.Availability.UNAVAILABLE;
-      if (isUnavailable || loop.nowMs() >= deadlineMs) {
+      if (isUnavailable || isExpired()) {
         // To a request with a handle, RETRY would say that no copy of it has applied (R14).
         boolean isInDoubt = request.canDecide() && (sendCount > 0 || request.attempt() != null);
         Status status = isInDoubt ? Status.UNKNOWN : Status.RETRY;
@@ -106,12 +116,19 @@ final class Forwarder {
                 status, ErrorCode.UNAVAILABLE, "no leader of shard " + shard + " answered"));
         return;
       }
-      if (route != null && (route.term() != sentInTerm || loop.nowMs() >= resendAtMs)) {
+      if (route != null
+          && (route.term() != sentInTerm
+              || loop.nowMs() - sentAtMs >= loop.scaleTimeout(route.nodeId(), resendDelayMs))) {
         send(route);
       }
       timer =
           loop.schedule(
               POLL_INTERVAL_MS * (1L + deliveryCount / MAX_POLLS_PER_INTERVAL), this::poll);
+    }
+
+    private boolean isExpired() {
+      int nodeId = router.getLeaderNodeId(Endpoint.COORDINATOR, shard);
+      return loop.nowMs() >= (loop.isLinkSaturated(nodeId) ? maxDeadlineMs : deadlineMs);
     }
 
     private void send(Relays.Route route) {
@@ -121,7 +138,7 @@ final class Forwarder {
           term == sentInTerm
               ? 2 * resendDelayMs
               : FIRST_RESEND_DELAY_MS + request.work().parts().length / MIN_TRANSFER_BYTES_PER_MS;
-      resendAtMs = loop.nowMs() + resendDelayMs;
+      sentAtMs = loop.nowMs();
       sentInTerm = term;
       // No send outlasts the request's timeout, also while it waits for an earlier one.
       CoordinatorRequest copy =
@@ -132,7 +149,7 @@ final class Forwarder {
           route.nodeId(),
           route.address(),
           writer -> copy.encode(writer.writeVarint(shard.index())),
-          deadlineMs - loop.nowMs(),
+          maxDeadlineMs - loop.nowMs(),
           response -> {
             if (response != null && !isAnswered) {
               onReply(sendNumber == sendCount, CoordinatorReply.decode(response));

@@ -246,7 +246,9 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
       call.resendDelayMs = POLL_INTERVAL_MS;
       send(call);
     } else if (loop.nowMs() - call.sentAtMs
-        >= Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS)) {
+        >= loop.scaleTimeout(
+            router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard),
+            Math.clamp(2 * latencyMs, call.resendDelayMs, MAX_RESEND_DELAY_MS))) {
       call.resendDelayMs = Math.min(2 * call.resendDelayMs, MAX_RESEND_DELAY_MS);
       send(call);
     }

@@ -4,8 +4,6 @@ import io.micrometer.core.instrument.Counter;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.MessageHandler;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +35,6 @@ final class AddressTable {
       new AtomicReferenceArray<>(ADDRESS_COUNT);
   private final Counter dropCounter;
 
-  /** Used by the network thread alone. */
-  private final Map<Integer, Fragments> incompleteMessagesBySender = new HashMap<>();
-
   AddressTable(Counter dropCounter) {
     this.dropCounter = dropCounter;
   }
@@ -54,27 +49,31 @@ final class AddressTable {
     return address >= 0 && address < ADDRESS_COUNT ? routes.get(address) : null;
   }
 
-  /** Moves a batch to the inboxes and wakes their loops. Returns the size of its fragment runs. */
-  int dispatch(int senderNodeId, ByteReader batch) {
-    int fragmentBytes = 0;
+  /** Moves a batch to the inboxes and wakes their loops. Returns whether it has fragments. */
+  boolean dispatch(int senderNodeId, ByteReader batch, FragmentAssembler assembler) {
+    boolean hasFragments = false;
     while (batch.hasRemaining()) {
       int address = batch.readInt();
       int length = batch.readInt();
       int offset = batch.skip(length);
       if (address == Fragments.ADDRESS) {
-        receiveFragment(senderNodeId, new ByteReader(batch.array(), offset, length));
-        fragmentBytes += RUN_HEADER_BYTES + length;
-        continue;
-      }
-      Route route = findRoute(address);
-      if (route == null
-          || !route.inbox.offer(senderNodeId, address, batch.array(), offset, length)) {
-        dropCounter.increment();
+        receiveFragment(senderNodeId, new ByteReader(batch.array(), offset, length), assembler);
+        hasFragments = true;
       } else {
-        route.loop.wakeUp();
+        dispatchRun(senderNodeId, address, batch.array(), offset, length);
       }
     }
-    return fragmentBytes;
+    return hasFragments;
+  }
+
+  /** Copies the messages of one run to their inbox. */
+  void dispatchRun(int senderNodeId, int address, byte[] source, int offset, int length) {
+    Route route = findRoute(address);
+    if (route != null && route.inbox.offer(senderNodeId, address, source, offset, length)) {
+      route.loop.wakeUp();
+    } else {
+      dropCounter.increment();
+    }
   }
 
   /** Moves a complete large message to its inbox, without copying it. */
@@ -87,13 +86,13 @@ final class AddressTable {
     }
   }
 
-  private void receiveFragment(int senderNodeId, ByteReader fragment) {
-    Fragments message =
-        Fragments.receive(incompleteMessagesBySender.remove(senderNodeId), fragment);
-    if (message != null && message.getRemainingBytes() > 0) {
-      incompleteMessagesBySender.put(senderNodeId, message);
-    } else if (message != null) {
-      dispatchLarge(senderNodeId, message);
+  private void receiveFragment(int senderNodeId, ByteReader fragment, FragmentAssembler assembler) {
+    Fragments complete = assembler.addFragment(fragment);
+    if (complete != null && complete.isRun) {
+      dispatchRun(
+          senderNodeId, complete.address, complete.openPayload().array(), 0, complete.length);
+    } else if (complete != null) {
+      dispatchLarge(senderNodeId, complete);
     }
   }
 }

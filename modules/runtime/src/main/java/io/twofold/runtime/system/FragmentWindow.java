@@ -1,41 +1,120 @@
 package io.twofold.runtime.system;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.DecodingException;
+import java.util.ArrayDeque;
 
 /**
  * Limits the unacknowledged {@link Fragments} of one connection. The buffers of its sockets hold
  * many MiB, which on a slow link would delay the heartbeats of all shards past the election
  * timeout.
  *
- * <p>An acknowledgement is a frame whose body, shorter than any run, is a byte count (4 bytes).
+ * <p>The limit is what the link delivers in its shortest round trip plus two sampling intervals, so
+ * other messages wait for about two such intervals at any bandwidth. A peer that is busy, and not
+ * behind a slow link, reads a whole window at once, which nearly doubles the limit.
+ *
+ * <p>Each frame with fragments is acknowledged by a frame whose body, shorter than any run, is the
+ * receiver's clock (8 bytes). Rates are measured by that clock, because acknowledgements that wait
+ * behind data in the opposite direction arrive in bursts.
  */
 final class FragmentWindow {
-  static final int MAX_UNACKNOWLEDGED_BYTES = 4 * Fragments.FRAGMENT_BYTES;
+  static final int MIN_BYTES = 16 << 10;
+  private static final int MAX_BYTES = 4 << 20;
+  private static final int MIN_FRAME_BYTES = MIN_BYTES / 4;
+  private static final long SAMPLING_INTERVAL_NS = MILLISECONDS.toNanos(12);
 
+  /** A limit that no acknowledgements have confirmed for this long may predate a slower link. */
+  private static final long LIMIT_LIFETIME_NS = MILLISECONDS.toNanos(500);
+
+  private record Sample(long timeNs, int byteCount) {}
+
+  private final ArrayDeque<Sample> unacknowledgedFrames = new ArrayDeque<>();
+  private final SlidingSum intervalBytes = new SlidingSum();
+  private final SlidingSum roundTripBytes = new SlidingSum();
   private int unacknowledgedBytes;
+  private int limitBytes = MIN_BYTES;
+  private int frameBytes = MIN_FRAME_BYTES;
+  private long limitTimeNs;
+  private long minRoundTripNs = Long.MAX_VALUE;
 
-  /** Returns the frame that acknowledges fragment runs of {@code byteCount} bytes. */
-  static ByteBuf createAcknowledgement(int byteCount) {
-    return Frames.begin(Integer.BYTES).writeInt(byteCount);
+  /** The recently acknowledged bytes. */
+  private static final class SlidingSum {
+    private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+    private long byteCount;
+    private long lastRemovedTimeNs = Long.MIN_VALUE;
+
+    /**
+     * Returns the sum over the {@code durationNs} that end with {@code sample}. The bytes of the
+     * oldest sample count as spread over the time since its predecessor.
+     */
+    long addSample(Sample sample, long durationNs) {
+      samples.add(sample);
+      byteCount += sample.byteCount;
+      long startNs = sample.timeNs - durationNs;
+      while (samples.getFirst().timeNs < startNs) {
+        lastRemovedTimeNs = samples.getFirst().timeNs;
+        byteCount -= samples.removeFirst().byteCount;
+      }
+      Sample oldest = samples.getFirst();
+      double includedShare =
+          (oldest.timeNs - startNs) / ((double) oldest.timeNs - lastRemovedTimeNs);
+      return byteCount - (long) (oldest.byteCount * (1 - includedShare));
+    }
+  }
+
+  /** Returns the frame that acknowledges a frame with fragments. */
+  static ByteBuf createAcknowledgement(long nowNs) {
+    return Frames.begin(Long.BYTES).writeLong(nowNs);
   }
 
   static boolean isAcknowledgement(ByteReader frameBody) {
-    return frameBody.remaining() == Integer.BYTES;
+    return frameBody.remaining() == Long.BYTES;
   }
 
   boolean isOpen() {
-    return unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES;
+    return unacknowledgedBytes < limitBytes;
   }
 
-  /** Adds the next fragments of {@code message} to {@code frame}. */
-  void writeFragments(Fragments message, ByteBuf frame) {
-    int startIndex = frame.writerIndex();
-    message.writeNext(frame);
-    unacknowledgedBytes += frame.writerIndex() - startIndex;
+  /** Returns about how many bytes of fragments the next frame may have. */
+  int getFrameBytes(long nowNs) {
+    if (unacknowledgedBytes == 0 && isLimitExpired(nowNs)) {
+      limitBytes = MIN_BYTES;
+      frameBytes = MIN_FRAME_BYTES;
+    }
+    return frameBytes;
   }
 
-  void onAcknowledgement(ByteReader frameBody) {
-    unacknowledgedBytes -= frameBody.readInt();
+  /** Counts a frame with fragment runs of {@code byteCount} bytes. */
+  void onFrameSent(int byteCount, long nowNs) {
+    unacknowledgedFrames.add(new Sample(nowNs, byteCount));
+    unacknowledgedBytes += byteCount;
+  }
+
+  void onAcknowledgement(long peerTimeNs, long nowNs) {
+    Sample sent = unacknowledgedFrames.poll();
+    if (sent == null) {
+      throw new DecodingException("an acknowledgement matches no frame");
+    }
+    unacknowledgedBytes -= sent.byteCount;
+    long roundTripNs = nowNs - sent.timeNs;
+    minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+    Sample sample = new Sample(peerTimeNs, sent.byteCount);
+    long bytesPerInterval = intervalBytes.addSample(sample, SAMPLING_INTERVAL_NS);
+    long targetBytes =
+        bytesPerInterval + roundTripBytes.addSample(sample, minRoundTripNs + SAMPLING_INTERVAL_NS);
+    // Without a delay, a low rate shows only that there was little to send.
+    boolean isDelayed = roundTripNs > minRoundTripNs + 2 * SAMPLING_INTERVAL_NS;
+    if (targetBytes >= limitBytes || isDelayed || isLimitExpired(nowNs)) {
+      limitBytes = Math.clamp(targetBytes, MIN_BYTES, MAX_BYTES);
+      frameBytes = Math.clamp(bytesPerInterval / 4, MIN_FRAME_BYTES, Fragments.FRAGMENT_BYTES);
+      limitTimeNs = nowNs;
+    }
+  }
+
+  private boolean isLimitExpired(long nowNs) {
+    return nowNs - limitTimeNs > LIMIT_LIFETIME_NS;
   }
 }

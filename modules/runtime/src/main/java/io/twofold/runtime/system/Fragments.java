@@ -3,21 +3,24 @@ package io.twofold.runtime.system;
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.SegmentBuilder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A large message on its way, a little in each frame, so that it holds neither a thread nor a
- * connection for long. Later messages overtake it, and a lost fragment loses it. Each of its
- * {@linkplain SegmentBuilder segments} arrives in an array of its own.
+ * A large message or a run on its way, a little in each frame, so that it holds neither a thread
+ * nor a connection for long. A lost fragment loses it. Each {@linkplain SegmentBuilder segment} of
+ * a message arrives in an array of its own, and the messages of a run are one segment.
  *
- * <p>A fragment is a run for {@link #ADDRESS}: an id (8 bytes); the address, the message's length,
- * the fragment's offset in it, and the length of the segment that it starts or -1 (4 bytes each);
- * and a part of one segment.
+ * <p>A fragment is a run for {@link #ADDRESS}: whether the sender's queue is saturated (1 byte);
+ * the stream (4 bytes); an id (8 bytes); the address, the payload's length, the fragment's offset
+ * in it, and the length of the segment that it starts or -1 (4 bytes each); and a part of one
+ * segment.
  */
 final class Fragments {
   static final int ADDRESS = -1;
@@ -26,13 +29,17 @@ final class Fragments {
   /** Keeps every offset within an {@code int}. */
   static final int MAX_BYTES = Integer.MAX_VALUE - FRAGMENT_BYTES;
 
-  private static final int HEADER_BYTES = Long.BYTES + 4 * Integer.BYTES;
+  private static final int HEADER_BYTES = 1 + Long.BYTES + 5 * Integer.BYTES;
+  static final int OVERHEAD_BYTES = AddressTable.RUN_HEADER_BYTES + HEADER_BYTES;
+  private static final int LARGE_MESSAGE_STREAM = -1;
   private static final int SAME_SEGMENT = -1;
 
   final int address;
+  final boolean isRun;
+  final int length;
   private final long id;
   private final List<ByteSlice> segments;
-  private final int length;
+
   private int transferredBytes;
 
   /** The position of the next byte to send. A receiver is always in its last segment. */
@@ -40,20 +47,33 @@ final class Fragments {
 
   private int segmentOffset;
 
-  private Fragments(long id, int address, List<ByteSlice> segments, int length) {
+  private Fragments(long id, int address, boolean isRun, List<ByteSlice> segments, int length) {
     this.id = id;
     this.address = address;
+    this.isRun = isRun;
     this.segments = segments;
     this.length = length;
   }
 
   /** Takes the segments of a payload of {@code length} bytes, which must not change. */
   static Fragments wrap(int address, List<ByteSlice> segments, int length) {
-    return new Fragments(ThreadLocalRandom.current().nextLong(), address, segments, length);
+    return new Fragments(ThreadLocalRandom.current().nextLong(), address, false, segments, length);
   }
 
-  /** Adds a received fragment, and returns the message that it starts or continues, if any. */
-  static @Nullable Fragments receive(@Nullable Fragments previous, ByteReader fragment) {
+  /** Copies the messages of an {@link AddressTable} run. */
+  static Fragments copyRun(int address, ByteWriter run) {
+    byte[] messages = Arrays.copyOfRange(run.array(), AddressTable.RUN_HEADER_BYTES, run.size());
+    return new Fragments(
+        ThreadLocalRandom.current().nextLong(),
+        address,
+        true,
+        List.of(ByteSlice.of(messages)),
+        messages.length);
+  }
+
+  /** Reads a fragment from its id on, and returns what it starts or continues, if anything. */
+  static @Nullable Fragments receive(
+      @Nullable Fragments previous, int stream, ByteReader fragment) {
     long id = fragment.readLong();
     int address = fragment.readInt();
     int length = fragment.readInt();
@@ -64,7 +84,9 @@ final class Fragments {
           "a fragmented message has " + length + " bytes and a segment of " + segmentLength);
     }
     Fragments message =
-        offset == 0 ? new Fragments(id, address, new ArrayList<>(), length) : previous;
+        offset == 0
+            ? new Fragments(id, address, stream != LARGE_MESSAGE_STREAM, new ArrayList<>(), length)
+            : previous;
     if (message == null || message.id != id || message.transferredBytes != offset) {
       return null;
     }
@@ -80,13 +102,15 @@ final class Fragments {
     return message;
   }
 
-  /** Writes fragments with the next {@link #FRAGMENT_BYTES} of the payload. */
-  void writeNext(ByteBuf frame) {
-    int endBytes = Math.min(length, transferredBytes + FRAGMENT_BYTES);
+  /** Writes fragments with up to {@code maxBytes} of the payload, and returns how many. */
+  int writeNext(ByteBuf frame, int maxBytes, boolean isSaturated) {
+    int byteCount = Math.min(maxBytes, getRemainingBytes());
+    int endBytes = transferredBytes + byteCount;
     while (transferredBytes < endBytes) {
       ByteSlice segment = segments.get(segmentIndex);
       int count = Math.min(endBytes - transferredBytes, segment.length() - segmentOffset);
       frame.writeInt(ADDRESS).writeInt(HEADER_BYTES + count);
+      frame.writeBoolean(isSaturated).writeInt(getStream());
       frame.writeLong(id).writeInt(address).writeInt(length).writeInt(transferredBytes);
       frame.writeInt(segmentOffset == 0 ? segment.length() : SAME_SEGMENT);
       frame.writeBytes(segment.array(), segment.offset() + segmentOffset, count);
@@ -97,6 +121,12 @@ final class Fragments {
         segmentOffset = 0;
       }
     }
+    return byteCount;
+  }
+
+  /** The runs for each address are one stream, and all large messages are another. */
+  int getStream() {
+    return isRun ? address : LARGE_MESSAGE_STREAM;
   }
 
   int getRemainingBytes() {

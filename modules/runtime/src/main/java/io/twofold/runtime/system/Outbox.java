@@ -1,7 +1,6 @@
 package io.twofold.runtime.system;
 
 import io.micrometer.core.instrument.Counter;
-import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -29,9 +28,9 @@ final class Outbox {
   private static final int MAX_IDLE_RUN_BYTES = 128 << 10;
 
   /** The runs for one node. */
-  private static final class Target {
+  static final class Target {
     final int nodeId;
-    final List<ByteWriter> filledRuns = new ArrayList<>();
+    final List<Run> filledRuns = new ArrayList<>();
     int byteCount;
 
     Target(int nodeId) {
@@ -39,7 +38,8 @@ final class Outbox {
     }
   }
 
-  private record Run(Target target, ByteWriter buffer) {}
+  /** The {@linkplain Message#isUrgent urgent} messages for an address have a run of their own. */
+  record Run(Target target, int address, boolean isUrgent, ByteWriter buffer) {}
 
   private record LargeMessage(int nodeId, Fragments fragments) {}
 
@@ -62,8 +62,12 @@ final class Outbox {
     this.dropCounter = dropCounter;
   }
 
+  PeerTransport getTransport() {
+    return transport;
+  }
+
   void add(int nodeId, int address, Message message) {
-    Run run = getOrCreateRun(nodeId, address);
+    Run run = getOrCreateRun(nodeId, address, message.isUrgent());
     Target target = run.target;
     if (target.byteCount > MAX_QUEUED_BYTES) {
       dropCounter.increment();
@@ -91,17 +95,22 @@ final class Outbox {
         filledTargets.add(target);
       }
       if (start == 0) {
-        target.filledRuns.add(buffer);
+        target.filledRuns.add(run);
       }
       target.byteCount += buffer.size() - start;
     }
   }
 
-  private Run getOrCreateRun(int nodeId, int address) {
-    long destination = (long) nodeId << Integer.SIZE | address;
+  private Run getOrCreateRun(int nodeId, int address, boolean isUrgent) {
+    long destination = (long) nodeId << Integer.SIZE | (long) address << 1 | (isUrgent ? 1 : 0);
     Run run = runsByDestination.get(destination);
     if (run == null) {
-      run = new Run(targetsByNodeId.computeIfAbsent(nodeId, Target::new), new ByteWriter(segments));
+      run =
+          new Run(
+              targetsByNodeId.computeIfAbsent(nodeId, Target::new),
+              address,
+              isUrgent,
+              new ByteWriter(segments));
       runsByDestination.put(destination, run);
     }
     return run;
@@ -117,17 +126,19 @@ final class Outbox {
 
   void flush() {
     for (Target target : filledTargets) {
-      for (ByteWriter run : target.filledRuns) {
-        run.setInt(Integer.BYTES, run.size() - AddressTable.RUN_HEADER_BYTES);
+      for (Run run : target.filledRuns) {
+        int length = run.buffer.size() - AddressTable.RUN_HEADER_BYTES;
+        run.buffer.setInt(Integer.BYTES, length);
         if (target.nodeId == localNodeId) {
-          addresses.dispatch(localNodeId, new ByteReader(run.array(), 0, run.size()));
+          addresses.dispatchRun(
+              localNodeId, run.address, run.buffer.array(), AddressTable.RUN_HEADER_BYTES, length);
         }
       }
       if (target.nodeId != localNodeId && !transport.enqueue(target.nodeId, target.filledRuns)) {
         dropCounter.increment();
       }
-      for (ByteWriter run : target.filledRuns) {
-        run.clear(MAX_IDLE_RUN_BYTES);
+      for (Run run : target.filledRuns) {
+        run.buffer.clear(MAX_IDLE_RUN_BYTES);
       }
       target.filledRuns.clear();
       target.byteCount = 0;

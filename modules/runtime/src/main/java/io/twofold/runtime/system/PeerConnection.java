@@ -35,6 +35,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
   private final Channel channel;
   private final @Nullable PeerLink dialingLink;
   private final FragmentWindow fragmentWindow = new FragmentWindow();
+  private final FragmentAssembler fragmentAssembler = new FragmentAssembler();
   private @Nullable PeerLink link;
   private @Nullable Handshake peerHandshake;
 
@@ -111,13 +112,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
 
   private void onFrameReceived(PeerLink source, ByteReader body) {
     if (FragmentWindow.isAcknowledgement(body)) {
-      fragmentWindow.onAcknowledgement(body);
+      fragmentWindow.onAcknowledgement(body.readLong(), LoopThread.readClockNs());
       source.scheduleFragments();
       return;
     }
-    int fragmentBytes = transport.dispatchBatch(source.getPeerNodeId(), body);
-    if (fragmentBytes > 0) {
-      send(FragmentWindow.createAcknowledgement(fragmentBytes));
+    if (transport.dispatchBatch(source.getPeerNodeId(), body, fragmentAssembler)) {
+      send(FragmentWindow.createAcknowledgement(LoopThread.readClockNs()));
+      if (fragmentAssembler.isSenderSaturated()) {
+        source.markSaturated();
+      }
     }
   }
 

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The way to one peer, and the frame that the loops are filling for it. Runs on the network thread,
- * except for {@link #enqueue} and {@link #setAddress}.
+ * except for {@link #enqueue}, {@link #setAddress} and the queries about its load.
  *
  * <p>It dials when it has a frame and no connection, and drops the frame if that fails. If both
  * nodes dial, both use the connection that the lower node id opened, so that TCP acknowledgements
@@ -23,8 +23,11 @@ final class PeerLink implements FlushScheduler.Link {
   private static final long MAX_BACKOFF_NS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_INITIAL_FRAME_SIZE = 1 << 20;
 
-  /** The fragmented bytes that may wait. Later messages are dropped, whatever their size. */
-  private static final int MAX_QUEUED_FRAGMENT_BYTES = 72 << 20;
+  /** A larger run travels in fragments, so that it delays no other address. */
+  private static final int MAX_UNFRAGMENTED_RUN_BYTES = FragmentWindow.MIN_BYTES;
+
+  /** Leaves time for the reply to the last message of a saturated queue. */
+  private static final long SATURATION_LIFETIME_NS = TimeUnit.SECONDS.toNanos(1);
 
   private final PeerTransport transport;
   private final int localNodeId;
@@ -34,8 +37,10 @@ final class PeerLink implements FlushScheduler.Link {
   private @Nullable ByteBuf frame;
   private int expectedFrameSize;
 
-  /** While there is any, {@link #frame} is not null or a {@link FragmentWindow} is closed. */
-  private final ArrayDeque<Fragments> largeMessages = new ArrayDeque<>();
+  /** Unless it is empty, {@link #frame} is not null or a {@link FragmentWindow} is closed. */
+  private final FragmentQueue fragmentQueue = new FragmentQueue();
+
+  private volatile long saturationEndNs = Long.MIN_VALUE;
 
   /** The established connections, best first. */
   private final ArrayDeque<PeerConnection> connections = new ArrayDeque<>();
@@ -59,35 +64,59 @@ final class PeerLink implements FlushScheduler.Link {
     address = newAddress;
   }
 
-  /** Adds runs to the next frame, or returns false if that frame is full. */
-  synchronized boolean enqueue(List<ByteWriter> runs) {
+  /** Queues runs, and returns false if any is dropped because too many wait. */
+  synchronized boolean enqueue(List<Outbox.Run> runs) {
     if (frame == null) {
       beginFrame(expectedFrameSize);
     } else if (queuedBytes > Outbox.MAX_QUEUED_BYTES) {
       return false;
     }
-    for (ByteWriter run : runs) {
-      queuedBytes = requireNonNull(frame).writeBytes(run.array(), 0, run.size()).writerIndex();
+    boolean areAllQueued = true;
+    for (Outbox.Run run : runs) {
+      ByteWriter buffer = run.buffer();
+      if (needsFragments(run)) {
+        areAllQueued &=
+            fragmentQueue.offer(Fragments.copyRun(run.address(), buffer), LoopThread.readClockNs());
+      } else {
+        queuedBytes =
+            requireNonNull(frame).writeBytes(buffer.array(), 0, buffer.size()).writerIndex();
+      }
     }
-    return true;
+    return areAllQueued;
+  }
+
+  private boolean needsFragments(Outbox.Run run) {
+    return !run.isUrgent()
+        && (run.buffer().size() > MAX_UNFRAGMENTED_RUN_BYTES
+            || fragmentQueue.hasRunFor(run.address()));
   }
 
   /** Queues a large message, or returns false if too many wait. */
   synchronized boolean enqueue(Fragments message) {
-    if (largeMessages.stream().mapToLong(Fragments::getRemainingBytes).sum()
-        > MAX_QUEUED_FRAGMENT_BYTES) {
-      return false;
-    }
-    largeMessages.add(message);
+    boolean isQueued = fragmentQueue.offer(message, LoopThread.readClockNs());
     scheduleFragments();
-    return true;
+    return isQueued;
   }
 
   /** Begins a frame for the next fragments, if there are any. */
   synchronized void scheduleFragments() {
-    if (frame == null && !largeMessages.isEmpty()) {
-      beginFrame(Fragments.FRAGMENT_BYTES + expectedFrameSize);
+    if (frame == null && !fragmentQueue.isEmpty()) {
+      beginFrame(expectedFrameSize);
     }
+  }
+
+  /** Records that a fragment from a saturated queue has just been sent or received. */
+  void markSaturated() {
+    saturationEndNs = LoopThread.readClockNs() + SATURATION_LIFETIME_NS;
+  }
+
+  boolean isSaturated() {
+    return LoopThread.readClockNs() < saturationEndNs;
+  }
+
+  synchronized long getOverloadDurationMs() {
+    return TimeUnit.NANOSECONDS.toMillis(
+        fragmentQueue.getOverloadDurationNs(LoopThread.readClockNs()));
   }
 
   private void beginFrame(int expectedSize) {
@@ -108,14 +137,15 @@ final class PeerLink implements FlushScheduler.Link {
       dial();
       return false;
     }
-    ByteBuf taken =
-        connection.isWritable() ? takeFrameWithFragments(connection.getFragmentWindow()) : null;
-    if (taken == null) {
-      return false;
+    FragmentWindow window = connection.getFragmentWindow();
+    ByteBuf taken = connection.isWritable() ? takeFrameWithFragments(window) : null;
+    boolean hasFrame = taken != null;
+    while (taken != null) {
+      transport.countSentFrame(taken.readableBytes());
+      connection.send(taken);
+      taken = canSendFragments(window) ? takeFrameWithFragments(window) : null;
     }
-    transport.countSentFrame(taken.readableBytes());
-    connection.send(taken);
-    return true;
+    return hasFrame;
   }
 
   boolean isConnected() {
@@ -152,7 +182,7 @@ final class PeerLink implements FlushScheduler.Link {
   }
 
   synchronized void discardFrame() {
-    largeMessages.clear();
+    fragmentQueue.clear();
     ByteBuf taken = takeFrame();
     if (taken != null) {
       taken.release();
@@ -170,16 +200,22 @@ final class PeerLink implements FlushScheduler.Link {
 
   private synchronized @Nullable ByteBuf takeFrameWithFragments(FragmentWindow window) {
     ByteBuf taken = takeFrame();
-    if (taken != null && !largeMessages.isEmpty() && window.isOpen()) {
-      window.writeFragments(largeMessages.getFirst(), taken);
-      if (largeMessages.getFirst().getRemainingBytes() == 0) {
-        largeMessages.removeFirst();
-      }
+    if (!canSendFragments(window)) {
+      return taken;
     }
-    if (window.isOpen()) {
-      scheduleFragments();
+    long nowNs = LoopThread.readClockNs();
+    if (fragmentQueue.isSaturated(nowNs)) {
+      markSaturated();
     }
+    int byteCount = window.getFrameBytes(nowNs);
+    int capacity = byteCount + Fragments.OVERHEAD_BYTES;
+    taken = taken == null ? Frames.begin(capacity) : taken.ensureWritable(capacity);
+    window.onFrameSent(fragmentQueue.writeFragments(taken, byteCount, nowNs), nowNs);
     return taken;
+  }
+
+  private synchronized boolean canSendFragments(FragmentWindow window) {
+    return !fragmentQueue.isEmpty() && window.isOpen();
   }
 
   private void dial() {

@@ -22,7 +22,6 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
@@ -155,7 +154,7 @@ final class PeerTransport {
   }
 
   /** Queues runs, or returns false if the peer is unknown or too much awaits it. */
-  boolean enqueue(int nodeId, List<ByteWriter> runs) {
+  boolean enqueue(int nodeId, List<Outbox.Run> runs) {
     PeerLink link = links.get(nodeId);
     return link != null && !blockedNodeIds.contains(nodeId) && link.enqueue(runs);
   }
@@ -216,9 +215,9 @@ final class PeerTransport {
     return Frames.readBody(frame, scratch);
   }
 
-  /** Delivers a batch, and returns the size of its fragment runs. */
-  int dispatchBatch(int senderNodeId, ByteReader batch) {
-    return addresses.dispatch(senderNodeId, batch);
+  /** Delivers a batch, and returns whether it has fragments. */
+  boolean dispatchBatch(int senderNodeId, ByteReader batch, FragmentAssembler assembler) {
+    return addresses.dispatch(senderNodeId, batch, assembler);
   }
 
   void countSentFrame(int size) {
@@ -233,6 +232,16 @@ final class PeerTransport {
   boolean isConnected(int nodeId) {
     PeerLink link = links.get(nodeId);
     return link != null && link.isConnected();
+  }
+
+  boolean isSaturated(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.isSaturated();
+  }
+
+  long getOverloadDurationMs(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link == null ? 0 : link.getOverloadDurationMs();
   }
 
   PeerLink getOrCreateLink(int nodeId) {

@@ -130,6 +130,16 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean isLinkSaturated(int peerNodeId) {
+    return outbox.getTransport().isSaturated(peerNodeId);
+  }
+
+  @Override
+  public long getLinkOverloadMs(int peerNodeId) {
+    return outbox.getTransport().getOverloadDurationMs(peerNodeId);
+  }
+
+  @Override
   public Cancellable register(int address, MessageHandler handler) {
     return addresses.register(address, this, handler);
   }

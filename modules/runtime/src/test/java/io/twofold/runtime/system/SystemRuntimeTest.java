@@ -36,6 +36,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(60)
 class SystemRuntimeTest {
@@ -123,29 +125,82 @@ class SystemRuntimeTest {
     }
   }
 
-  @Test
-  void smallMessageFollowsAtMostOneWindowOfUnacknowledgedFragments() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"8388608, 7, false", "500000, 8, false", "500000, 7, true"})
+  void smallMessageFollowsAtMostOneWindowOfUnacknowledgedFragments(
+      int earlierBytes, int address, boolean isUrgent) throws Exception {
     SystemRuntime sender = startNode(1);
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       sender.setPeerAddress(2, server.getInetAddress().getHostAddress(), server.getLocalPort());
-      send(sender, 2, new byte[8 * FragmentWindow.MAX_UNACKNOWLEDGED_BYTES]);
+      send(sender, 2, new byte[earlierBytes]);
       try (Socket peer = server.accept()) {
-        DataInputStream input = new DataInputStream(peer.getInputStream());
-        Handshake answer =
-            new Handshake("test", 2, 1, Handshake.decode(readFrame(input)).identity());
-        ByteBuf frame = Frames.finish(Frames.begin(0).writeBytes(answer.toBytes()));
-        frame.readBytes(peer.getOutputStream(), frame.readableBytes()).release();
-        for (int byteCount = 0; byteCount < FragmentWindow.MAX_UNACKNOWLEDGED_BYTES; ) {
+        DataInputStream input = answerHandshake(peer);
+        int byteCount = 0;
+        while (byteCount < FragmentWindow.MIN_BYTES) {
           byteCount += readFrame(input).remaining();
         }
 
-        send(sender, 2, new byte[1]);
+        EventLoop loop = sender.loops().getFirst();
+        loop.execute(() -> loop.send(2, address, new EmptyMessage(isUrgent)));
 
         ByteReader body = readFrame(input);
-        assertThat(body.remaining()).isLessThan(Fragments.FRAGMENT_BYTES);
-        assertThat(body.readInt()).isEqualTo(ADDRESS);
+        assertThat(byteCount + body.remaining()).isLessThan(2 * FragmentWindow.MIN_BYTES);
+        assertThat(body.readInt()).isEqualTo(address);
       }
     }
+  }
+
+  private record EmptyMessage(boolean isUrgent) implements Message {
+    @Override
+    public void encode(ByteWriter writer) {}
+  }
+
+  @Test
+  void fragmentedRunsKeepTheOrderOfTheirAddress() throws Exception {
+    SystemRuntime sender = startNode(1);
+    connect(sender, 2, startNode(2));
+    SplittableRandom random = new SplittableRandom(1);
+    List<byte[]> payloads = new ArrayList<>();
+    for (int index = 0; index < 100; index++) {
+      payloads.add(new byte[index % 5 == 0 ? 500_000 : 10]);
+      random.nextBytes(payloads.getLast());
+      send(sender, 2, payloads.getLast());
+    }
+
+    for (byte[] payload : payloads) {
+      assertThat(Arrays.equals(received.take().payload, payload)).isTrue();
+    }
+  }
+
+  @Test
+  void receiverLearnsThatTheSendersQueueIsSaturated() throws Exception {
+    SystemRuntime receiver = startNode(1);
+    EventLoop loop = receiver.loops().getFirst();
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      receiver.setPeerAddress(2, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      send(receiver, 2, new byte[1]);
+      try (Socket peer = server.accept()) {
+        DataInputStream input = answerHandshake(peer);
+        assertThat(loop.isLinkSaturated(2)).isFalse();
+        while (!loop.isLinkSaturated(2)) {
+          ByteBuf frame = Frames.begin(0);
+          Fragments.wrap(ADDRESS, List.of(ByteSlice.of(new byte[2])), 2).writeNext(frame, 1, true);
+          writeFrame(peer, frame);
+          readFrame(input);
+        }
+      }
+    }
+  }
+
+  private static DataInputStream answerHandshake(Socket peer) throws IOException {
+    DataInputStream input = new DataInputStream(peer.getInputStream());
+    Handshake answer = new Handshake("test", 2, 1, Handshake.decode(readFrame(input)).identity());
+    writeFrame(peer, Frames.begin(0).writeBytes(answer.toBytes()));
+    return input;
+  }
+
+  private static void writeFrame(Socket peer, ByteBuf frame) throws IOException {
+    Frames.finish(frame).readBytes(peer.getOutputStream(), frame.readableBytes()).release();
   }
 
   /** Returns the body of the next frame that is no heartbeat. */
@@ -211,15 +266,16 @@ class SystemRuntimeTest {
     byte[] payload = new byte[2 * Fragments.FRAGMENT_BYTES];
     Fragments first = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
     Fragments second = Fragments.wrap(ADDRESS, List.of(ByteSlice.of(payload)), payload.length);
-    Fragments incomplete = Fragments.receive(null, takeFragment(first));
+    FragmentAssembler assembler = new FragmentAssembler();
+    assembler.addFragment(takeFragment(first));
     takeFragment(second);
 
-    assertThat(Fragments.receive(incomplete, takeFragment(second))).isNull();
+    assertThat(assembler.addFragment(takeFragment(second))).isNull();
   }
 
   private static ByteReader takeFragment(Fragments message) {
     ByteBuf frame = Unpooled.buffer();
-    message.writeNext(frame);
+    message.writeNext(frame, Fragments.FRAGMENT_BYTES, false);
     return new ByteReader(ByteBufUtil.getBytes(frame.skipBytes(2 * Integer.BYTES)));
   }
 

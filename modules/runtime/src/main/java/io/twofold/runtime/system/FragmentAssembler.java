@@ -1,0 +1,28 @@
+package io.twofold.runtime.system;
+
+import io.twofold.runtime.ByteReader;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Joins the {@link Fragments} that arrive on one connection. */
+final class FragmentAssembler {
+  private final Int2ObjectOpenHashMap<Fragments> incompleteByStream = new Int2ObjectOpenHashMap<>();
+  private boolean isSenderSaturated;
+
+  /** Adds a fragment, and returns the run or large message that it completes, if any. */
+  @Nullable Fragments addFragment(ByteReader fragment) {
+    isSenderSaturated = fragment.readBoolean();
+    int stream = fragment.readInt();
+    Fragments received = Fragments.receive(incompleteByStream.remove(stream), stream, fragment);
+    if (received != null && received.getRemainingBytes() > 0) {
+      incompleteByStream.put(stream, received);
+      return null;
+    }
+    return received;
+  }
+
+  /** Returns whether the last fragment came from a saturated {@link FragmentQueue}. */
+  boolean isSenderSaturated() {
+    return isSenderSaturated;
+  }
+}

@@ -1,0 +1,122 @@
+package io.twofold.runtime.system;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+
+/**
+ * The {@link Fragments} that await one peer's {@link FragmentWindow}. Each {@linkplain
+ * Fragments#getStream stream} is in order, and the streams are served round-robin.
+ */
+final class FragmentQueue {
+  /** The bytes of large messages that may wait. Later ones are dropped, whatever their size. */
+  private static final int MAX_LARGE_MESSAGE_BYTES = 72 << 20;
+
+  /** A link is saturated once its queue has not been empty for this long. */
+  private static final long SATURATION_DELAY_NS = MILLISECONDS.toNanos(150);
+
+  /** A run up to this size is the batch of an ordinary iteration, and no bulk transfer. */
+  private static final int MAX_ORDINARY_RUN_BYTES = 64 << 10;
+
+  /** A link is overloaded while ordinary runs of more than this size wait. */
+  private static final int OVERLOAD_BYTES = 256 << 10;
+
+  private record Entry(Fragments fragments, long sequence) {}
+
+  /** The streams that are not empty, the next to be served first. */
+  private final Int2ObjectLinkedOpenHashMap<ArrayDeque<Entry>> streams =
+      new Int2ObjectLinkedOpenHashMap<>();
+
+  private long nextSequence;
+  private long largeMessageBytes;
+  private long runBytes;
+  private long ordinaryRunBytes;
+  private long lastEmptyTimeNs;
+  private long overloadStartNs;
+
+  boolean isEmpty() {
+    return streams.isEmpty();
+  }
+
+  boolean isSaturated(long nowNs) {
+    return !isEmpty() && nowNs - lastEmptyTimeNs >= SATURATION_DELAY_NS;
+  }
+
+  boolean hasRunFor(int address) {
+    return streams.containsKey(address);
+  }
+
+  /** Queues a run or a large message, or returns false if too many wait. */
+  boolean offer(Fragments fragments, long nowNs) {
+    if (fragments.isRun
+        ? runBytes > Outbox.MAX_QUEUED_BYTES
+        : largeMessageBytes > MAX_LARGE_MESSAGE_BYTES) {
+      return false;
+    }
+    if (isEmpty()) {
+      lastEmptyTimeNs = nowNs;
+    }
+    if (ordinaryRunBytes <= OVERLOAD_BYTES) {
+      overloadStartNs = nowNs;
+    }
+    streams
+        .computeIfAbsent(fragments.getStream(), _ -> new ArrayDeque<>())
+        .add(new Entry(fragments, nextSequence++));
+    countBytes(fragments, fragments.length);
+    return true;
+  }
+
+  /** Adds about {@code byteCount} bytes of fragments to {@code frame}, and returns how many. */
+  int writeFragments(ByteBuf frame, int byteCount, long nowNs) {
+    boolean isSaturated = isSaturated(nowNs);
+    int startIndex = frame.writerIndex();
+    int endIndex = startIndex + byteCount;
+    while (!isEmpty() && frame.writerIndex() < endIndex) {
+      int streamId = streams.firstIntKey();
+      ArrayDeque<Entry> stream = streams.getAndMoveToLast(streamId);
+      while (!stream.isEmpty()
+          && frame.writerIndex() < endIndex
+          && !followsRun(stream.getFirst())) {
+        Fragments fragments = stream.getFirst().fragments;
+        countBytes(
+            fragments, -fragments.writeNext(frame, endIndex - frame.writerIndex(), isSaturated));
+        if (fragments.getRemainingBytes() == 0) {
+          stream.removeFirst();
+        }
+      }
+      if (stream.isEmpty()) {
+        streams.remove(streamId);
+      }
+    }
+    return frame.writerIndex() - startIndex;
+  }
+
+  /** Returns for how long the link has been overloaded by ordinary runs, or 0. */
+  long getOverloadDurationNs(long nowNs) {
+    return ordinaryRunBytes > OVERLOAD_BYTES ? nowNs - overloadStartNs : 0;
+  }
+
+  void clear() {
+    streams.clear();
+    largeMessageBytes = 0;
+    runBytes = 0;
+    ordinaryRunBytes = 0;
+  }
+
+  /** A large message must not overtake an earlier run for its address. */
+  private boolean followsRun(Entry entry) {
+    ArrayDeque<Entry> runs = streams.get(entry.fragments.address);
+    return runs != null && runs.getFirst().sequence < entry.sequence;
+  }
+
+  private void countBytes(Fragments fragments, int byteCount) {
+    if (fragments.isRun) {
+      runBytes += byteCount;
+      ordinaryRunBytes += fragments.length <= MAX_ORDINARY_RUN_BYTES ? byteCount : 0;
+    } else {
+      largeMessageBytes += byteCount;
+    }
+  }
+}

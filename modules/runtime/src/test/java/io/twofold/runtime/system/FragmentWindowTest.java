@@ -1,0 +1,104 @@
+package io.twofold.runtime.system;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An endless transfer over a model of a link, in simulated time. */
+class FragmentWindowTest {
+  private static final long MAX_QUEUE_DELAY_NS = MILLISECONDS.toNanos(50);
+
+  private record Acknowledgement(long arrivalNs, long peerTimeNs) {}
+
+  private record Measurement(double megabitsPerSecond, long maxQueueDelayNs) {}
+
+  private final FragmentWindow window = new FragmentWindow();
+  private final ArrayDeque<Acknowledgement> acknowledgements = new ArrayDeque<>();
+  private long nowNs;
+  private long linkIdleNs;
+
+  /** The peer reads its socket once in this time. */
+  private long pollIntervalNs = 1;
+
+  /** Acknowledgements arrive once in this time. */
+  private long burstIntervalNs = 1;
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "10, 1", "50, 1", "100, 1", "1000, 1", "10, 80", "100, 80"})
+  void transferFillsTheLinkWithAShortQueue(int megabitsPerSecond, int roundTripMs) {
+    Measurement measurement = transferFor(10, megabitsPerSecond, roundTripMs);
+
+    assertThat(measurement.megabitsPerSecond).isGreaterThan(0.9 * megabitsPerSecond);
+    assertThat(measurement.maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
+  }
+
+  @Test
+  void windowShrinksWhenTheLinkSlowsDuringATransfer() {
+    transferFor(1, 200, 1);
+    transferFor(2, 10, 1);
+
+    assertThat(transferFor(1, 10, 1).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
+  }
+
+  @Test
+  void transferAfterAPauseDoesNotRelyOnTheEarlierBandwidth() {
+    transferFor(1, 1_000, 1);
+    while (!acknowledgements.isEmpty()) {
+      receiveAcknowledgements();
+    }
+    nowNs += SECONDS.toNanos(1);
+
+    assertThat(transferFor(1, 10, 1).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
+  }
+
+  @Test
+  void busyPeerIsNotMistakenForASlowLink() {
+    transferFor(1, 1_000, 1);
+    pollIntervalNs = MILLISECONDS.toNanos(60);
+
+    assertThat(transferFor(10, 1_000, 1).megabitsPerSecond).isGreaterThan(500);
+  }
+
+  @Test
+  void burstsOfAcknowledgementsAreNotMistakenForAFastLink() {
+    transferFor(1, 10, 1);
+    burstIntervalNs = MILLISECONDS.toNanos(200);
+
+    assertThat(transferFor(10, 10, 1).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
+  }
+
+  private Measurement transferFor(int durationSeconds, int megabitsPerSecond, int roundTripMs) {
+    long endNs = nowNs + SECONDS.toNanos(durationSeconds);
+    long sentBytes = 0;
+    long maxQueueDelayNs = 0;
+    while (nowNs < endNs) {
+      while (window.isOpen()) {
+        int byteCount = window.getFrameBytes(nowNs);
+        window.onFrameSent(byteCount, nowNs);
+        sentBytes += byteCount;
+        linkIdleNs = Math.max(linkIdleNs, nowNs) + 8_000L * byteCount / megabitsPerSecond;
+        maxQueueDelayNs = Math.max(maxQueueDelayNs, linkIdleNs - nowNs);
+        long pollCount =
+            Math.ceilDiv(linkIdleNs + MILLISECONDS.toNanos(roundTripMs), pollIntervalNs);
+        long peerTimeNs = pollCount * pollIntervalNs;
+        acknowledgements.add(
+            new Acknowledgement(
+                Math.ceilDiv(peerTimeNs, burstIntervalNs) * burstIntervalNs, peerTimeNs));
+      }
+      receiveAcknowledgements();
+    }
+    return new Measurement(8e-6 * sentBytes / durationSeconds, maxQueueDelayNs);
+  }
+
+  private void receiveAcknowledgements() {
+    nowNs = acknowledgements.getFirst().arrivalNs;
+    while (!acknowledgements.isEmpty() && acknowledgements.getFirst().arrivalNs <= nowNs) {
+      window.onAcknowledgement(acknowledgements.removeFirst().peerTimeNs, nowNs);
+    }
+  }
+}

@@ -43,6 +43,7 @@ import io.twofold.runtime.system.RuntimeSettings;
 import io.twofold.storage.StorageEngine;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.ClusterMetadata;
+import io.twofold.topology.RelayingRuntime;
 import io.twofold.topology.ShardCreations;
 import io.twofold.topology.SharedSettings;
 import io.twofold.topology.Topology;
@@ -114,7 +115,10 @@ public final class Node implements AutoCloseable {
   private final EventLoop firstLoop;
 
   private Node(
-      NodeRuntime runtime, StorageEngine engine, ExternalDatabases databases, ClusterConfig config)
+      RelayingRuntime runtime,
+      StorageEngine engine,
+      ExternalDatabases databases,
+      ClusterConfig config)
       throws IOException {
     ShardCounts shardCounts = config.shardCounts();
     topology = new Topology(runtime, config, SHARED_SETTINGS, getParticipantHosts(config));
@@ -220,7 +224,7 @@ public final class Node implements AutoCloseable {
       ClusterConfig config,
       MachineLoad load)
       throws IOException {
-    Node node = new Node(runtime, engine, databases, config);
+    Node node = new Node(new RelayingRuntime(runtime), engine, databases, config);
     PreparedAttemptGauge.registerEmptySeries(runtime.meters());
     node.topology.start(node.replicas);
     node.firstLoop.execute(() -> node.watchMachine(load));

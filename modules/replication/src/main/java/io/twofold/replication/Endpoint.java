@@ -26,6 +26,11 @@ public enum Endpoint {
   public static final int BACKUP_NODE_ADDRESS = FIRST_NODE_ADDRESS + 256;
   public static final int FIRST_INSPECTION_NODE_ADDRESS = FIRST_NODE_ADDRESS + 512;
   public static final int FIRST_GATEWAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 1_024;
+  public static final int FIRST_RELAY_NODE_ADDRESS = FIRST_NODE_ADDRESS + 65_536;
+
+  public boolean hasAddress(int address) {
+    return address >> ShardId.CODE_BITS == ordinal();
+  }
 
   public int getAddress(ShardId shard) {
     return ordinal() << ShardId.CODE_BITS | shard.code();

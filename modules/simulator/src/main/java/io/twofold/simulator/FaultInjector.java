@@ -125,6 +125,8 @@ final class FaultInjector {
       case PARTITION -> network.partition();
       case ONE_WAY_PARTITION -> network.partitionOneWay(host);
       case PARTIAL_PARTITION -> network.cutSomeLinks(host);
+      case COORDINATOR_LINK_CUT ->
+          network.cutLink(pickCoordinatorLeader(host), pickCoordinatorHost());
       case SLOW_NETWORK -> network.delayMessages(host);
       case UNRELIABLE_NETWORK -> network.degrade();
       case HOLD_MESSAGES -> network.holdMessages(host);
@@ -215,5 +217,10 @@ final class FaultInjector {
   private static Runnable runOnce(Runnable task) {
     task.run();
     return () -> {};
+  }
+
+  private Host pickCoordinatorHost() {
+    return choices.pick(
+        cluster.hosts().stream().filter(host -> host.config().canHold(Role.COORDINATOR)).toList());
   }
 }

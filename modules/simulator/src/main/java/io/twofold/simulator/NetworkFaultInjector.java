@@ -68,6 +68,13 @@ final class NetworkFaultInjector {
                 || (receiver == host.id() && contains(peers, sender)));
   }
 
+  /** Cuts the link between two hosts, in a random direction or in both. */
+  Runnable cutLink(Host first, Host second) {
+    List<Integer> nodeIds = List.of(first.id(), second.id());
+    List<Integer> senderIds = random.nextBoolean() ? nodeIds : List.of(choices.pick(nodeIds));
+    return block((sender, receiver) -> senderIds.contains(sender) && nodeIds.contains(receiver));
+  }
+
   Runnable delayMessages(Host host) {
     network.setSendDelayMs(host.id(), choices.pick(30, 150, 400));
     return () -> network.setSendDelayMs(host.id(), 0);

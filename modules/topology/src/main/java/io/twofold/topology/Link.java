@@ -22,6 +22,11 @@ final class Link {
   private static final int OVERLOADED_AFTER_INTERVALS = 50;
   private static final int REPORT_LIFETIME_INTERVALS = 5;
   private static final int CUT_AFTER_INTERVALS = 15;
+  private static final int SILENT_AFTER_INTERVALS = 4;
+
+  /** By then the other nodes have reported a dead peer as silent, so nothing is relayed to it. */
+  private static final int RELAY_AFTER_INTERVALS = SILENT_AFTER_INTERVALS + 2;
+
   private static final int MAX_PEAK_MS = 500;
   private static final int PEAK_RETENTION_PERCENT = 98;
 
@@ -88,14 +93,19 @@ final class Link {
   }
 
   LinkReport createReport(
-      long nowMs, long medianRoundTripMs, long ownRoundTripMs, List<Integer> impairedPeerIds) {
+      long nowMs,
+      long medianRoundTripMs,
+      long ownRoundTripMs,
+      List<Integer> impairedPeerIds,
+      List<Integer> silentPeerIds) {
     return new LinkReport(
         nowMs,
         report == null ? Long.MIN_VALUE : report.sendTimeMs(),
         nowMs - reportArrivalMs,
         medianRoundTripMs,
         ownRoundTripMs,
-        impairedPeerIds);
+        impairedPeerIds,
+        silentPeerIds);
   }
 
   /** Returns the peer's last report, unless that is too old to describe its links. */
@@ -121,6 +131,20 @@ final class Link {
   /** Returns whether no round trip has completed for longer than overload explains. */
   boolean isCut() {
     return intervalsSinceEcho >= CUT_AFTER_INTERVALS;
+  }
+
+  /** Returns whether round trips have stopped, which a cut in either direction causes. */
+  boolean isSilent() {
+    return intervalsSinceEcho >= SILENT_AFTER_INTERVALS;
+  }
+
+  boolean needsRelay() {
+    return intervalsSinceEcho >= RELAY_AFTER_INTERVALS;
+  }
+
+  /** Returns whether the peer completes round trips with this node and with {@code nodeId}. */
+  boolean canRelayTo(int nodeId) {
+    return !needsRelay() && report != null && !report.silentPeerIds().contains(nodeId);
   }
 
   private void raisePeak(long delayMs) {

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * each other in time.
  *
  * <p>Each node reports its impaired links to all others and takes a cover of the reported graph. So
- * a node's peers reach the verdict without its help. Runs on one loop, except for the queries.
+ * a node's peers reach the verdict without its help. The reports also yield the {@link
+ * RelayRoutes}. Runs on one loop, except for the queries.
  */
 public final class LinkMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(LinkMonitor.class);
@@ -50,6 +51,7 @@ public final class LinkMonitor {
   private final Map<Integer, Long> suspicionEndIntervals = new TreeMap<>();
   private final Map<Integer, Long> lastImpairedIntervals = new ConcurrentHashMap<>();
   private final Map<Integer, Long> peakRoundTripsMs = new ConcurrentHashMap<>();
+  private final RelayRoutes relayRoutes = new RelayRoutes();
   private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
   private volatile boolean isCutOff;
@@ -89,6 +91,16 @@ public final class LinkMonitor {
     return isCutOff;
   }
 
+  /** See {@link RelayRoutes#getNextHopId}. */
+  int getNextHopId(int nodeId) {
+    return relayRoutes.getNextHopId(nodeId);
+  }
+
+  /** Returns whether a node is a peer that has not been removed. */
+  boolean isMonitored(int nodeId) {
+    return links.containsKey(nodeId);
+  }
+
   void setMembers(List<NodeConfig> members) {
     nodes.clear();
     members.forEach(node -> nodes.put(node.id(), node));
@@ -107,16 +119,27 @@ public final class LinkMonitor {
     long ownRoundTripMs = ownLink.getDelayMs();
     links.forEach((nodeId, link) -> link.setOverloadMs(loop.getLinkOverloadMs(nodeId)));
     links.values().forEach(link -> link.onInterval(maxRoundTripMs, ownRoundTripMs));
-    loop.send(loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, List.of()));
+    loop.send(
+        loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, List.of(), List.of()));
     links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));
     List<Integer> impairedPeerIds = listImpairedPeers();
+    List<Integer> silentPeerIds =
+        links.entrySet().stream()
+            .filter(entry -> entry.getValue().isSilent())
+            .map(Map.Entry::getKey)
+            .toList();
     links.forEach(
         (nodeId, link) ->
             loop.send(
                 nodeId,
                 address,
                 link.createReport(
-                    loop.nowMs(), medianRoundTripMs, ownRoundTripMs, impairedPeerIds)));
+                    loop.nowMs(),
+                    medianRoundTripMs,
+                    ownRoundTripMs,
+                    impairedPeerIds,
+                    silentPeerIds)));
+    relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
     publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
   }
 

@@ -14,6 +14,7 @@ import java.util.List;
  * @param medianRoundTripMs over the sender's links
  * @param ownRoundTripMs from the sender to itself, through its queues but not the network
  * @param impairedPeerIds the nodes whose links to the sender carry transactions and are impaired
+ * @param silentPeerIds the nodes to which the sender cannot relay
  */
 record LinkReport(
     long sendTimeMs,
@@ -21,7 +22,8 @@ record LinkReport(
     long echoDelayMs,
     long medianRoundTripMs,
     long ownRoundTripMs,
-    List<Integer> impairedPeerIds)
+    List<Integer> impairedPeerIds,
+    List<Integer> silentPeerIds)
     implements Message {
   static LinkReport decode(ByteReader reader) {
     return new LinkReport(
@@ -30,6 +32,7 @@ record LinkReport(
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
+        reader.readList(ByteReader::readVarintAsInt),
         reader.readList(ByteReader::readVarintAsInt));
   }
 
@@ -41,6 +44,7 @@ record LinkReport(
         .writeVarint(echoDelayMs)
         .writeVarint(medianRoundTripMs)
         .writeVarint(ownRoundTripMs)
-        .writeList(impairedPeerIds, (nodeId, output) -> output.writeVarint(nodeId));
+        .writeList(impairedPeerIds, (nodeId, output) -> output.writeVarint(nodeId))
+        .writeList(silentPeerIds, (nodeId, output) -> output.writeVarint(nodeId));
   }
 }

@@ -51,7 +51,7 @@ public final class Topology {
   private static final int VOUCH_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 5;
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
-  private static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
+  static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
 
   private final NodeRuntime runtime;
   private final ClusterConfig config;
@@ -86,7 +86,7 @@ public final class Topology {
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public Topology(
-      NodeRuntime runtime,
+      RelayingRuntime runtime,
       ClusterConfig config,
       SharedSettings sharedSettings,
       UnaryOperator<ShardId> participantHosts)
@@ -96,7 +96,7 @@ public final class Topology {
     loop = runtime.loops().getFirst();
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
-    links = new LinkMonitor(loop, LINK_REPORT_ADDRESS);
+    links = runtime.getLinks();
     vouchChannel = new VouchChannel(loop, peers, directory, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
     survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);

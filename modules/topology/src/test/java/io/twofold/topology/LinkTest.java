@@ -19,7 +19,8 @@ class LinkTest {
     for (; !link.isImpaired() && intervalCount < 100; intervalCount++) {
       long sendTimeMs = (long) intervalCount * Heartbeat.INTERVAL_MS;
       link.onReport(
-          new LinkReport(0, sendTimeMs, 0, 0, peerQueueMs, List.of()), sendTimeMs + ROUND_TRIP_MS);
+          new LinkReport(0, sendTimeMs, 0, 0, peerQueueMs, List.of(), List.of()),
+          sendTimeMs + ROUND_TRIP_MS);
       link.onInterval(MAX_ROUND_TRIP_MS, localQueueMs);
     }
     assertThat(intervalCount).isEqualTo(expectedIntervalCount);

@@ -43,10 +43,10 @@ final class CoordinatorRouter {
     this.maxForwardedCount = context.settings().get(TransactionSettings.MAX_RUNNING_TRANSACTIONS);
     this.localLeaders = new AtomicReferenceArray<>(context.shardCounts().coordinator());
     this.backlog = new Backlog(context.settings().get(CoordinatorSettings.MAX_QUEUED_REQUESTS));
-    Relays relays = new Relays(loops.getLast(), context, REQUEST_ADDRESS);
     for (EventLoop loop : loops) {
       forwarders.add(
-          new Forwarder(loop, context.router(), REQUEST_ADDRESS + 1 + forwarders.size(), relays));
+          new Forwarder(
+              loop, context.router(), REQUEST_ADDRESS + 1 + forwarders.size(), REQUEST_ADDRESS));
     }
     EventLoop serverLoop = loops.getLast();
     RpcServer.register(

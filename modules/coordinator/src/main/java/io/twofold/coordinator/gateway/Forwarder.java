@@ -43,14 +43,14 @@ final class Forwarder {
   private final EventLoop loop;
   private final ShardRouter router;
   private final RpcClient rpcClient;
-  private final Relays relays;
+  private final int leaderAddress;
   private int deliveryCount;
 
-  Forwarder(EventLoop loop, ShardRouter router, int responseAddress, Relays relays) {
+  Forwarder(EventLoop loop, ShardRouter router, int responseAddress, int leaderAddress) {
     this.loop = loop;
     this.router = router;
     this.rpcClient = new RpcClient(loop, responseAddress);
-    this.relays = relays;
+    this.leaderAddress = leaderAddress;
   }
 
   /** Forwards a request that has just arrived. Callable from any thread. */
@@ -104,10 +104,11 @@ final class Forwarder {
     }
 
     void poll() {
-      Relays.Route route = relays.findRoute(shard);
-      boolean isUnavailable =
-          route == null && router.getAvailability(shard) == ShardRouter.Availability.UNAVAILABLE;
-      if (isUnavailable || isExpired()) {
+      ShardRouter.Availability availability = router.getAvailability(shard);
+      long term = router.getLeaderTerm(Endpoint.COORDINATOR, shard);
+      int nodeId = router.getLeaderNodeId(Endpoint.COORDINATOR, shard);
+      if (availability == ShardRouter.Availability.UNAVAILABLE
+          || loop.nowMs() >= (loop.isLinkSaturated(nodeId) ? maxDeadlineMs : deadlineMs)) {
         // To a request with a handle, RETRY would say that no copy of it has applied (R14).
         boolean isInDoubt = request.canDecide() && (sendCount > 0 || request.attempt() != null);
         Status status = isInDoubt ? Status.UNKNOWN : Status.RETRY;
@@ -116,23 +117,17 @@ final class Forwarder {
                 status, ErrorCode.UNAVAILABLE, "no leader of shard " + shard + " answered"));
         return;
       }
-      if (route != null
-          && (route.term() != sentInTerm
-              || loop.nowMs() - sentAtMs >= loop.scaleTimeout(route.nodeId(), resendDelayMs))) {
-        send(route);
+      if (availability == ShardRouter.Availability.AVAILABLE
+          && (term != sentInTerm
+              || loop.nowMs() - sentAtMs >= loop.scaleTimeout(nodeId, resendDelayMs))) {
+        send(nodeId, term);
       }
       timer =
           loop.schedule(
               POLL_INTERVAL_MS * (1L + deliveryCount / MAX_POLLS_PER_INTERVAL), this::poll);
     }
 
-    private boolean isExpired() {
-      int nodeId = router.getLeaderNodeId(Endpoint.COORDINATOR, shard);
-      return loop.nowMs() >= (loop.isLinkSaturated(nodeId) ? maxDeadlineMs : deadlineMs);
-    }
-
-    private void send(Relays.Route route) {
-      long term = route.term();
+    private void send(int nodeId, long term) {
       int sendNumber = ++sendCount;
       resendDelayMs =
           term == sentInTerm
@@ -146,8 +141,8 @@ final class Forwarder {
               (int)
                   Math.max(1, Math.min(request.timeoutMs(), deadlineMs - GRACE_MS - loop.nowMs())));
       rpcClient.call(
-          route.nodeId(),
-          route.address(),
+          nodeId,
+          leaderAddress,
           writer -> copy.encode(writer.writeVarint(shard.index())),
           maxDeadlineMs - loop.nowMs(),
           response -> {

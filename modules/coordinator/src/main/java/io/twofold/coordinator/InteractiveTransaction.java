@@ -29,8 +29,6 @@ final class InteractiveTransaction extends Transaction {
 
   private static final InternalLimit MAX_RETAINED_STEPS =
       new InternalLimit("retained_step_count", 1_000, 1);
-  private static final InternalLimit MAX_STEP_DIGESTS =
-      new InternalLimit("step_digest_count", 64, 1);
 
   /** How long a reply with large results can be repeated, however long the lease is. */
   private static final int LARGE_RESULT_RETENTION_MS = 10_000;
@@ -170,7 +168,6 @@ final class InteractiveTransaction extends Transaction {
         StepDigests.createHeader(lastStep + 1, requireNonNull(activeCall).getRequest());
     Stream<Integer> earlierSteps =
         completedSteps.reversed().stream()
-            .limit(coordinator.loop.getLimit(MAX_STEP_DIGESTS))
             .map(step -> StepDigests.computeStepDigest(step.number, step.workFingerprint));
     return Stream.concat(header.stream(), earlierSteps).toList();
   }

@@ -131,7 +131,7 @@ public record Outcome(
       return createConflict(request);
     }
     StepDigests digests = new StepDigests(stepDigests);
-    if (digests.isDifferentCommit(request)) {
+    if (digests.isDifferentCommit(request) || digests.isUncomparableStep(request)) {
       return createConflict(request);
     }
     boolean isSameAttempt = attempt != null && attempt.equals(request.attempt());

@@ -7,8 +7,8 @@ import java.util.List;
  * The layout of {@link Outcome#stepDigests}, which recognizes the requests of the deciding attempt.
  *
  * <p>A one-shot transaction stores only its call id. An interactive commit stores a header, which
- * describes its commit step, and then a digest of each earlier step. Releases up to 0.3.0 stored
- * neither call ids nor headers.
+ * describes its commit step, and then a digest of each retained step, latest first. Releases up to
+ * 0.3.0 stored neither call ids nor headers.
  */
 record StepDigests(List<Integer> values) {
   /** The first value of a header, which is also its format version. */
@@ -48,6 +48,25 @@ record StepDigests(List<Integer> values) {
     return values
         .subList(hasHeader() ? HEADER_LENGTH : 0, values.size())
         .contains(computeStepDigest(step.number(), step.work().fingerprint()));
+  }
+
+  /**
+   * Returns whether {@code request} has the number of a step that ran, but cannot be compared with
+   * it, because it no longer fits the schemas or the step's digest was not retained.
+   */
+  boolean isUncomparableStep(CoordinatorRequest request) {
+    if (!hasHeader()) {
+      return false;
+    }
+    int commitNumber = values.get(STEP_NUMBER_INDEX);
+    return switch (request) {
+      case CoordinatorRequest.CheckId check ->
+          check.stepNumber() > 0 && check.stepNumber() < commitNumber;
+      case CoordinatorRequest.Step step ->
+          step.action() == CoordinatorRequest.Action.EXECUTE
+              && step.number() < commitNumber - (values.size() - HEADER_LENGTH);
+      default -> false;
+    };
   }
 
   /**

@@ -53,6 +53,7 @@ record SchemaChanger(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
     return publisher
         .checkFeed()
+        .thenCompose(_ -> fenceFormerNames(change))
         .thenCompose(
             _ ->
                 request.applyOnce(
@@ -60,6 +61,22 @@ record SchemaChanger(
                         metadata.withCatalog(
                             CatalogLimits.applyChange(metadata.catalog(), change, followUps))))
         .thenCompose(metadata -> finishChange(metadata.catalog(), this::activateCatalog));
+  }
+
+  /**
+   * Before a name is reused, no shard may still commit under its former meaning: such a write would
+   * be lost after one to the new table was acknowledged. A drop that follows this fence makes the
+   * request stale.
+   */
+  private CompletableFuture<Void> fenceFormerNames(SchemaChange change) {
+    return switch (change) {
+      case SchemaChange.CreateTable _,
+          SchemaChange.CreateCollection _,
+          SchemaChange.AddColumn _,
+          SchemaChange.RenameColumn _ ->
+          fetchCatalog().thenCompose(catalog -> gateway.requireCatalogVersion(catalog.version()));
+      default -> CompletableFuture.allOf();
+    };
   }
 
   private CompletableFuture<Catalog> activateCatalog(Catalog recorded) {

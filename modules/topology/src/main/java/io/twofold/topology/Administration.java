@@ -146,9 +146,11 @@ public final class Administration {
         .updateMetadata(guarded)
         .thenComposeAsync(
             metadata ->
-                metadata.changeLog().find(condition.requestId).isPresent()
+                metadata.changeLog().containsRequest(condition.requestId)
                     ? CompletableFuture.completedFuture(metadata)
-                    : fenceWriter.writeFence(condition.subject).thenApply(guarded),
+                    : fenceWriter
+                        .writeFence(condition.requestId, condition.subject)
+                        .thenApply(guarded),
             loop);
   }
 

@@ -24,15 +24,29 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   /** The request id of an entry for requests that altered nothing. */
   private static final long FENCE_REQUEST_ID = 0;
 
+  /** The subject of a receipt, which records that a request has written its fence. */
+  private static final String RECEIPT_SUBJECT = "";
+
   /** A change, with the metadata version that it created and the name of what it changed. */
   public record Entry(long requestId, long version, String subject) {
     private boolean isFence() {
       return requestId == FENCE_REQUEST_ID;
     }
+
+    private boolean isReceipt() {
+      return subject.equals(RECEIPT_SUBJECT);
+    }
   }
 
   Optional<Entry> find(long requestId) {
-    return entries.stream().filter(entry -> entry.requestId == requestId).findAny();
+    return entries.stream()
+        .filter(entry -> entry.requestId == requestId && !entry.isReceipt())
+        .findAny();
+  }
+
+  /** Returns whether the request has either applied its change or written its fence. */
+  boolean containsRequest(long requestId) {
+    return entries.stream().anyMatch(entry -> entry.requestId == requestId);
   }
 
   boolean hasChangedSince(long version, ChangeSubject subject) {
@@ -59,13 +73,27 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
     return evictOldest(appended);
   }
 
-  /** Applies both limits, and removes the fences that only expired tokens precede. */
+  ChangeLog appendReceipts(long version, List<Long> requestIds) {
+    List<Entry> appended = new ArrayList<>(entries);
+    requestIds.forEach(requestId -> appended.add(new Entry(requestId, version, RECEIPT_SUBJECT)));
+    return evictOldest(appended);
+  }
+
+  /** Applies the limits, and removes the fences that only expired tokens precede. */
   private ChangeLog evictOldest(List<Entry> appended) {
     List<Entry> retained = new ArrayList<>();
     long forgotten = forgottenVersion;
     int fenceCount = 0;
     int changeCount = 0;
+    int receiptCount = 0;
     for (Entry entry : appended.reversed()) {
+      if (entry.isReceipt()) {
+        // Without its receipt a copy only fences again, so the eviction expires no token.
+        if (++receiptCount <= MAX_ENTRIES) {
+          retained.add(entry);
+        }
+        continue;
+      }
       boolean isRetained =
           entry.isFence()
               ? ++fenceCount <= MAX_FENCES && entry.version > forgotten

@@ -13,6 +13,7 @@ final class FenceWriter {
   private final EventLoop loop;
   private final Topology topology;
   private final Set<String> queuedSubjects = new LinkedHashSet<>();
+  private final Set<Long> queuedRequestIds = new LinkedHashSet<>();
   private CompletableFuture<ClusterMetadata> lastBatch = new CompletableFuture<>();
   private CompletableFuture<?> lastBatchEnd = CompletableFuture.allOf();
 
@@ -22,9 +23,10 @@ final class FenceWriter {
   }
 
   /** Completes with metadata that fences every token issued before this call. */
-  CompletableFuture<ClusterMetadata> writeFence(ChangeSubject subject) {
+  CompletableFuture<ClusterMetadata> writeFence(long requestId, ChangeSubject subject) {
     boolean isNewBatch = queuedSubjects.isEmpty();
     queuedSubjects.addAll(subject.listFenceSubjects());
+    queuedRequestIds.add(requestId);
     if (isNewBatch) {
       lastBatch = lastBatchEnd.thenComposeAsync(_ -> topology.updateMetadata(takeBatch()), loop);
       lastBatchEnd = lastBatch.handle((_, _) -> true);
@@ -34,7 +36,9 @@ final class FenceWriter {
 
   private UnaryOperator<ClusterMetadata> takeBatch() {
     List<String> subjects = List.copyOf(queuedSubjects);
+    List<Long> requestIds = List.copyOf(queuedRequestIds);
     queuedSubjects.clear();
+    queuedRequestIds.clear();
     AtomicLong firstReadVersion = new AtomicLong(Long.MAX_VALUE);
     return current -> {
       long startVersion = firstReadVersion.accumulateAndGet(current.version(), Math::min);
@@ -44,7 +48,9 @@ final class FenceWriter {
       log.streamSubjectsSince(startVersion).forEach(unfenced::remove);
       return unfenced.isEmpty()
           ? current
-          : current.withChangeLog(log.appendFences(current.version() + 1, unfenced));
+          : current.withChangeLog(
+              log.appendFences(current.version() + 1, unfenced)
+                  .appendReceipts(current.version() + 1, requestIds));
     };
   }
 }

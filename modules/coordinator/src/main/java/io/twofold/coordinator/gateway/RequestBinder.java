@@ -9,6 +9,7 @@ import io.twofold.coordinator.CommitStep;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.CoordinatorRequest.Action;
 import io.twofold.coordinator.Work;
+import io.twofold.coordinator.feed.FeedLog;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
@@ -57,6 +58,9 @@ final class RequestBinder {
 
   /** Returns whether {@link #bind} might not have thrown {@code error} under other schemas. */
   static boolean dependsOnSchemas(Request request, TransactionError error) {
+    if (error.equals(FeedLog.OVERSIZE_WRITES)) {
+      return true;
+    }
     return error.operationIndex() != TransactionError.NO_OPERATION
         && (error.code() == ErrorCode.UNKNOWN_COLLECTION
             || Requests.getOperations(request).get(error.operationIndex())

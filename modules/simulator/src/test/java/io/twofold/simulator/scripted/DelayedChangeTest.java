@@ -13,6 +13,8 @@ import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.NodeState;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -33,6 +35,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A resent or delayed administrative request never undoes a later one (R24). */
 final class DelayedChangeTest extends ScriptedCluster {
+  private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
   private static final SchemaChange.SetBounds SET_MAX_COUNT =
       new SchemaChange.SetBounds(StoreKind.TABLE, "count", null, Value.of(1));
 
@@ -306,6 +309,50 @@ final class DelayedChangeTest extends ScriptedCluster {
   }
 
   @Test
+  void writeAfterOneToTheRecreatedStoreDoesNotGoToTheDroppedStore() {
+    coordinatorShardCount = 3;
+    startCluster(StoreKind.ROWS);
+    Tally absent = findAbsentTally(second.shard());
+    cluster.waitUntilSettled();
+    ShardId laggingShard = new ShardId(Role.COORDINATOR, 1);
+    Host lagging = getLeader(laggingShard);
+    Host current = getLeader(ShardId.METADATA);
+    Interceptor copies =
+        network.hold(
+            Messages.matchReceiver(lagging)
+                .or(Messages.matchReceiver(getLeader(second.shard())))
+                .and(envelope -> envelope.address() == METADATA_COPY_ADDRESS));
+    var _ = current.node().cluster().changeSchema(store.getDrop());
+    world.runFor(30);
+    var _ = current.node().cluster().changeSchema(store.getCreation());
+    Request put = createOneShot(createIdOn(COORDINATOR), LONG_TIMEOUT_MS, first.insert());
+    cluster.waitUntil("the put commits", 2_000, () -> callGateway(current, put).isCommitted());
+
+    Request later = createOneShot(createIdOn(laggingShard), LONG_TIMEOUT_MS, absent.insert());
+
+    CompletableFuture<Reply> reply = lagging.node().transactions().submit(later);
+    world.runFor(50);
+    copies.release();
+
+    assertThat(waitFor(reply).error()).isNull();
+    world.runFor(500);
+    assertThat(readCounts(first, absent)).containsExactly(0L, 0L);
+  }
+
+  @Test
+  void delayedCopyOfARepeatedCreationFencesNoLaterToken() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    ChangeToken creationToken = waitFor(service.issueChangeToken());
+    waitFor(service.changeSchema(store.getCreation(), creationToken));
+    ChangeToken dropToken = waitFor(service.issueChangeToken());
+
+    waitFor(service.changeSchema(store.getCreation(), creationToken));
+
+    assertThat(waitFor(service.changeSchema(store.getDrop(), dropToken)).tables()).isEmpty();
+  }
+
+  @Test
   void repeatedTableCreationFencesChangesOfItsColumns() {
     startCluster(StoreKind.ROWS);
     ClusterService service = getGateway().node().cluster();
@@ -319,10 +366,10 @@ final class DelayedChangeTest extends ScriptedCluster {
   void tokenOfANodeWithStaleMetadataFollowsEveryAcknowledgedChange() {
     startCluster(StoreKind.ROWS);
     Host lagging = findGatewayWithoutLeadership();
-    int metadataCopyAddress = Endpoint.FIRST_NODE_ADDRESS + 2;
     network.drop(
         envelope ->
-            envelope.receiverNodeId() == lagging.id() && envelope.address() == metadataCopyAddress);
+            envelope.receiverNodeId() == lagging.id()
+                && envelope.address() == METADATA_COPY_ADDRESS);
     recreateStoreWithData();
 
     ClusterService service = lagging.node().cluster();

@@ -1,0 +1,61 @@
+package io.twofold.simulator.scripted;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A resend of committed work gets the outcome and never INVALID, even if it cannot be compared. */
+final class UncomparableResendTest extends ScriptedCluster {
+  @Test
+  void earlyStepsOfALongTransactionReportTheCommit() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    for (int step = 2; step <= 1_001; step++) {
+      call(createStep(handle, step, first.increment()));
+    }
+    call(createCommit(handle));
+
+    assertThat(call(createStep(handle, 2, first.increment())).isCommitted()).isTrue();
+    assertThat(call(createStep(handle, 2, first.delete())).status()).isEqualTo(Status.INVALID);
+    assertReportsCommit(call(createStep(handle, 1, first.increment())));
+  }
+
+  @Test
+  void stepWhoseColumnWasRenamedReportsTheCommit() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.increment());
+    call(createCommit(handle));
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertReportsCommit(call(createStep(handle, 1, first.increment())));
+    assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void requestThatIsTooLargeForTheFeedReportsTheCommitOfItsId() {
+    startCluster(StoreKind.DOCUMENTS);
+    waitFor(submit(ID, first.increment()));
+    call(new Request.EnableFeed(null));
+    String json = '"' + "x".repeat(Limits.MAX_FEED_TRANSACTION_BYTES / 2) + '"';
+    List<Operation> puts =
+        Collections.nCopies(2, new Operation.DocumentPut(StoreKind.COLLECTION, "large", json));
+
+    assertReportsCommit(call(new Request.OneShot(ID, puts)));
+    assertThat(call(new Request.OneShot(createId(), puts)).error().code())
+        .isEqualTo(ErrorCode.TOO_LARGE);
+  }
+
+  private static void assertReportsCommit(Reply reply) {
+    assertThat(reply.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(reply.outcome()).isEqualTo(Status.COMMITTED);
+  }
+}

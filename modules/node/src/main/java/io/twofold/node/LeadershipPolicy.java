@@ -152,7 +152,8 @@ final class LeadershipPolicy {
 
   /**
    * The first successor takes over, provided that the leader is the only voter with a fault. A new
-   * leader would restart the snapshot of a voter that is catching up (R29).
+   * leader would restart the snapshot of a voter that is catching up (R29). The impairment must
+   * outlast the leader's longest recent stall, which by itself impairs its links briefly.
    */
   private void takeOverFromImpairedLeader(int leaderNodeId) {
     List<Integer> successors =
@@ -162,6 +163,7 @@ final class LeadershipPolicy {
     boolean isOnlyFault = successors.size() > 1 && successors.stream().allMatch(topology::canLead);
     leaderImpairedMs = isOnlyFault ? leaderImpairedMs + POLL_INTERVAL_MS : 0;
     if (isOnlyFault
+        && leaderImpairedMs > topology.getLinks().getPeakRoundTripMs(leaderNodeId)
         && loop.nowMs() >= nextTakeoverMs
         && successors.getFirst() == loop.nodeId()
         && successors.stream().noneMatch(nodeId -> topology.hasWarning(nodeId, shard))

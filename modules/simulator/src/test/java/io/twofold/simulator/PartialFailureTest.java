@@ -199,8 +199,10 @@ class PartialFailureTest {
         .isBetween(2L, 3L);
   }
 
-  @Test
-  void stallOfALeaderThatHasAnsweredSlowlyStartsNoElection() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 20, 30, 40, 50, 60, 70, 80, 90})
+  void stallOfALeaderThatHasAnsweredSlowlyStartsNoElection(int phaseMs) {
+    world.runFor(phaseMs);
     long electionCount = world.getCounter("twofold.raft.elections");
     for (int stallMs : List.of(220, 420, 480)) {
       world.getNode(6).pause();

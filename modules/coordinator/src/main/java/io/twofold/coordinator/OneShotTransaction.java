@@ -224,12 +224,15 @@ final class OneShotTransaction extends Transaction {
     long refusedDeadlineMs = Math.max(attempt.getDeadlineMs(), coordinator.loop.nowMs());
     List<OneShotTransaction> remaining = new ArrayList<>();
     for (OneShotTransaction member : replaceAttempt()) {
+      if (member.hasEnded()) {
+        continue;
+      }
       if (member.getDeadlineMs() >= refusedDeadlineMs + MIN_DEADLINE_EXTENSION_MS) {
         member.hasGroupTimedOut = true;
         remaining.add(member);
       } else if (member.getDeadlineMs() > coordinator.loop.nowMs()) {
         member.runAfter(0);
-      } else if (!member.hasEnded()) {
+      } else {
         member.refuse(error);
       }
     }

@@ -144,6 +144,18 @@ public final class MongoStore implements DocumentDatabases {
   }
 
   @Override
+  public CompletableFuture<?> probeDatabase(ShardId shard) {
+    MongoConnection connection = databases.get(shard.index() % databases.size()).getConnection();
+    return CompletableFuture.allOf()
+        .thenRunAsync(
+            () ->
+                runTask(
+                    connection,
+                    Registration.getCollection(connection).find(Registration.FILTER)::first),
+            executor);
+  }
+
+  @Override
   public void close() {
     executor.shutdownNow();
     databases.forEach(database -> database.getConnection().close());

@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.external.ExternalStore;
 import java.util.Map;
@@ -68,6 +69,10 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
     return installsGuards(role)
         ? attach(role, name).thenApply(SchemaChange.AttachTable.class::isInstance)
         : CompletableFuture.completedFuture(false);
+  }
+
+  CompletableFuture<?> probeDatabase(ShardId shard) {
+    return Objects.requireNonNull(storesByRole.get(shard.role())).probeDatabase(shard);
   }
 
   void close() {

@@ -150,6 +150,7 @@ public final class Node implements AutoCloseable {
       storesByRole.put(Role.DOCUMENT, externalDocuments);
     }
     externalStores = new ExternalStores(storesByRole);
+    topology.setDatabaseProber(externalStores::probeDatabase);
     RowBinder rowBinder = new RowBinder(shardCounts, limits.applyAsInt(RowBinder.MAX_PAGE_BYTES));
     int documentPageBytes = limits.applyAsInt(DocumentBinder.MAX_PAGE_BYTES);
     DocumentBinder documentBinder =

@@ -104,6 +104,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   }
 
   @Override
+  public CompletableFuture<?> probeDatabase(ShardId shard) {
+    return call(() -> true);
+  }
+
+  @Override
   public void close() {}
 
   /** A call that fails runs at once, much later, or never. */

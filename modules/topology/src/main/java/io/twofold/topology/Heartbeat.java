@@ -16,6 +16,8 @@ import java.util.List;
  * @param cpuPercent the utilization of the machine's cores
  * @param warnings empty unless a replica of the node, or a follower of one, is not in service
  * @param nodeWarnings problems of the node itself, such as its settings or its certificate
+ * @param reachableDatabases the first shard of each database that answers the node's probes. Only
+ *     those are probed whose failure a leader of one of the node's shards reports.
  */
 record Heartbeat(
     long incarnation,
@@ -28,7 +30,8 @@ record Heartbeat(
     List<Leadership> leaderships,
     List<Warning> warnings,
     List<String> nodeWarnings,
-    List<DatabaseReports.Report> databases)
+    List<DatabaseReports.Report> databases,
+    List<ShardId> reachableDatabases)
     implements Message {
   static final int INTERVAL_MS = 100;
 
@@ -60,7 +63,8 @@ record Heartbeat(
                     input.readVarint())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
-        reader.readList(DatabaseReports.Report::decode));
+        reader.readList(DatabaseReports.Report::decode),
+        reader.readList(Heartbeat::decodeShard));
   }
 
   private static ShardId decodeShard(ByteReader reader) {
@@ -89,6 +93,7 @@ record Heartbeat(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))
         .writeList(nodeWarnings, (text, output) -> output.writeString(text))
-        .writeList(databases, DatabaseReports.Report::encode);
+        .writeList(databases, DatabaseReports.Report::encode)
+        .writeList(reachableDatabases, (shard, output) -> output.writeVarint(shard.code()));
   }
 }

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +64,7 @@ public final class Topology {
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
-  private final DatabaseReachability databaseReachability = new DatabaseReachability();
+  private final DatabaseReachability databaseReachability;
   private final LinkMonitor links;
   private final MetadataMaintenance maintenance;
   private final VouchChannel vouchChannel;
@@ -83,6 +84,8 @@ public final class Topology {
   private volatile boolean isMetadataCurrent;
   private volatile boolean isShortOfSpace;
   private volatile List<String> credentialWarnings = List.of();
+  private volatile Function<ShardId, CompletableFuture<?>> databaseProber =
+      _ -> new CompletableFuture<>();
 
   /** {@code participantHosts} maps a store shard to the shard whose leader runs its participant. */
   public Topology(
@@ -97,6 +100,13 @@ public final class Topology {
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
     databaseReports = new DatabaseReports(runtime.meters());
     links = runtime.getLinks();
+    databaseReachability =
+        new DatabaseReachability(
+            runtime.nodeId(),
+            config.settings(),
+            peers,
+            shard -> getMetadata().getReplicas(shard),
+            new DatabaseProbes(shard -> databaseProber.apply(shard)));
     vouchChannel = new VouchChannel(loop, peers, directory, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
     survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
@@ -294,6 +304,11 @@ public final class Topology {
     return isShortOfSpace || databaseReachability.isCutOff();
   }
 
+  /** Sets the call that succeeds if this node reaches the database with a given first shard. */
+  public void setDatabaseProber(Function<ShardId, CompletableFuture<?>> prober) {
+    databaseProber = prober;
+  }
+
   public DatabaseMonitor getDatabaseMonitor() {
     return databaseReports;
   }
@@ -378,10 +393,7 @@ public final class Topology {
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
     directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     links.onHeartbeatInterval();
-    databaseReachability.onHeartbeatInterval(
-        loop.nowMs(),
-        databaseReports.listReports(),
-        () -> peers.listHeartbeatsExcept(runtime.nodeId()));
+    databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
     queueHeartbeat();
     identity.advanceLineage(getMetadata().state());
     maintenance.updateIfLeader(getMetadata());
@@ -409,7 +421,8 @@ public final class Topology {
             localLeaderships.stream().map(CommitProbe::describeLeadership).toList(),
             List.copyOf(localWarnings.values()),
             listNodeWarnings(),
-            databaseReports.listReports());
+            databaseReports.listReports(),
+            databaseReachability.getReachableDatabases());
     for (Member member : getMetadata().members()) {
       // A removed node that still runs must learn that it was removed.
       boolean listening = member.state() != NodeState.REMOVED || peers.isReachable(member.id());

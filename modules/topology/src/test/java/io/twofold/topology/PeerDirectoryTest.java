@@ -26,6 +26,17 @@ final class PeerDirectoryTest {
     peers.onHeartbeat(
         nodeId,
         new Heartbeat(
-            1, wallClockMs, 0, false, false, false, 0, List.of(), List.of(), List.of(), List.of()));
+            1,
+            wallClockMs,
+            0,
+            false,
+            false,
+            false,
+            0,
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            List.of()));
   }
 }

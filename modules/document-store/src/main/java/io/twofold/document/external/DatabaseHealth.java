@@ -1,6 +1,7 @@
 package io.twofold.document.external;
 
 import io.twofold.model.ShardId;
+import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.runtime.EventLoop;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -9,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /** Whether a shard's database answers, as its leader sees it. */
 final class DatabaseHealth {
   private static final Logger LOG = LoggerFactory.getLogger(DatabaseHealth.class);
-  private static final long MAX_SILENCE_MS = 2_000;
+
   private static final long NO_CALL = Long.MAX_VALUE;
 
   private final EventLoop loop;
@@ -26,8 +27,8 @@ final class DatabaseHealth {
 
   /** Returns why the database cannot be used, or null. */
   @Nullable String findProblem() {
-    return lastFailure == null && callStartMs < loop.nowMs() - MAX_SILENCE_MS
-        ? "no answer within " + MAX_SILENCE_MS + " ms"
+    return lastFailure == null && callStartMs < loop.nowMs() - DatabaseMonitor.SLOW_CALL_MS
+        ? DatabaseMonitor.SLOW_CALL
         : lastFailure;
   }
 

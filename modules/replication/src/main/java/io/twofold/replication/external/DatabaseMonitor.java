@@ -11,6 +11,11 @@ public interface DatabaseMonitor {
 
   String LOADING_DOCUMENTS = "restored documents are being loaded";
 
+  long SLOW_CALL_MS = 2_000;
+
+  /** The problem of a shard that still waits for a call. */
+  String SLOW_CALL = "no answer within " + SLOW_CALL_MS + " ms";
+
   /** Replaces the report of {@code shard}. Null withdraws it, at the end of a leadership. */
   void report(ShardId shard, ClusterStatus.@Nullable DatabaseState state);
 }

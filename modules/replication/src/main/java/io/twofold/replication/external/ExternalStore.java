@@ -2,6 +2,7 @@ package io.twofold.replication.external;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -33,6 +34,9 @@ public interface ExternalStore extends AutoCloseable {
   default CompletableFuture<?> cancelAttachment(String name) {
     return CompletableFuture.allOf();
   }
+
+  /** Succeeds if the database of {@code shard} answers a read. Needs no leadership. */
+  CompletableFuture<?> probeDatabase(ShardId shard);
 
   /** Closes the connections. */
   @Override

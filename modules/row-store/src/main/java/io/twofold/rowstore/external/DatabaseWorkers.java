@@ -14,7 +14,8 @@ record DatabaseWorkers(
     Executor readers,
     Executor scanners,
     Executor viewReaders,
-    Executor writers) {
+    Executor writers,
+    Executor prober) {
   private static final int THREAD_COUNT = 3;
 
   static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {
@@ -25,6 +26,7 @@ record DatabaseWorkers(
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),
-        runtime.createWorker("row-database-writer", THREAD_COUNT));
+        runtime.createWorker("row-database-writer", THREAD_COUNT),
+        runtime.createWorker("row-database-probe", 1));
   }
 }

@@ -3,6 +3,7 @@ package io.twofold.rowstore.external;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
@@ -114,6 +115,15 @@ public final class ExternalRows implements ExternalStore {
   }
 
   @Override
+  public CompletableFuture<?> probeDatabase(ShardId shard) {
+    DatabaseWorkers server = servers.get(shard.index() % servers.size());
+    return submit(
+        server.database(),
+        () -> server.database().readCatalogVersion(foundingId.get()),
+        server.prober());
+  }
+
+  @Override
   public void close() {
     servers.forEach(server -> server.database().close());
   }
@@ -194,6 +204,11 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private <T> CompletableFuture<T> submit(RowDatabase database, DatabaseLink.Call<T> call) {
+    return submit(database, call, schemaWorker);
+  }
+
+  private static <T> CompletableFuture<T> submit(
+      RowDatabase database, DatabaseLink.Call<T> call, Executor worker) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -203,6 +218,6 @@ public final class ExternalRows implements ExternalStore {
                 "cannot use " + database.getName() + ": " + e.getMessage());
           }
         },
-        schemaWorker);
+        worker);
   }
 }

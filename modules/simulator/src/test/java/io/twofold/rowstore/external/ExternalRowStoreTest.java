@@ -65,7 +65,8 @@ class ExternalRowStoreTest {
             Runnable::run,
             Runnable::run,
             Runnable::run,
-            heldFlushes::add);
+            heldFlushes::add,
+            Runnable::run);
     store =
         new ExternalRowStore(
             replicated,

@@ -1,6 +1,6 @@
 # Stored objects in the form of an Extended JSON wrapper changed their type
 
-The remainder of `mongodb-5`, found by a tester of MongoDB, and `databases-5`, found by a tester of the databases.
+The remainder of `mongodb-5`, found by a tester of MongoDB, and a part of `databases-5`, found by a tester of the databases.
 
 **Symptom.** In a collection of an earlier release, the ordinary object `{"$numberInt": "5"}` became a number in a restore, or in an edit of a document that the release had written.
 An export with a `$date` object that has microseconds could not be imported.
@@ -17,5 +17,6 @@ The first version also escaped the `$numberLong` inside a real date, which `spel
 
 **Cost.** A date that 0.2.0 stored as an object no longer becomes a date in an unrelated edit or a restore, but only when it is written itself.
 
-**Left.** A backup that an earlier release made does not say which of the two a text was. A binary of subtype 7, a UUID of a wrong length or a regular expression with an option that is no
+**Left.** A backup that an earlier release made does not say which of the two a text was, and an import of its export still refuses a `$date` with microseconds.
+A binary of subtype 7, a UUID of a wrong length or a regular expression with an option that is no
 letter is still restored as an object.

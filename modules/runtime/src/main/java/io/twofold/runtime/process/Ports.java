@@ -1,12 +1,20 @@
 package io.twofold.runtime.process;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds free loopback ports, by binding them briefly. */
 public final class Ports {
@@ -21,33 +29,82 @@ public final class Ports {
    */
   private static final int LAST_BASE_PORT = 16_000 - RANGE_LENGTH;
 
-  /** Leaves a few ranges up to {@link #LAST_BASE_PORT} in case the chosen one is in use. */
-  private static final int RANDOM_RANGE_COUNT = 36;
+  private static final int MAX_RESERVATION_COUNT = 4;
+
+  /**
+   * This process's latest ranges, oldest first. A UDP socket on its first port reserves a range
+   * among all processes, and leaves the TCP ports to their servers.
+   */
+  private static final Queue<DatagramSocket> RESERVATIONS = new ArrayDeque<>();
 
   private Ports() {}
 
   /** Returns the first port of the first free range of 200, below the ephemeral ports. */
   public static int findFreeRange() {
-    return findFreeRange(FIRST_BASE_PORT);
+    List<Integer> basePorts = listBasePorts(FIRST_BASE_PORT);
+    try (DatagramSocket reservation = tryReserveRange(basePorts)) {
+      return reservation != null ? reservation.getLocalPort() : findFreeRange(basePorts);
+    }
   }
 
-  /** Like {@link #findFreeRange()}, but unlikely to return the same range to concurrent callers. */
+  /**
+   * Like {@link #findFreeRange()}, but reserves the range until this process has found four more.
+   * Other processes get a reserved range only if no other one is free.
+   */
   public static int findRandomFreeRange() {
     return findRandomFreeRange(new SplittableRandom());
   }
 
-  static int findRandomFreeRange(SplittableRandom random) {
-    return findFreeRange(
-        FIRST_BASE_PORT + RANGE_LENGTH * random.nextInt(1, RANDOM_RANGE_COUNT + 1));
+  static synchronized int findRandomFreeRange(SplittableRandom random) {
+    List<Integer> basePorts = new ArrayList<>(listBasePorts(FIRST_BASE_PORT + RANGE_LENGTH));
+    basePorts.removeAll(RESERVATIONS.stream().map(DatagramSocket::getLocalPort).toList());
+    Collections.shuffle(basePorts, random);
+    DatagramSocket reservation = tryReserveRange(basePorts);
+    if (reservation == null) {
+      return findFreeRange(basePorts);
+    }
+    RESERVATIONS.add(reservation);
+    if (RESERVATIONS.size() > MAX_RESERVATION_COUNT) {
+      RESERVATIONS.remove().close();
+    }
+    return reservation.getLocalPort();
   }
 
-  private static int findFreeRange(int firstBasePort) {
-    for (int basePort = firstBasePort; basePort <= LAST_BASE_PORT; basePort += RANGE_LENGTH) {
-      if (IntStream.range(basePort, basePort + RANGE_LENGTH).allMatch(Ports::isFree)) {
-        return basePort;
+  private static List<Integer> listBasePorts(int firstBasePort) {
+    return IntStream.iterate(
+            firstBasePort, port -> port <= LAST_BASE_PORT, port -> port + RANGE_LENGTH)
+        .boxed()
+        .toList();
+  }
+
+  /** Tests a range only once it is reserved, since the test can make a starting server fail. */
+  private static @Nullable DatagramSocket tryReserveRange(List<Integer> basePorts) {
+    for (int basePort : basePorts) {
+      try {
+        DatagramSocket reservation = new DatagramSocket(basePort, InetAddress.ofLiteral(LOOPBACK));
+        if (isRangeFree(basePort)) {
+          return reservation;
+        }
+        reservation.close();
+      } catch (SocketException _) {
+        // Another caller has reserved the range.
       }
     }
-    throw new IllegalArgumentException("found no 200 consecutive free ports; pass --base-port");
+    return null;
+  }
+
+  private static int findFreeRange(List<Integer> basePorts) {
+    return basePorts.stream()
+        .filter(Ports::isRangeFree)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "found no 200 consecutive free ports; pass --base-port"));
+  }
+
+  private static boolean isRangeFree(int basePort) {
+    return IntStream.range(basePort, basePort + RANGE_LENGTH).allMatch(Ports::isFree);
   }
 
   /**

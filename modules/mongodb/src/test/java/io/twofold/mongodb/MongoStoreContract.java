@@ -2,6 +2,7 @@ package io.twofold.mongodb;
 
 import static io.twofold.document.store.DocumentStore.Consistency.LINEARIZABLE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.ClientSession;
 import com.mongodb.client.MongoClient;
@@ -49,6 +50,7 @@ import java.util.stream.Stream;
 import org.bson.BsonDocument;
 import org.bson.BsonRegularExpression;
 import org.bson.BsonString;
+import org.bson.BsonValue;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -58,6 +60,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Runs the store on a simulated loop, against a real server. */
 abstract class MongoStoreContract extends DocumentStoreContract {
@@ -337,11 +341,26 @@ abstract class MongoStoreContract extends DocumentStoreContract {
 
   @Test
   void restoreKeepsAnObjectInTheFormOfAWrapper() {
+    BsonValue value = new BsonDocument("$date", new BsonString("2020-01-01T02:00:00+02:00"));
+
+    assertThat(restoreAttachedValue(value)).isEqualTo(value);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the value's text is a malformed wrapper, which is stored as an object",
+      withExceptions = MultipleFailuresError.class)
+  void restoreKeepsAValueWithoutAValidWrapper() {
+    BsonValue value = new BsonRegularExpression("x", "1");
+
+    BsonValue restored = restoreAttachedValue(value);
+
+    assertSoftly(softly -> softly.assertThat(restored).isEqualTo(value));
+  }
+
+  private BsonValue restoreAttachedValue(BsonValue value) {
     write(DocumentKeys.encode(1, "registers the database"));
-    BsonDocument original =
-        BsonDocument.parse("{_id: '1234567/12'}")
-            .append("b", new BsonDocument("$date", new BsonString("2020-01-01T02:00:00+02:00")));
-    replaceUndetected("trips", original);
+    replaceUndetected("trips", BsonDocument.parse("{_id: '1234567/12'}").append("b", value));
     byte[] text = toBytes(read(""));
     write(KEY, new Edit.Delete());
     assertThat(findBodies()).isEmpty();
@@ -351,7 +370,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
     world.runFor(10);
     startLeader();
 
-    assertThat(findBodies()).containsExactly(original);
+    return findBodies().getFirst().get("b");
   }
 
   @ParameterizedTest

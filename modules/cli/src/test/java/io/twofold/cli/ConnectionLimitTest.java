@@ -59,20 +59,10 @@ class ConnectionLimitTest {
   }
 
   private static Process startNode(Path configFile) throws IOException {
-    return new ProcessBuilder(
-            "bash",
-            "-c",
-            "ulimit -n " + MAX_OPEN_FILES + " && exec \"$0\" \"$@\"",
-            ProcessHandle.current().info().command().orElseThrow(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "node",
-            "--config=" + configFile,
-            "--name=" + EmbeddedCluster.NODE_NAME,
-            "--loops=1",
-            "--exit-with-process=" + ProcessHandle.current().pid())
-        .redirectErrorStream(true)
-        .start();
+    List<String> command =
+        new ArrayList<>(
+            List.of("bash", "-c", "ulimit -n " + MAX_OPEN_FILES + " && exec \"$0\" \"$@\""));
+    command.addAll(NodeCommands.createCommand(configFile));
+    return new ProcessBuilder(command).redirectErrorStream(true).start();
   }
 }

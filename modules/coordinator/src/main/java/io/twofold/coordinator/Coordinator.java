@@ -19,6 +19,7 @@ import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.transaction.AttemptId;
+import io.twofold.transaction.AttemptMemory;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
 import io.twofold.transaction.PreparedAttemptGauge;
@@ -61,6 +62,7 @@ public final class Coordinator {
   final Admission admission;
   final WriteGroups writeGroups;
   final ByteBudget.Account resultMemory;
+  final AttemptMemory attemptMemory;
   final CatalogFence catalogFence;
   final FeedLog feed;
   final Counter retryCounter;
@@ -107,6 +109,8 @@ public final class Coordinator {
     store.onClose(preparedGauge::close);
     resultMemory = context.budgets().replies().openAccount();
     store.onClose(resultMemory::close);
+    attemptMemory = new AttemptMemory(store.shard(), context.budgets().participants());
+    store.onClose(attemptMemory::close);
     commitDelivery = new CommitDelivery(store, decisionLog, links, preparedGauge);
     preloader = new AttemptPreloader(table);
     committing = new DurabilityQueue<>(store, preloader::handleCommitted);

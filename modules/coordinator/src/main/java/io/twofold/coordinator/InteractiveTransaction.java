@@ -8,9 +8,10 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +34,9 @@ final class InteractiveTransaction extends Transaction {
   /** How long a reply with large results can be repeated, however long the lease is. */
   private static final int LARGE_RESULT_RETENTION_MS = 10_000;
 
+  /** The memory of a {@link CompletedStep}, or of the list of its results or feed writes. */
+  private static final int BYTES_PER_STEP_ENTRY = 64;
+
   private record CompletedStep(int number, byte[] workFingerprint) {}
 
   private final int leaseMs;
@@ -48,7 +52,13 @@ final class InteractiveTransaction extends Transaction {
   /** A catalog version in which all of {@link #storeIds} are as the steps saw them. */
   private long boundVersion;
 
-  private final ByteWriter feedWrites = new ByteWriter();
+  /** The {@link Work#feedWrites} of each step that has any. */
+  private final List<byte[]> feedWrites = new ArrayList<>();
+
+  private int feedWriteBytes;
+
+  /** What the transaction holds of {@link Coordinator#attemptMemory}. */
+  private long reservedBytes;
 
   /** The catalog version of the latest writes that were bound without a feed, or 0. */
   private long unrecordedVersion;
@@ -149,14 +159,24 @@ final class InteractiveTransaction extends Transaction {
 
   @Override
   long appendToFeed(long commitTimeMs) {
-    return feedWrites.size() == 0
-        ? 0
-        : coordinator.feed.append(
-            attempt.getParticipantStamp(),
-            requireNonNull(id),
-            commitTimeMs,
-            boundVersion,
-            feedWrites.toByteArray());
+    if (feedWrites.isEmpty()) {
+      return 0;
+    }
+    ByteBuffer writes = ByteBuffer.allocate(feedWriteBytes);
+    feedWrites.forEach(writes::put);
+    feedWrites.clear();
+    return coordinator.feed.append(
+        attempt.getParticipantStamp(),
+        requireNonNull(id),
+        commitTimeMs,
+        boundVersion,
+        writes.array());
+  }
+
+  @Override
+  void onEnded() {
+    coordinator.attemptMemory.releaseBytes(attempt, reservedBytes, reservedBytes);
+    reservedBytes = 0;
   }
 
   @Override
@@ -229,7 +249,7 @@ final class InteractiveTransaction extends Transaction {
           "the transaction's operations exceed " + Limits.MAX_REQUEST_BYTES + " bytes");
       return;
     }
-    if (feedWrites.size() + work.feedWrites().length > Limits.MAX_FEED_TRANSACTION_BYTES) {
+    if (feedWriteBytes + work.feedWrites().length > Limits.MAX_FEED_TRANSACTION_BYTES) {
       call.reply(CoordinatorReply.ofError(Status.INVALID, FeedLog.OVERSIZE_WRITES));
       return;
     }
@@ -242,7 +262,17 @@ final class InteractiveTransaction extends Transaction {
     if (endIfSchemaChanged()) {
       return;
     }
-    feedWrites.writeRaw(work.feedWrites());
+    if (work.feedWrites().length > 0) {
+      feedWrites.add(work.feedWrites());
+      feedWriteBytes += work.feedWrites().length;
+    }
+    while (retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES) {
+      discardOldestResults();
+    }
+    // A commit without operations frees memory, so a full budget must not refuse it.
+    if (!(isCommitting() && work.isEmpty()) && !reserveRetainedState()) {
+      return;
+    }
     if (work.hasUnrecordedWrites()) {
       unrecordedVersion = work.catalogVersion();
     }
@@ -302,15 +332,37 @@ final class InteractiveTransaction extends Transaction {
     if (completedSteps.size() >= maxStepCount) {
       completedSteps.removeFirst();
     }
-    while (retainedResults.size() >= maxStepCount
-        || retainedResultBytes > Limits.MAX_STORED_RESULT_BYTES) {
-      retainedResultBytes -=
-          ShardResult.countBytes(retainedResults.sequencedValues().removeFirst());
+    if (retainedResults.size() >= maxStepCount) {
+      discardOldestResults();
     }
     completedSteps.addLast(step);
     retainedResults.put(step.number, results);
     lastStepEndMs = coordinator.loop.nowMs();
     retainedResultBytes += ShardResult.countBytes(results);
+  }
+
+  private void discardOldestResults() {
+    retainedResultBytes -= ShardResult.countBytes(retainedResults.sequencedValues().removeFirst());
+  }
+
+  /** Reserves what is kept of earlier steps and for the feed, or ends the transaction. */
+  private boolean reserveRetainedState() {
+    long entryCount = (long) completedSteps.size() + retainedResults.size() + feedWrites.size();
+    long missingBytes =
+        feedWriteBytes + retainedResultBytes + BYTES_PER_STEP_ENTRY * entryCount - reservedBytes;
+    if (missingBytes <= 0) {
+      return true;
+    }
+    TransactionError error =
+        coordinator.attemptMemory.reserveBytes(attempt, reservedBytes, missingBytes);
+    if (error == null) {
+      reservedBytes += missingBytes;
+    } else if (error.code() == ErrorCode.TOO_LARGE) {
+      abort(error);
+    } else {
+      onRefused(error);
+    }
+    return error == null;
   }
 
   private void renewLease() {

@@ -5,6 +5,7 @@ public final class Limits {
   public static final int MAX_ID_BYTES = 128;
   public static final int MAX_KEY_BYTES = 1024;
   public static final int MAX_OPERATIONS = 10_000;
+  public static final int MAX_BATCH_TRANSACTIONS = 10_000;
   public static final int MAX_REQUEST_BYTES = 32 << 20;
   public static final int MAX_RESULT_BYTES = 32 << 20;
   public static final int MAX_BATCH_RESULT_BYTES = 32 << 20;
@@ -24,6 +25,17 @@ public final class Limits {
   public static final int MAX_RESULT_OVERHEAD_BYTES = 24 << 20;
 
   private Limits() {}
+
+  public static void requireBatchSize(int transactionCount) {
+    if (transactionCount > MAX_BATCH_TRANSACTIONS) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE,
+          "a batch of "
+              + transactionCount
+              + " transactions is over the limit of "
+              + MAX_BATCH_TRANSACTIONS);
+    }
+  }
 
   /**
    * Throws if {@code text} has an unpaired surrogate, which UTF-8 would store as another string.

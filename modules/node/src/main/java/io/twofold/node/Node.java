@@ -184,6 +184,7 @@ public final class Node implements AutoCloseable {
             FeedWire::encodeSchemaChange,
             FeedWire::decodeContent,
             runtime.createWorker("feed-reader", 2),
+            context.budgets().replies(),
             limits.applyAsInt(FeedShards.MAX_PAGE_BYTES));
     catalogPublisher = new CatalogPublisher(topology, gateway, feedShards);
     if (externalDocuments != null) {

@@ -227,17 +227,46 @@ final class LeaderStore implements ReplicatedStore {
   @Override
   public void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
-    scanRange(new KeyRange(fromKey, toKey), ScanOrder.ASCENDING, maxCount, maxBytes, callback);
+    scanRange(
+        new KeyRange(fromKey, toKey),
+        ScanOrder.ASCENDING,
+        maxCount,
+        maxBytes,
+        () -> true,
+        callback);
   }
 
   @Override
   public void scanReverse(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
-    scanRange(new KeyRange(fromKey, toKey), ScanOrder.DESCENDING, maxCount, maxBytes, callback);
+    scanRange(
+        new KeyRange(fromKey, toKey),
+        ScanOrder.DESCENDING,
+        maxCount,
+        maxBytes,
+        () -> true,
+        callback);
+  }
+
+  @Override
+  public void scanIfNeeded(
+      ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+    scanRange(
+        new KeyRange(query.fromKey(), query.toKey()),
+        query.isReversed() ? ScanOrder.DESCENDING : ScanOrder.ASCENDING,
+        query.maxCount(),
+        query.maxBytes(),
+        isNeeded,
+        callback);
   }
 
   private void scanRange(
-      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+      KeyRange range,
+      ScanOrder order,
+      int maxCount,
+      int maxBytes,
+      BooleanSupplier isNeeded,
+      Consumer<List<Entry>> callback) {
     Consumer<Page> onPage =
         page -> {
           if (!closed) {
@@ -246,7 +275,15 @@ final class LeaderStore implements ReplicatedStore {
             callback.accept(entries);
           }
         };
-    whenDurable(() -> localStore.scan(range, order, maxCount, maxBytes, onPage));
+    whenDurable(
+        () ->
+            localStore.scanIfNeeded(
+                range,
+                order,
+                maxCount,
+                maxBytes,
+                () -> !closed && isNeeded.getAsBoolean(),
+                onPage));
   }
 
   @Override

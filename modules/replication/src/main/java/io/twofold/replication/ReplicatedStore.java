@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.ReadResult;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,16 @@ public interface ReplicatedStore {
   /** Like {@link #scan}, but reads the last entries of the range, in descending order. */
   void scanReverse(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
+
+  /** Scans in either order. A scan that has waited may be dropped once it is not needed. */
+  default void scanIfNeeded(
+      ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+    if (query.isReversed()) {
+      scanReverse(query.fromKey(), query.toKey(), query.maxCount(), query.maxBytes(), callback);
+    } else {
+      scan(query.fromKey(), query.toKey(), query.maxCount(), query.maxBytes(), callback);
+    }
+  }
 
   /**
    * Runs {@code callback} once all earlier writes are committed; at once if they already are.

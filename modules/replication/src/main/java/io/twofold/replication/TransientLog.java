@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * all of its changes as one {@link TransientSegment}, so replicas do no work for each record.
  *
  * <p>Segments are deleted oldest first, so a removal outlasts the record that it names. A record
- * that is large, or has outlived many segments, is stored alone under its own key instead.
+ * that is large, finds its segment full or has outlived many segments, is stored alone under its
+ * own key instead.
  */
 public final class TransientLog {
   /** A value that is no record's handle. */
@@ -51,6 +52,9 @@ public final class TransientLog {
 
   /** The newest of {@link #segments}, while the store's batch is open. */
   private @Nullable TransientSegment openSegment;
+
+  /** Whether the open segment has used every index of a handle. */
+  private boolean isOpenSegmentFull;
 
   /** Where the key ends in {@link #buffer}. */
   private int keyEnd;
@@ -117,7 +121,7 @@ public final class TransientLog {
   public long endRecord() {
     byte[] bytes = buffer.array();
     int valueEnd = buffer.size();
-    if (valueEnd > store.loop().getLimit(MAX_SHARED_RECORD_BYTES)) {
+    if (valueEnd > store.loop().getLimit(MAX_SHARED_RECORD_BYTES) || isOpenSegmentFull) {
       buffer = valueEnd > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter() : buffer;
       storeAlone(
           new Entry(Arrays.copyOf(bytes, keyEnd), Arrays.copyOfRange(bytes, keyEnd, valueEnd)),
@@ -126,7 +130,7 @@ public final class TransientLog {
     }
     boolean wasOpen = openSegment != null;
     int index = getOrOpenSegment().addRecord(buffer, keyEnd);
-    Invariants.check(index >>> INDEX_BITS == 0, "admission bounds the records of one entry");
+    isOpenSegmentFull = index + 1 == 1 << INDEX_BITS;
     long handle = toHandle(segments.getNextNumber() - 1, index);
     if (!wasOpen) {
       store.writeAtBatchEnd(segmentWriter);
@@ -205,6 +209,7 @@ public final class TransientLog {
           requireNonNull(openSegment).complete(openRemovals));
     }
     openSegment = null;
+    isOpenSegmentFull = false;
     openRemovals.truncate(0);
   }
 

@@ -6,6 +6,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.simulation.engine.MemoryStorageEngine;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
@@ -31,6 +32,20 @@ class TransientLogTest {
     assertThat(replica.scanAll()).hasSize(1);
 
     replica.run(() -> handles.values().forEach(log::remove));
+    assertThat(replica.scanAll()).isEmpty();
+  }
+
+  @Test
+  void entryMayHaveMoreRecordsThanASegment() {
+    int recordCount = (1 << 20) + 2;
+    long[] newHandles = new long[recordCount];
+    replica.run(
+        () ->
+            Arrays.setAll(newHandles, key -> log.add(writer -> writer.writeVarint(key), _ -> {})));
+    assertThat(TransientLog.decodeRecords(KEYSPACE, replica.scanAll()).size())
+        .isEqualTo(recordCount);
+
+    replica.run(() -> Arrays.stream(newHandles).forEach(log::remove));
     assertThat(replica.scanAll()).isEmpty();
   }
 

@@ -11,6 +11,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.InternalLimit;
+import io.twofold.transaction.Branch;
 import io.twofold.transaction.CommandCursor;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
@@ -35,7 +36,6 @@ final class CommandExecutor {
   private static final long MAX_LOCKED_BYTES = 256 << 20;
   private static final InternalLimit MAX_RETAINED_ROW_BYTES =
       new InternalLimit("retained_row_bytes", 2 << 10, 1);
-  private static final int BYTES_PER_LOCK = 256;
 
   private final RowParticipant participant;
   private final ReplicatedStore store;
@@ -89,10 +89,10 @@ final class CommandExecutor {
     boolean isKept = branch.reserveResult(result.length);
     requireWithinLimit(branch.getResultBytes(), Limits.MAX_RESULT_BYTES, "results");
     requireWithinLimit(branch.writtenBytes, Limits.MAX_REQUEST_BYTES, "written rows");
-    long lockedBytes = branch.loadedBytes + (long) BYTES_PER_LOCK * branch.getHoldCount();
+    long lockedBytes = branch.loadedBytes + (long) Branch.BYTES_PER_LOCK * branch.getHoldCount();
     requireWithinLimit(lockedBytes, MAX_LOCKED_BYTES, "locked rows");
-    if (lockedBytes > branch.getDataBytes()
-        && !branch.reserveData(lockedBytes - branch.getDataBytes())) {
+    long missingBytes = lockedBytes + branch.changeBytes - branch.getDataBytes();
+    if (missingBytes > 0 && !branch.reserveData(missingBytes)) {
       return false;
     }
     branch.completeCommand(isKept ? result : NO_RESULT);
@@ -155,13 +155,19 @@ final class CommandExecutor {
     if (hold == null || !unloadOutdatedRow(branch, layout, hold)) {
       return null;
     }
-    if (command.needsRow() && !loadRow(branch, hold.getRow())) {
+    if (command.needsRow() && hold.afterImage == null && !loadRow(branch, hold.getRow())) {
       return null;
     }
     budget.addExaminedBytes(hold.measureOwnRow());
-    return hold.getMode() == LockMode.ESCROW
-        ? addUnderEscrow(branch, layout, hold)
-        : applyCommand(branch, layout, hold);
+    int earlierChangeBytes = hold.measureChange();
+    byte[] result =
+        hold.getMode() == LockMode.ESCROW
+            ? addUnderEscrow(branch, layout, hold)
+            : applyCommand(branch, layout, hold);
+    if (result != null) {
+      branch.changeBytes += hold.measureChange() - earlierChangeBytes;
+    }
+    return result;
   }
 
   /**
@@ -273,6 +279,8 @@ final class CommandExecutor {
         afterImage.length + (hold.isWriting() ? -hold.measureOwnRow() : key.length);
     hold.discardWrite();
     hold.afterImage = afterImage;
+    int unloadedBytes = hold.getRow().unloadIfLarger(store.loop().getLimit(MAX_RETAINED_ROW_BYTES));
+    branch.loadedBytes = Math.max(0, branch.loadedBytes - unloadedBytes);
     participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
     return NO_RESULT;
   }

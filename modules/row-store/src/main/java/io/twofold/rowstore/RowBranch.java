@@ -28,6 +28,9 @@ final class RowBranch extends Branch implements Runnable {
   /** The bytes of the rows that it has loaded. */
   int loadedBytes;
 
+  /** The sum of {@link RowHold#measureChange}. */
+  int changeBytes;
+
   /** Whether it waits for a read of a row. */
   boolean isWaitingForRow;
 

@@ -11,6 +11,8 @@ final class RowHold extends Hold {
   /** The after-image of a deletion. A stored row is never empty. */
   static final byte[] DELETION = {};
 
+  private static final int BYTES_PER_RESERVATION = 40;
+
   /** The whole new row, under an exclusive lock. */
   byte @Nullable [] afterImage;
 
@@ -62,6 +64,15 @@ final class RowHold extends Hold {
   int measureOwnRow() {
     byte[] row = afterImage != null ? afterImage : getRow().getValue();
     return row == null ? 0 : row.length;
+  }
+
+  /** Returns the memory of the uncommitted change. */
+  int measureChange() {
+    int byteCount = afterImage == null ? 0 : afterImage.length;
+    for (Reservation own = firstReservation; own != null; own = own.next) {
+      byteCount += BYTES_PER_RESERVATION;
+    }
+    return byteCount;
   }
 
   void discardWrite() {

@@ -2,6 +2,7 @@ package io.twofold.rowstore;
 
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
 import io.twofold.rowstore.format.RowEditor;
 import io.twofold.transaction.ScanPage;
 import java.util.Arrays;
@@ -40,11 +41,11 @@ final class RowScanner {
                 cutPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey, scan));
           }
         };
-    if (scan.reverse()) {
-      store.scanReverse(scan.fromKey(), scan.toKey(), maxCount, scan.maxBytes(), onEntries);
-    } else {
-      store.scan(scan.fromKey(), scan.toKey(), maxCount, scan.maxBytes(), onEntries);
-    }
+    store.scanIfNeeded(
+        new ShardView.Query(
+            scan.fromKey(), scan.toKey(), scan.reverse(), maxCount, scan.maxBytes()),
+        branch::isActive,
+        onEntries);
   }
 
   /** Applies the limits of {@code scan} again, since own writes add to the stored rows. */

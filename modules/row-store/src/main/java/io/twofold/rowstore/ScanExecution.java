@@ -74,6 +74,7 @@ final class ScanExecution {
     if (!isLocked) {
 
       if (participant.getLockTable().acquire(branch, lockKey, LockMode.SHARED, branch) == null) {
+        page = null; // It is not charged to buffer_budget, and the wait can be long.
         return null;
       }
       isLocked = true;

@@ -1,5 +1,7 @@
 package io.twofold.runtime;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -29,6 +31,8 @@ public final class ByteBudget {
     /** For a large request that another node has already validated. */
     FORWARDED(70),
     MEDIUM(75),
+    /** For the one transaction that holds most of what {@link #LOW} allows. */
+    DOMINANT(90),
     HIGH(100);
 
     private final int percent;
@@ -51,6 +55,8 @@ public final class ByteBudget {
   private final long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong refusalCount = new AtomicLong();
+
+  private final ConcurrentMap<Object, Long> bytesByOwner = new ConcurrentHashMap<>();
 
   public ByteBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -85,6 +91,18 @@ public final class ByteBudget {
 
   public void release(long byteCount) {
     Invariants.check(usedBytes.addAndGet(-byteCount) >= 0, "only reserved bytes are released");
+  }
+
+  /** Attributes reserved bytes to an owner that uses several accounts, and returns its total. */
+  public long addOwnedBytes(Object owner, long deltaBytes) {
+    Long total =
+        bytesByOwner.compute(
+            owner,
+            (_, bytes) -> {
+              long sum = (bytes == null ? 0 : bytes) + deltaBytes;
+              return sum == 0 ? null : sum;
+            });
+    return total == null ? 0 : total;
   }
 
   public Account openAccount() {

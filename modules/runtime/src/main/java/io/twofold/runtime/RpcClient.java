@@ -14,6 +14,7 @@ public final class RpcClient {
     private final Consumer<@Nullable ByteReader> callback;
     private long scheduledMs;
     private Cancellable timeout;
+    private boolean acceptsLateResponse;
 
     Call(
         long id,
@@ -38,6 +39,8 @@ public final class RpcClient {
       if (extensionMs > 0) {
         scheduledMs += extensionMs;
         timeout = loop.schedule(extensionMs, this);
+      } else if (acceptsLateResponse) {
+        callback.accept(null);
       } else {
         complete(id, null);
       }
@@ -86,15 +89,39 @@ public final class RpcClient {
         writer -> request.encode(writer.writeVarint(responseAddress).writeLong(callId)));
   }
 
+  /**
+   * Like {@link #call}, but {@code callback} also gets a response that follows the timeout, until
+   * the call is cancelled.
+   */
+  public Cancellable callUntilCancelled(
+      int nodeId,
+      int address,
+      Message request,
+      long timeoutMs,
+      long maxTimeoutMs,
+      Consumer<@Nullable ByteReader> callback) {
+    long callId = nextCallId;
+    call(nodeId, address, request, timeoutMs, maxTimeoutMs, callback);
+    calls.get(callId).acceptsLateResponse = true;
+    return () -> removeCall(callId);
+  }
+
   private void onResponse(int senderNodeId, ByteReader reader) {
     complete(reader.readLong(), reader);
   }
 
   private void complete(long callId, @Nullable ByteReader response) {
+    Call call = removeCall(callId);
+    if (call != null) {
+      call.callback.accept(response);
+    }
+  }
+
+  private @Nullable Call removeCall(long callId) {
     Call call = calls.remove(callId);
     if (call != null) {
       call.timeout.cancel();
-      call.callback.accept(response);
     }
+    return call;
   }
 }

@@ -1,7 +1,6 @@
 package io.twofold.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Reply;
@@ -11,16 +10,9 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -29,8 +21,6 @@ import org.opentest4j.MultipleFailuresError;
 /** HTTP clients that send much at once. */
 @Timeout(60)
 final class HttpBackpressureTest {
-  /** Less than the size of one node of a parsed JSON tree. */
-  private static final int PARSED_VALUE_BYTES = 32;
 
   @Test
   @ExpectedToFail(
@@ -61,46 +51,5 @@ final class HttpBackpressureTest {
     long responseCount =
         Pattern.compile("HTTP/1.1 200").matcher(responses.toString(UTF_8)).results().count();
     assertSoftly(softly -> softly.assertThat(responseCount).isEqualTo(requestCount));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only the bytes of a body are reserved, not its parsed values",
-      withExceptions = MultipleFailuresError.class)
-  void parsedValuesOfABatchAreReserved() throws Exception {
-    int transactionCount = 1_000;
-    int columnCount = 40;
-    String values =
-        IntStream.range(0, columnCount)
-            .mapToObj(index -> "\"c" + index + "\":1")
-            .collect(Collectors.joining(","));
-    String body =
-        IntStream.range(0, transactionCount)
-            .mapToObj(
-                index ->
-                    "{\"id\":\"%d\",\"operations\":[{\"op\":\"row.put\",\"table\":\"t\",\"key\":{\"id\":1},\"values\":{%s}}]}"
-                        .formatted(index, values))
-            .collect(Collectors.joining(",", "{\"transactions\":[", "]}"));
-    AtomicLong peakBytes = new AtomicLong();
-    try (StubCluster cluster = new StubCluster(1);
-        HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      cluster.script =
-          _ -> {
-            peakBytes.accumulateAndGet(cluster.budgets.requests().getUsedBytes(), Math::max);
-            return StubCluster.replyWith(Status.COMMITTED);
-          };
-      URI uri =
-          URI.create(
-              "http://127.0.0.1:"
-                  + cluster.servers.getFirst().getHttpPort()
-                  + "/v1/transactions/batch");
-      http.send(
-          HttpRequest.newBuilder(uri).POST(HttpRequest.BodyPublishers.ofString(body)).build(),
-          HttpResponse.BodyHandlers.discarding());
-      assertThat(cluster.received).hasSize(transactionCount);
-    }
-
-    long minBytes = (long) transactionCount * columnCount * PARSED_VALUE_BYTES;
-    assertSoftly(softly -> softly.assertThat(peakBytes.get()).isGreaterThanOrEqualTo(minBytes));
   }
 }

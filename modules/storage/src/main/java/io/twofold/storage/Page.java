@@ -25,6 +25,10 @@ public final class Page {
     return entries.size() >= maxCount || byteCount > maxBytes;
   }
 
+  public long getByteCount() {
+    return byteCount;
+  }
+
   public List<KeyValue> getEntries() {
     return entries;
   }

@@ -9,6 +9,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
+import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,10 @@ final class MetadataClient {
   private final ShardRouter router;
   private final RpcClient rpcClient;
   private final Consumer<ClusterMetadata> observer;
+  private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
+  private boolean isFetching;
+
+  private record Fetch(CompletableFuture<ClusterMetadata> result, long deadlineMs) {}
 
   /** {@code observer} sees every version that a response shows. */
   MetadataClient(
@@ -41,6 +46,71 @@ final class MetadataClient {
     return result;
   }
 
+  /** Reads the newest version. The callers that arrive during one request share the next. */
+  CompletableFuture<ClusterMetadata> fetchMetadata() {
+    CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
+    loop.execute(
+        () -> {
+          fetches.add(new Fetch(result, loop.nowMs() + TOTAL_TIMEOUT_MS));
+          if (!isFetching) {
+            sendFetch();
+          }
+        });
+    return result;
+  }
+
+  private void sendFetch() {
+    while (!fetches.isEmpty() && loop.nowMs() >= fetches.getFirst().deadlineMs) {
+      fetches.removeFirst().result.completeExceptionally(createTimeoutError(Status.RETRY));
+    }
+    // The response may miss a change that precedes a later caller.
+    int callerCount = fetches.size();
+    isFetching = callerCount > 0;
+    if (isFetching) {
+      callLeader(
+          null,
+          this::sendFetch,
+          current -> {
+            for (int index = 0; index < callerCount; index++) {
+              fetches.removeFirst().result.complete(current);
+            }
+            sendFetch();
+          });
+    }
+  }
+
+  private void callLeader(
+      @Nullable ClusterMetadata proposal,
+      Runnable onUnanswered,
+      Consumer<ClusterMetadata> onResponse) {
+    int leaderNodeId = router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA);
+    if (leaderNodeId == ShardRouter.NO_LEADER) {
+      loop.schedule(LEADER_POLL_INTERVAL_MS, onUnanswered);
+      return;
+    }
+    rpcClient.call(
+        leaderNodeId,
+        Endpoint.METADATA.getAddress(ShardId.METADATA),
+        writer -> writer.writeOptional(proposal, ClusterMetadata::encode),
+        CALL_TIMEOUT_MS,
+        TOTAL_TIMEOUT_MS,
+        response -> {
+          if (response == null) {
+            onUnanswered.run();
+          } else {
+            ClusterMetadata current = ClusterMetadata.decode(response);
+            observer.accept(current);
+            onResponse.accept(current);
+          }
+        });
+  }
+
+  private static TwofoldException createTimeoutError(Status status) {
+    return new TwofoldException(
+        status,
+        new TransactionError(ErrorCode.UNAVAILABLE, "no leader of the metadata shard answered"));
+  }
+
   private final class Update {
     private final UnaryOperator<ClusterMetadata> change;
     private final CompletableFuture<ClusterMetadata> result;
@@ -56,34 +126,15 @@ final class MetadataClient {
     }
 
     void send(@Nullable ClusterMetadata proposal) {
-      int leaderNodeId = router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA);
       if (loop.nowMs() >= deadlineMs) {
         result.completeExceptionally(
-            new TwofoldException(
-                proposal == null ? Status.RETRY : Status.UNKNOWN,
-                new TransactionError(
-                    ErrorCode.UNAVAILABLE, "no leader of the metadata shard answered")));
-      } else if (leaderNodeId == ShardRouter.NO_LEADER) {
-        loop.schedule(LEADER_POLL_INTERVAL_MS, () -> send(proposal));
+            createTimeoutError(proposal == null ? Status.RETRY : Status.UNKNOWN));
       } else {
-        rpcClient.call(
-            leaderNodeId,
-            Endpoint.METADATA.getAddress(ShardId.METADATA),
-            writer -> writer.writeOptional(proposal, ClusterMetadata::encode),
-            CALL_TIMEOUT_MS,
-            TOTAL_TIMEOUT_MS,
-            response -> {
-              if (response == null) {
-                send(proposal);
-              } else {
-                onResponse(proposal, ClusterMetadata.decode(response));
-              }
-            });
+        callLeader(proposal, () -> send(proposal), current -> onResponse(proposal, current));
       }
     }
 
     private void onResponse(@Nullable ClusterMetadata proposal, ClusterMetadata current) {
-      observer.accept(current);
       ClusterMetadata changed;
       try {
         changed = current.equals(proposal) ? current : change.apply(current);

@@ -208,7 +208,7 @@ public final class Topology {
 
   /** Returns metadata that has every change completed before this call. */
   public CompletableFuture<ClusterMetadata> fetchMetadata() {
-    return client.update(UnaryOperator.identity());
+    return client.fetchMetadata();
   }
 
   /** Changes the metadata atomically. {@code change} may run repeatedly and may throw. */

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * never reused, so a late callback only needs to check {@link #isActive}.
  */
 public abstract class Branch extends LockOwner implements AttemptRef {
+  /** What an attempt reserves for each of its locks. */
+  public static final int BYTES_PER_LOCK = 256;
+
   /** What the latest request waits for, or which reply it got. */
   enum State {
     /** It has no reply to repeat. */
@@ -202,7 +205,12 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     return sequence + state.ordinal() + number + dataBytes + getHoldCount();
   }
 
-  /** Reserves memory for loaded data until the attempt ends, or refuses the running request. */
+  /** Returns the memory that is reserved for the attempt's data and results. */
+  final long getHeldBytes() {
+    return dataBytes + (content == null ? 0 : content.reservedBytes);
+  }
+
+  /** Reserves memory until the attempt ends, or refuses or rejects the running request. */
   public final boolean reserveData(long byteCount) {
     return getRunner().memory.reserveData(this, byteCount);
   }
@@ -231,7 +239,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
    * the store continues with an empty placeholder, and only the size of the results is reported.
    */
   public final boolean reserveResult(long byteCount) {
-    return byteCount == 0 || getRunner().memory.reserveResult(getOrCreateContent(), byteCount);
+    return byteCount == 0 || getRunner().memory.reserveResult(this, byteCount);
   }
 
   /** Returns the size of the running request's results so far. */

@@ -18,36 +18,36 @@ final class BranchMemory {
 
   final TransactionError exhaustionError;
   private final EventLoop loop;
-  private final ByteBudget.Account account;
+  private final AttemptMemory account;
 
   BranchMemory(EventLoop loop, ShardId shard, ByteBudget budget) {
     this.loop = loop;
-    this.account = budget.openAccount();
-    this.exhaustionError =
-        new TransactionError(
-            ErrorCode.OVERLOADED,
-            "open transactions fill buffer_budget on the leader of shard " + shard);
+    this.account = new AttemptMemory(shard, budget);
+    this.exhaustionError = account.exhaustionError;
   }
 
   boolean reserveData(Branch branch, long byteCount) {
-    if (!account.tryReserve(byteCount, ByteBudget.Priority.ofSize(branch.dataBytes + byteCount))) {
-      branch.refuse(exhaustionError);
-      return false;
+    TransactionError error = account.reserveBytes(branch, branch.getHeldBytes(), byteCount);
+    if (error == null) {
+      branch.dataBytes += byteCount;
+    } else if (error.code() == ErrorCode.TOO_LARGE) {
+      branch.reject(error);
+    } else {
+      branch.refuse(error);
     }
-    branch.dataBytes += byteCount;
-    return true;
+    return error == null;
   }
 
   void releaseData(Branch branch, long byteCount) {
+    account.releaseBytes(branch, branch.getHeldBytes(), byteCount);
     branch.dataBytes -= byteCount;
-    account.release(byteCount);
   }
 
-  boolean reserveResult(ReplyContent content, long byteCount) {
+  boolean reserveResult(Branch branch, long byteCount) {
+    ReplyContent content = branch.getOrCreateContent();
     boolean isKept =
         content.reservedBytes == content.resultBytes
-            && account.tryReserve(
-                byteCount, ByteBudget.Priority.ofSize(content.resultBytes + byteCount));
+            && account.reserveBytes(branch, branch.getHeldBytes(), byteCount) == null;
     content.resultBytes += byteCount;
     content.reservedBytes += isKept ? byteCount : 0;
     return isKept;
@@ -73,7 +73,7 @@ final class BranchMemory {
     branch.resultCount = 0;
     ReplyContent content = branch.content;
     if (content != null) {
-      account.release(content.reservedBytes);
+      account.releaseBytes(branch, branch.getHeldBytes(), content.reservedBytes);
       content.reservedBytes = 0;
       content.resultBytes = 0;
       content.results = null;

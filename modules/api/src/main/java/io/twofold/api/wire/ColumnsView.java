@@ -1,5 +1,7 @@
 package io.twofold.api.wire;
 
+import io.twofold.model.ErrorCode;
+import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A reusable view of a repeated {@code Field}, in the client's order and with distinct names. */
 public final class ColumnsView {
+  /** Above the columns of any table. Each field takes a few hundred bytes here. */
+  private static final int MAX_FIELDS = 4096;
+
   private static final int MAX_UNINDEXED_FIELDS = 8;
   private static final FieldView[] NO_FIELDS = {};
 
@@ -67,6 +72,10 @@ public final class ColumnsView {
   }
 
   void readField(WireReader reader) throws IOException {
+    if (size == MAX_FIELDS) {
+      throw TwofoldException.invalid(
+          ErrorCode.TOO_LARGE, "an operation names more than " + MAX_FIELDS + " columns");
+    }
     if (size == fields.length) {
       fields = Arrays.copyOf(fields, 2 * size + 2);
       for (int position = size; position < fields.length; position++) {

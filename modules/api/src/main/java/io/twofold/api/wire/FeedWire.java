@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The messages of the change feed. */
@@ -40,6 +41,13 @@ public final class FeedWire {
     return writer.toByteArray();
   }
 
+  /** Returns the size of {@link #encodeOperations}, without decoding those of a feed entry. */
+  public static int countOperationBytes(List<Operation> operations) {
+    return operations instanceof EncodedOperations encoded && !encoded.isEmpty()
+        ? encoded.getByteCount()
+        : encodeOperations(operations).length;
+  }
+
   public static byte[] encodeSchemaChange(SchemaChange change) {
     return Proto.FeedTransaction.newBuilder()
         .setSchemaChange(SchemaProtos.toProto(change))
@@ -49,7 +57,30 @@ public final class FeedWire {
 
   /** Decodes operations or a schema change. The result's other fields are empty. */
   public static FeedTransaction decodeContent(byte[] bytes) {
-    return WireReader.decode(bytes, reader -> readTransaction(reader, new OperationReader(reader)));
+    return WireReader.decode(
+        bytes,
+        reader -> {
+          IntStream.Builder offsets = IntStream.builder();
+          SchemaChange schemaChange = null;
+          for (int offset = 0, field;
+              (field = reader.nextField()) != 0;
+              offset = reader.getPosition()) {
+            switch (field) {
+              case OPERATIONS_FIELD_NUMBER -> {
+                offsets.add(offset);
+                reader.skipMessage();
+              }
+              case SCHEMA_CHANGE_FIELD_NUMBER -> schemaChange = readSchemaChange(reader);
+              default -> reader.skipField();
+            }
+          }
+          List<Operation> operations = new EncodedOperations(bytes, offsets.build().toArray());
+          return new FeedTransaction("", Instant.EPOCH, "", 0, operations, schemaChange);
+        });
+  }
+
+  private static SchemaChange readSchemaChange(WireReader reader) throws IOException {
+    return SchemaProtos.fromProto(Proto.SchemaChange.parseFrom(reader.readBytes()));
   }
 
   static boolean isRequestKind(int kind) {
@@ -155,8 +186,7 @@ public final class FeedWire {
         case COMMIT_TIME_MS_FIELD_NUMBER -> commitTimeMs = reader.readLong();
         case POSITION_FIELD_NUMBER -> position = reader.readString();
         case CATALOG_VERSION_FIELD_NUMBER -> catalogVersion = reader.readLong();
-        case SCHEMA_CHANGE_FIELD_NUMBER ->
-            schemaChange = SchemaProtos.fromProto(Proto.SchemaChange.parseFrom(reader.readBytes()));
+        case SCHEMA_CHANGE_FIELD_NUMBER -> schemaChange = readSchemaChange(reader);
         default -> reader.skipField();
       }
     }

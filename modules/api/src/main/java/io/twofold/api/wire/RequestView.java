@@ -42,6 +42,8 @@ public final class RequestView {
   /** Bounds what a thread's view keeps reachable. */
   private static final int MAX_REUSED_BYTES = 16 << 10;
 
+  private static final int MAX_DECODED_BYTES = 256;
+
   private static final Kind[] KINDS = Kind.values();
   private static final KnownFields REQUEST_FIELDS = new KnownFields(Proto.Request.getDescriptor());
   private static final KnownFields OPERATION_FIELDS =
@@ -163,10 +165,7 @@ public final class RequestView {
   }
 
   public Request toRequest() {
-    List<Operation> operations = new ArrayList<>(operationCount);
-    for (int index = 0; index < operationCount; index++) {
-      operations.add(readOperation(index).toOperation());
-    }
+    List<Operation> operations = decodeOperations();
     return switch (kind()) {
       case TRANSACT ->
           Requests.createTransaction(id.toOptionalString(), snapshot, operations, timeoutMs);
@@ -181,6 +180,21 @@ public final class RequestView {
       case CLOSE_SNAPSHOT -> new Request.CloseSnapshot(snapshot == null ? "" : snapshot);
       case FEED -> Objects.requireNonNull(feedRequest);
     };
+  }
+
+  /** Checks every operation, and keeps their objects only for a small request. */
+  private List<Operation> decodeOperations() {
+    boolean isSmall = getByteCount() <= MAX_DECODED_BYTES;
+    List<Operation> operations = new ArrayList<>();
+    for (int index = 0; index < operationCount; index++) {
+      Operation operation = readOperation(index).toOperation();
+      if (isSmall) {
+        operations.add(operation);
+      }
+    }
+    return isSmall
+        ? operations
+        : new EncodedOperations(reader.getBytes(), Arrays.copyOf(operationStarts, operationCount));
   }
 
   private void read(byte[] bytes) throws IOException {

@@ -17,6 +17,7 @@ import io.twofold.api.v1.Proto;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
 import io.twofold.model.TwofoldException;
+import java.util.Iterator;
 import java.util.List;
 
 /** The message {@code Request}. The messages of its kinds number their fields alike. */
@@ -123,8 +124,9 @@ public final class RequestWire {
   }
 
   static void writeOperations(WireWriter writer, List<Operation> operations) {
-    for (int index = 0; index < operations.size(); index++) {
-      Operation operation = operations.get(index);
+    Iterator<Operation> iterator = operations.iterator();
+    for (int index = 0; iterator.hasNext(); index++) {
+      Operation operation = iterator.next();
       int start = writer.beginMessage(OPERATIONS);
       try {
         if (operation instanceof Operation.RowOperation row) {

@@ -16,14 +16,17 @@ import org.jspecify.annotations.Nullable;
  * The messages {@code RequestBatch} and {@code ReplyBatch}. A batch is its entries, concatenated.
  */
 public final class StreamWire {
+  public static final MethodDescriptor.Marshaller<InputStream> STREAM_MARSHALLER =
+      new StreamMarshaller();
+  public static final MethodDescriptor.Marshaller<byte[]> BYTES_MARSHALLER = new BytesMarshaller();
+
   /** The call {@code Stream} for a node, with its messages left as gRPC's own streams. */
   public static final MethodDescriptor<InputStream, InputStream> METHOD =
-      TwofoldGrpc.getStreamMethod().toBuilder(new StreamMarshaller(), new StreamMarshaller())
-          .build();
+      TwofoldGrpc.getStreamMethod().toBuilder(STREAM_MARSHALLER, STREAM_MARSHALLER).build();
 
   /** The same call for a client. Both sides send with {@link WireWriter#sendTo}. */
   public static final MethodDescriptor<InputStream, byte[]> CLIENT_METHOD =
-      METHOD.toBuilder(new StreamMarshaller(), new BytesMarshaller()).build();
+      METHOD.toBuilder(STREAM_MARSHALLER, BYTES_MARSHALLER).build();
 
   static final int ENTRIES = 1;
   static final int TAG = 1;

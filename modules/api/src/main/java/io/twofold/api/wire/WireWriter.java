@@ -45,6 +45,11 @@ public final class WireWriter {
     return Arrays.copyOf(buffer, size);
   }
 
+  /** Returns the bytes without copying them. The writer must not be used again. */
+  InputStream toStream() {
+    return new DrainableBytes(buffer, size);
+  }
+
   /** Sends the bytes as one message without copying them, and empties the writer. */
   public void sendTo(StreamObserver<InputStream> sender) {
     DrainableBytes message = new DrainableBytes(buffer, size);

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Message;
 import io.twofold.transaction.AttemptId;
 import io.twofold.transaction.Command;
+import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ScanPage;
 import java.util.List;
 
@@ -68,11 +69,20 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
     }
   }
 
-  /** Commands that only read, bound to the catalog of the cut. */
-  public record Reads(long catalogVersion, List<Command> commands, long maxResultBytes)
+  /**
+   * Commands that only read, bound to the catalog of the cut.
+   *
+   * @param maxResultBytes larger results are only measured
+   */
+  public record Reads(
+      long catalogVersion, List<Command> commands, long maxResultBytes, long timeoutMs)
       implements Message {
     public static Reads decode(ByteReader reader) {
-      return new Reads(reader.readVarint(), Command.decodeList(reader), reader.readVarint());
+      return new Reads(
+          reader.readVarint(),
+          Command.decodeList(reader),
+          reader.readVarint(),
+          reader.readVarint());
     }
 
     @Override
@@ -80,7 +90,25 @@ public record ShardRequest(Kind kind, long cutId, long token, byte[] body) imple
       writer
           .writeVarint(catalogVersion)
           .writeList(commands, Command::encode)
-          .writeVarint(maxResultBytes);
+          .writeVarint(maxResultBytes)
+          .writeVarint(timeoutMs);
+    }
+  }
+
+  /**
+   * The answer to {@link Reads}.
+   *
+   * @param byteCount the size of the results, or of as many as exceed any reply
+   * @param results one for each command, or none if they were only measured
+   */
+  public record ReadResults(long byteCount, List<byte[]> results) implements Message {
+    public static ReadResults decode(ByteReader reader) {
+      return new ReadResults(reader.readVarint(), CommandResults.decode(reader));
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+      CommandResults.encode(results, writer.writeVarint(byteCount));
     }
   }
 

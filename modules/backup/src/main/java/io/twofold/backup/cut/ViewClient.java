@@ -5,6 +5,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
@@ -83,36 +84,50 @@ public final class ViewClient {
       long timeoutMs,
       long maxTimeoutMs,
       Supplier<TwofoldException> timeoutError) {
-    long startMs = loop.nowMs();
     CompletableFuture<Optional<ByteReader>> response = new CompletableFuture<>();
     // The response's buffer is valid only during the callback, so the body is copied there.
     CompletableFuture<ByteReader> body =
-        response.thenCompose(
-            reader -> {
-              long elapsedMs = Math.max(resendDelayMs, loop.nowMs() - startMs);
-              return reader.isEmpty() && timeoutMs > elapsedMs
-                  ? callNode(
-                      nodeId,
-                      address,
-                      request,
-                      2 * resendDelayMs,
-                      timeoutMs - elapsedMs,
-                      maxTimeoutMs - elapsedMs,
-                      timeoutError)
-                  : CompletableFuture.completedFuture(
-                      ShardResponse.decodeBody(reader.orElseThrow(timeoutError)));
-            });
+        response.thenApply(reader -> ShardResponse.decodeBody(reader.orElseThrow(timeoutError)));
+    sendUntilAnswered(nodeId, address, request, resendDelayMs, timeoutMs, maxTimeoutMs, response);
+    return body;
+  }
+
+  /** The response to any send counts, since a read may wait for memory on its node. */
+  private void sendUntilAnswered(
+      int nodeId,
+      int address,
+      Message request,
+      long resendDelayMs,
+      long timeoutMs,
+      long maxTimeoutMs,
+      CompletableFuture<Optional<ByteReader>> response) {
     if (!isMember.test(nodeId)) {
       response.complete(Optional.empty());
-    } else {
-      rpc.call(
-          nodeId,
-          address,
-          request,
-          Math.min(resendDelayMs, timeoutMs),
-          maxTimeoutMs,
-          reader -> response.complete(Optional.ofNullable(reader)));
+      return;
     }
-    return body;
+    long startMs = loop.nowMs();
+    Cancellable call =
+        rpc.callUntilCancelled(
+            nodeId,
+            address,
+            request,
+            Math.min(resendDelayMs, timeoutMs),
+            maxTimeoutMs,
+            reader -> {
+              long elapsedMs = Math.max(resendDelayMs, loop.nowMs() - startMs);
+              if (reader == null && timeoutMs > elapsedMs) {
+                sendUntilAnswered(
+                    nodeId,
+                    address,
+                    request,
+                    2 * resendDelayMs,
+                    timeoutMs - elapsedMs,
+                    maxTimeoutMs - elapsedMs,
+                    response);
+              } else {
+                response.complete(Optional.ofNullable(reader));
+              }
+            });
+    var _ = response.thenRun(call::cancel);
   }
 }

@@ -14,12 +14,11 @@ import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.transaction.Command;
-import io.twofold.transaction.CommandResults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +26,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * Collects the results of one request from the views of a snapshot.
  *
- * <p>All shards are asked at once, each for an equal share of the largest reply. Those that have
- * more are then asked one at a time, so that no more than one reply is ever under way.
+ * <p>A shard sends small results at once. It only measures large ones, and is asked again once this
+ * node has reserved their memory.
  */
 final class ShardReads {
   /** A view that is silent for this long counts as lost. */
   private static final long LOST_VIEW_TIMEOUT_MS = 1_000;
+
+  /** What the shards of a request may send unreserved in equal shares. */
+  private static final InternalLimit MAX_UNRESERVED_BYTES =
+      new InternalLimit("unreserved_snapshot_result_bytes", 2 << 20, 128);
+
+  private static final int MAX_SHARE_COUNT = 8;
 
   private final EventLoop loop;
   private final ViewClient client;
@@ -40,9 +45,10 @@ final class ShardReads {
   private final long deadlineMs;
   private final ByteBudget.Account memory;
   private final List<ShardResult> results = new ArrayList<>();
-  private final NavigableMap<ShardId, List<Command>> oversizeCommands = new TreeMap<>();
+  private final Map<ShardId, List<Command>> measuredReads = new TreeMap<>();
   private @Nullable TwofoldException firstRejection;
   private long resultBytes;
+  private boolean isReserved = true;
 
   ShardReads(EventLoop loop, ViewClient client, Cut cut, long deadlineMs, ByteBudget budget) {
     this.loop = loop;
@@ -54,12 +60,17 @@ final class ShardReads {
 
   /** Returns the results that are not empty. */
   CompletableFuture<List<ShardResult>> run(Map<ShardId, List<Command>> commandsByShard) {
-    long shareBytes = Limits.MAX_RESULT_BYTES / commandsByShard.size();
+    long shareBytes =
+        loop.getLimit(MAX_UNRESERVED_BYTES) / Math.min(commandsByShard.size(), MAX_SHARE_COUNT);
     return CompletableFuture.allOf(
             commandsByShard.entrySet().stream()
-                .map(part -> readShard(part.getKey(), part.getValue(), shareBytes))
+                .map(
+                    part ->
+                        readShard(part.getKey(), part.getValue(), shareBytes)
+                            .thenAccept(this::reserveResults)
+                            .exceptionallyCompose(this::keepRejection))
                 .toArray(CompletableFuture<?>[]::new))
-        .thenCompose(_ -> readOversizeShards());
+        .thenCompose(_ -> fetchMeasuredResults());
   }
 
   /** Returns the body of a view's response, within the deadline of the request. */
@@ -76,28 +87,39 @@ final class ShardReads {
     memory.close();
   }
 
-  private CompletableFuture<List<ShardResult>> readOversizeShards() {
-    Map.Entry<ShardId, List<Command>> part = oversizeCommands.pollFirstEntry();
-    if (part == null) {
-      return firstRejection == null
-          ? CompletableFuture.completedFuture(results)
-          : CompletableFuture.failedFuture(firstRejection);
+  private void reserveResults(long byteCount) {
+    resultBytes += byteCount;
+    isReserved =
+        isReserved
+            && resultBytes <= Limits.MAX_RESULT_BYTES
+            && memory.tryReserve(byteCount, ByteBudget.Priority.LOW);
+    if (!isReserved) {
+      results.clear();
     }
-    return readShard(part.getKey(), part.getValue(), Limits.MAX_RESULT_BYTES - resultBytes)
-        .thenCompose(
-            _ -> {
-              if (oversizeCommands.containsKey(part.getKey())) {
-                throw new TwofoldException(
-                    Status.ABORTED,
-                    new TransactionError(
-                        ErrorCode.TOO_LARGE,
-                        "results exceed " + Limits.MAX_RESULT_BYTES + " bytes"));
-              }
-              return readOversizeShards();
-            });
   }
 
-  private CompletableFuture<Void> readShard(
+  private CompletableFuture<List<ShardResult>> fetchMeasuredResults() {
+    if (firstRejection != null) {
+      throw firstRejection;
+    }
+    if (resultBytes > Limits.MAX_RESULT_BYTES) {
+      throw createTooLargeError();
+    }
+    if (!isReserved) {
+      throw new TwofoldException(
+          Status.RETRY,
+          new TransactionError(
+              ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node"));
+    }
+    return CompletableFuture.allOf(
+            measuredReads.entrySet().stream()
+                .map(part -> readShard(part.getKey(), part.getValue(), Limits.MAX_RESULT_BYTES))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> results);
+  }
+
+  /** Returns the size of the shard's results. */
+  private CompletableFuture<Long> readShard(
       ShardId shard, List<Command> commands, long maxResultBytes) {
     ViewAddress view =
         cut.views().stream()
@@ -107,24 +129,24 @@ final class ShardReads {
     ShardRequest request =
         cut.createRequest(
             ShardRequest.Kind.EXECUTE,
-            new ShardRequest.Reads(cut.catalogVersion(), commands, maxResultBytes));
+            new ShardRequest.Reads(
+                cut.catalogVersion(),
+                commands,
+                maxResultBytes,
+                Math.max(1, deadlineMs - loop.nowMs())));
     return callView(view, request)
-        .thenAccept(body -> addResults(shard, commands, CommandResults.decode(body)))
-        .exceptionallyCompose(this::keepRejection);
+        .thenApply(
+            body -> {
+              ShardRequest.ReadResults answer = ShardRequest.ReadResults.decode(body);
+              addResults(shard, commands, answer.results());
+              return answer.byteCount();
+            });
   }
 
   private void addResults(ShardId shard, List<Command> commands, List<byte[]> shardResults) {
-    if (shardResults.isEmpty()) {
-      oversizeCommands.put(shard, commands);
+    if (shardResults.isEmpty() && measuredReads.put(shard, commands) != null) {
+      throw createTooLargeError();
     }
-    long byteCount = CommandResults.countBytes(shardResults);
-    if (!memory.tryReserve(byteCount, ByteBudget.Priority.LOW)) {
-      throw new TwofoldException(
-          Status.RETRY,
-          new TransactionError(
-              ErrorCode.OVERLOADED, "unsent results fill buffer_budget on the coordinator node"));
-    }
-    resultBytes += byteCount;
     for (int index = 0; index < shardResults.size(); index++) {
       if (shardResults.get(index).length > 0) {
         results.add(new ShardResult(commands.get(index).operationIndex(), shardResults.get(index)));
@@ -143,5 +165,12 @@ final class ShardReads {
       firstRejection = cause;
     }
     return CompletableFuture.allOf();
+  }
+
+  private static TwofoldException createTooLargeError() {
+    return new TwofoldException(
+        Status.ABORTED,
+        new TransactionError(
+            ErrorCode.TOO_LARGE, "results exceed " + Limits.MAX_RESULT_BYTES + " bytes"));
   }
 }

@@ -23,7 +23,6 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import io.twofold.topology.CatalogCodec;
-import io.twofold.transaction.CommandResults;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -238,7 +237,7 @@ public final class ShardViews implements LeaderService {
                     shard,
                     session.store.openView(),
                     session.catalog,
-                    resources.worker(),
+                    resources,
                     context.budgets().participants());
             session.pinnedBytes = session.reader.getCost().pinnedBytes();
             resources.pinnedBytes().addAndGet(session.pinnedBytes);
@@ -301,9 +300,7 @@ public final class ShardViews implements LeaderService {
     if (reads.catalogVersion() != session.catalog.version()) {
       throw ShardResponse.createError(ErrorCode.SNAPSHOT_LOST, shard, "its view has other schemas");
     }
-    return requireNonNull(session.reader)
-        .executeReads(reads)
-        .thenApply(results -> writer -> CommandResults.encode(results, writer));
+    return requireNonNull(session.reader).executeReads(reads);
   }
 
   private Session getOpenedSession(ShardRequest request) {

@@ -3,12 +3,15 @@ package io.twofold.backup.view;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.backup.cut.ShardRequest;
+import io.twofold.backup.cut.ShardRequest.ReadResults;
 import io.twofold.backup.cut.ShardRequest.Reads;
 import io.twofold.backup.cut.ShardResponse;
 import io.twofold.coordinator.CoordinatorKeys;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
@@ -16,6 +19,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
@@ -27,11 +31,14 @@ import io.twofold.transaction.SnapshotRead;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the committed values of one view. */
@@ -51,6 +58,10 @@ final class ViewReader {
   private final ShardView view;
   private final Executor worker;
   private final ByteBudget.Account memory;
+  private final ByteWindow.Share readShare;
+
+  /** The reads that wait for {@link #readShare}, which drops them when it closes. */
+  private final Set<Runnable> pendingReservations = new LinkedHashSet<>();
 
   /** Null on a coordinator shard, which has no prepared attempts. */
   private final @Nullable ShardSettlement settlement;
@@ -64,12 +75,13 @@ final class ViewReader {
       ShardId shard,
       ShardView view,
       Catalog catalog,
-      Executor worker,
+      ViewResources resources,
       ByteBudget budget) {
     this.loop = loop;
     this.shard = shard;
     this.view = view;
-    this.worker = worker;
+    this.worker = resources.worker();
+    this.readShare = resources.readWindow().openShare(loop, ViewResources.READ_WINDOW_BYTES / 2);
     this.memory = budget.openAccount();
     this.settlement =
         switch (shard.role()) {
@@ -87,6 +99,8 @@ final class ViewReader {
     isClosed = true;
     view.close();
     memory.close();
+    readShare.close();
+    List.copyOf(pendingReservations).forEach(Runnable::run);
   }
 
   CompletableFuture<Message> readCommitRecords() {
@@ -110,17 +124,16 @@ final class ViewReader {
   CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey) {
     ShardView.Query query =
         new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES));
-    return scanView(query)
-        .thenApplyAsync(
-            page ->
-                settlement == null
-                    ? new ScanPage(page.entries(), ShardSettlement.findResumeKey(query, page))
-                    : settlement.settlePage(query, page),
-            worker);
+    return processPage(
+        query,
+        page ->
+            settlement == null
+                ? new ScanPage(page.entries(), ShardSettlement.findResumeKey(query, page))
+                : settlement.settlePage(query, page));
   }
 
-  /** Returns a result for each command, or none if they exceed the request's limit. */
-  CompletableFuture<List<byte[]>> executeReads(Reads reads) {
+  /** Returns the {@link ReadResults}. */
+  CompletableFuture<Message> executeReads(Reads reads) {
     if (waiting.size() >= loop.getLimit(MAX_WAITING_COUNT)) {
       throw createError(
           ErrorCode.OVERLOADED, loop.getLimit(MAX_WAITING_COUNT) + " reads wait for its view");
@@ -147,14 +160,17 @@ final class ViewReader {
 
   /** Runs the commands of one request in order. */
   private final class Execution {
-    final CompletableFuture<List<byte[]>> future = new CompletableFuture<>();
+    final CompletableFuture<Message> future = new CompletableFuture<>();
     long reservedBytes;
     private final Reads reads;
     private final List<byte[]> results = new ArrayList<>();
+    private final long deadlineMs;
     private long resultBytes;
+    private int completedCount;
 
     Execution(Reads reads) {
       this.reads = reads;
+      this.deadlineMs = loop.nowMs() + reads.timeoutMs();
     }
 
     void reserveMemory(long byteCount) {
@@ -165,15 +181,18 @@ final class ViewReader {
     }
 
     void runNextCommand() {
-      if (resultBytes > reads.maxResultBytes()) {
-        future.complete(List.of());
-      } else if (results.size() == reads.commands().size()) {
-        future.complete(results);
+      if (resultBytes > Limits.MAX_RESULT_BYTES || completedCount == reads.commands().size()) {
+        future.complete(
+            new ReadResults(
+                resultBytes, resultBytes > reads.maxResultBytes() ? List.of() : results));
+      } else if (loop.nowMs() > deadlineMs) {
+        future.completeExceptionally(
+            createError(ErrorCode.OVERLOADED, "the timeout passed in the queue of its view"));
       } else {
         var _ =
-            CompletableFuture.completedFuture(reads.commands().get(results.size()))
+            CompletableFuture.completedFuture(reads.commands().get(completedCount))
                 .thenCompose(ViewReader.this::runCommand)
-                .thenAcceptAsync(this::addResult, loop)
+                .thenAccept(this::addResult)
                 .whenComplete(
                     (_, failure) -> {
                       if (failure != null) {
@@ -184,9 +203,12 @@ final class ViewReader {
     }
 
     private void addResult(byte[] result) {
-      reserveMemory(result.length);
       resultBytes += result.length;
-      results.add(result);
+      completedCount++;
+      if (resultBytes <= reads.maxResultBytes()) {
+        reserveMemory(result.length);
+        results.add(result);
+      }
       runNextCommand();
     }
   }
@@ -194,20 +216,43 @@ final class ViewReader {
   private CompletableFuture<byte[]> runCommand(Command command) {
     ShardSettlement store = requireNonNull(settlement);
     SnapshotRead read = store.decodeRead(command.bytes());
-    return scanView(read.query())
-        .thenApplyAsync(
-            stored -> {
-              ScanPage page = store.settlePage(read.query(), stored);
-              try {
-                return read.evaluator().evaluate(page.entries(), page.resumeKey());
-              } catch (TwofoldException e) {
-                throw new TwofoldException(
-                    e.getStatus(),
-                    new TransactionError(
-                        e.getError().code(), e.getError().message(), command.operationIndex()));
-              }
-            },
-            worker);
+    return processPage(
+        read.query(),
+        stored -> {
+          ScanPage page = store.settlePage(read.query(), stored);
+          try {
+            return read.evaluator().evaluate(page.entries(), page.resumeKey());
+          } catch (TwofoldException e) {
+            throw new TwofoldException(
+                e.getStatus(),
+                new TransactionError(
+                    e.getError().code(), e.getError().message(), command.operationIndex()));
+          }
+        });
+  }
+
+  /** Reads a page and has the worker process it, once the node has memory for the largest one. */
+  private <T> CompletableFuture<T> processPage(
+      ShardView.Query query, Function<ShardView.Page, T> processor) {
+    long byteCount =
+        (long) (shard.role() == Role.DOCUMENT ? Limits.MAX_DOCUMENT_BYTES : Limits.MAX_ROW_BYTES)
+            + (query.maxCount() == 1 ? 0 : Math.min(query.maxBytes(), ScanPage.MAX_BYTES));
+    return reserveReadMemory(byteCount)
+        .thenCompose(_ -> scanView(query))
+        .thenApplyAsync(processor, worker)
+        .whenCompleteAsync((_, _) -> readShare.releaseBytes(byteCount), loop);
+  }
+
+  /** Also completes once the view is closed, so that the read fails. */
+  private CompletableFuture<Void> reserveReadMemory(long byteCount) {
+    if (isClosed) {
+      return CompletableFuture.allOf();
+    }
+    CompletableFuture<Void> reservation = new CompletableFuture<>();
+    Runnable onReserved = () -> reservation.complete(null);
+    pendingReservations.add(onReserved);
+    readShare.reserveBytes(byteCount, onReserved);
+    return reservation.thenRun(() -> pendingReservations.remove(onReserved));
   }
 
   private CompletableFuture<List<ReplicatedStore.Entry>> readAll(

@@ -1,6 +1,7 @@
 package io.twofold.backup.view;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.runtime.ByteWindow;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,17 +11,27 @@ import java.util.function.BooleanSupplier;
  * What the views of a node share.
  *
  * @param worker settles and decodes values
+ * @param readWindow limits the pages that are being read and settled
  * @param pinnedBytes the memory that all open views keep from being freed
  * @param isWarm whether this process has opened a view before
  */
 public record ViewResources(
     Executor worker,
     BooleanSupplier isShortOfSpace,
+    ByteWindow readWindow,
     AtomicLong pinnedBytes,
     AtomicLong viewCount,
     AtomicBoolean isWarm) {
+  static final int READ_WINDOW_BYTES = 64 << 20;
+
   public ViewResources(Executor worker, BooleanSupplier isShortOfSpace, MeterRegistry meters) {
-    this(worker, isShortOfSpace, new AtomicLong(), new AtomicLong(), new AtomicBoolean());
+    this(
+        worker,
+        isShortOfSpace,
+        new ByteWindow(READ_WINDOW_BYTES),
+        new AtomicLong(),
+        new AtomicLong(),
+        new AtomicBoolean());
     meters.gauge("twofold.snapshot.pinned.bytes", pinnedBytes);
     meters.gauge("twofold.snapshot.views", viewCount);
   }

@@ -17,10 +17,12 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.InternalLimit;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts, stops and merges the {@link FeedLog}s of all coordinator shards. Thread-safe. */
@@ -43,9 +46,15 @@ public final class FeedShards {
   private final Function<SchemaChange, byte[]> changeEncoder;
   private final Function<byte[], FeedTransaction> contentDecoder;
   private final Executor worker;
+  private final ByteBudget replyBudget;
   private final int maxPageBytes;
 
   private record ShardEntry(int shardIndex, FeedEntry entry) {}
+
+  /** The entry that is next in the feed, and may exceed its shard's part of a page. */
+  private record NextEntry(int shardIndex, int byteCount) {
+    static final NextEntry UNKNOWN = new NextEntry(-1, 0);
+  }
 
   public FeedShards(
       ShardCounts shardCounts,
@@ -53,7 +62,9 @@ public final class FeedShards {
       Function<SchemaChange, byte[]> changeEncoder,
       Function<byte[], FeedTransaction> contentDecoder,
       Executor worker,
+      ByteBudget replyBudget,
       int maxPageBytes) {
+    this.replyBudget = replyBudget;
     this.maxPageBytes = maxPageBytes;
     this.allShards = shardCounts.listShards(Role.COORDINATOR);
     this.transport = transport;
@@ -140,45 +151,81 @@ public final class FeedShards {
                 throw new TwofoldException(
                     Status.EXPIRED, new TransactionError(ErrorCode.EXPIRED, expiry));
               }
-              return readUpTo(narrowed, FeedState.getMaxWatermark(states), narrowedShards, limit);
+              return readUpTo(
+                  narrowed,
+                  FeedState.getMaxWatermark(states),
+                  narrowedShards,
+                  limit,
+                  NextEntry.UNKNOWN);
             });
   }
 
   private CompletableFuture<Result.Feed> readUpTo(
-      FeedCursor cursor, long lastStamp, List<ShardId> shards, int limit) {
+      FeedCursor cursor, long lastStamp, List<ShardId> shards, int limit, NextEntry nextEntry) {
     // Ids hash evenly, so a shard rarely has much more than its share of a page.
     int maxCount = Math.min(limit, 32 + limit / shards.size() * 5 / 4);
     int maxBytes = maxPageBytes / shards.size();
+    int reservedBytes = nextEntry.byteCount;
+    if (reservedBytes > 0
+        && !replyBudget.tryReserve(reservedBytes, ByteBudget.Priority.ofSize(reservedBytes))) {
+      throw new TwofoldException(
+          Status.RETRY,
+          new TransactionError(
+              ErrorCode.OVERLOADED, "unsent replies fill the node's buffer_budget"));
+    }
     return callShards(
             shards,
-            shard -> new FeedCall.Read(cursor.getReadStamp(shard), lastStamp, maxCount, maxBytes),
+            shard ->
+                new FeedCall.Read(
+                    cursor.getReadStamp(shard),
+                    lastStamp,
+                    maxCount,
+                    Math.max(maxBytes, shard.index() == nextEntry.shardIndex ? reservedBytes : 0)),
             Function.identity())
-        .thenComposeAsync(
-            answers -> {
-              List<ShardPage> pages = answers.stream().map(ShardPage::decode).toList();
-              List<FeedState> states = pages.stream().map(ShardPage::state).toList();
-              // These states may be a stale leader's, so only the next call can report an expiry.
-              if (findExpiry(cursor, shards, states) != null) {
-                throw TwofoldException.unavailable("the feed changed during the read");
-              }
-              long completeStamp =
-                  pages.stream().mapToLong(ShardPage::completeStamp).min().orElseThrow();
-              List<ShardEntry> entries = mergeEntries(shards, pages, completeStamp);
-              FeedCursor next = cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS, states);
-              if (entries.isEmpty() && completeStamp < lastStamp) {
-                return readUpTo(next, lastStamp, shards, limit);
-              }
-              int count = countPageEntries(entries, limit);
-              if (count < entries.size()) {
-                entries = entries.subList(0, count);
-                next =
-                    cursor.advanceTo(
-                        entries.getLast().entry.stamp(), entries.getLast().shardIndex, states);
-              }
-              return CompletableFuture.completedFuture(
-                  new Result.Feed(entries.stream().map(this::decodeEntry).toList(), next.format()));
-            },
-            worker);
+        .thenApplyAsync(
+            answers ->
+                mergePages(
+                    cursor,
+                    lastStamp,
+                    shards,
+                    limit,
+                    answers.stream().map(ShardPage::decode).toList()),
+            worker)
+        .whenComplete((_, _) -> replyBudget.release(reservedBytes))
+        .thenCompose(Supplier::get);
+  }
+
+  /** Returns what supplies the page, which is a further read if no entry is known to be next. */
+  private Supplier<CompletableFuture<Result.Feed>> mergePages(
+      FeedCursor cursor, long lastStamp, List<ShardId> shards, int limit, List<ShardPage> pages) {
+    List<FeedState> states = pages.stream().map(ShardPage::state).toList();
+    // These states may be a stale leader's, so only the next call can report an expiry.
+    if (findExpiry(cursor, shards, states) != null) {
+      throw TwofoldException.unavailable("the feed changed during the read");
+    }
+    List<Long> completeStamps = pages.stream().map(ShardPage::completeStamp).toList();
+    long completeStamp = Collections.min(completeStamps);
+    int limitingIndex = completeStamps.indexOf(completeStamp);
+    List<ShardEntry> entries = mergeEntries(shards, pages, completeStamp, limitingIndex);
+    if (entries.isEmpty() && completeStamp < lastStamp) {
+      FeedCursor next = cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS, states);
+      NextEntry nextEntry =
+          new NextEntry(
+              shards.get(limitingIndex).index(), pages.get(limitingIndex).nextEntryBytes());
+      return () -> readUpTo(next, lastStamp, shards, limit, nextEntry);
+    }
+    List<ShardEntry> selected = entries.subList(0, countPageEntries(entries, limit));
+    boolean isComplete =
+        selected.size() == entries.size()
+            && (entries.isEmpty() || entries.getLast().entry.stamp() <= completeStamp);
+    FeedCursor next =
+        isComplete
+            ? cursor.advanceTo(completeStamp, FeedCursor.ALL_SHARDS, states)
+            : cursor.advanceTo(
+                selected.getLast().entry.stamp(), selected.getLast().shardIndex, states);
+    Result.Feed page =
+        new Result.Feed(selected.stream().map(this::decodeEntry).toList(), next.format());
+    return () -> CompletableFuture.completedFuture(page);
   }
 
   private static boolean isOfSameHistory(FeedCursor cursor, List<FeedState> states) {
@@ -200,14 +247,15 @@ public final class FeedShards {
     return null;
   }
 
+  /** Returns the entries that precede any that the page at {@code limitingIndex} has omitted. */
   private static List<ShardEntry> mergeEntries(
-      List<ShardId> shards, List<ShardPage> pages, long completeStamp) {
+      List<ShardId> shards, List<ShardPage> pages, long completeStamp, int limitingIndex) {
     List<ShardEntry> entries = new ArrayList<>();
     for (int index = 0; index < shards.size(); index++) {
       for (ByteReader reader = new ByteReader(pages.get(index).entries());
           reader.hasRemaining(); ) {
         FeedEntry entry = FeedEntry.decode(reader);
-        if (entry.stamp() > completeStamp) {
+        if (entry.stamp() > completeStamp + (index < limitingIndex ? 1 : 0)) {
           break;
         }
         entries.add(new ShardEntry(shards.get(index).index(), entry));

@@ -11,14 +11,17 @@ import java.util.List;
  *
  * @param state taken after the entries, so it shows any deletion that they may have missed
  * @param completeStamp the shard will never have another entry up to this stamp
+ * @param nextEntryBytes the size of the entry that follows {@code completeStamp}, or 0 if unknown
  */
-record ShardPage(FeedState state, long completeStamp, byte[] entries) implements Message {
+record ShardPage(FeedState state, long completeStamp, int nextEntryBytes, byte[] entries)
+    implements Message {
   static ShardPage decode(ByteReader reader) {
-    return new ShardPage(FeedState.decode(reader), reader.readLong(), reader.readBytes());
+    return new ShardPage(
+        FeedState.decode(reader), reader.readLong(), reader.readVarintAsInt(), reader.readBytes());
   }
 
   /**
-   * Selects the entries of a read. One that exceeds the byte limit is sent only once it is next.
+   * Selects the entries that fit the limits of a read.
    *
    * @param newestStamp that of the shard's newest entry when the scan for {@code chunks} began
    */
@@ -35,9 +38,10 @@ record ShardPage(FeedState state, long completeStamp, byte[] entries) implements
         if (stamp <= read.afterStamp()) {
           continue;
         }
-        boolean fits = entries.size() + length <= read.maxBytes() || stamp == read.afterStamp() + 1;
+        boolean fits = entries.size() + length <= read.maxBytes();
         if (stamp > read.lastStamp() || count == read.maxCount() || !fits) {
-          return new ShardPage(state, Math.min(stamp - 1, read.lastStamp()), entries.toByteArray());
+          return new ShardPage(
+              state, Math.min(stamp - 1, read.lastStamp()), length, entries.toByteArray());
         }
         entries.writeRaw(chunk.value(), offset, length);
         lastStamp = stamp;
@@ -45,12 +49,12 @@ record ShardPage(FeedState state, long completeStamp, byte[] entries) implements
       }
     }
     return new ShardPage(
-        state, lastStamp >= newestStamp ? read.lastStamp() : lastStamp, entries.toByteArray());
+        state, lastStamp >= newestStamp ? read.lastStamp() : lastStamp, 0, entries.toByteArray());
   }
 
   @Override
   public void encode(ByteWriter writer) {
     state.encode(writer);
-    writer.writeLong(completeStamp).writeBytes(entries);
+    writer.writeLong(completeStamp).writeVarint(nextEntryBytes).writeBytes(entries);
   }
 }

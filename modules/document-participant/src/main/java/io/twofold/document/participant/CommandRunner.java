@@ -41,6 +41,9 @@ final class CommandRunner {
    */
   private static final int MAX_VIEWED_BYTES = 64 << 10;
 
+  /** Bounds a vote, which names each intent, and the log entry of a prepare (R30). */
+  private static final int MAX_WRITTEN_DOCUMENTS = 1 << 20;
+
   private final DocumentParticipant participant;
   private final DocumentAccess access;
 
@@ -144,6 +147,12 @@ final class CommandRunner {
       reject(branch, ErrorCode.TOO_LARGE, hold.key, excess);
       return;
     }
+    if (!hold.isWritten && branch.writtenDocumentCount == MAX_WRITTEN_DOCUMENTS) {
+      String excess =
+          "takes the transaction past " + MAX_WRITTEN_DOCUMENTS + " written documents on one shard";
+      reject(branch, ErrorCode.TOO_LARGE, hold.key, excess);
+      return;
+    }
     int byteCount = bytes.length();
     if (byteCount > participant.loop().getLimit(SegmentBuilder.MAX_SMALL_MESSAGE_BYTES)) {
       applyLargeWrite(branch, hold, bytes);
@@ -178,7 +187,10 @@ final class CommandRunner {
   private void onWriteTried(
       DocumentBranch branch, DocumentHold hold, boolean isApplied, int byteCount) {
     if (isApplied) {
+      branch.addPathCost(hold.getDraft());
       branch.writtenBytes += byteCount;
+      branch.writtenDocumentCount += hold.isWritten ? 0 : 1;
+      hold.isWritten = true;
       branch.writtenDocument = null;
       completeCommand(branch, CommandResults.EMPTY);
     } else {
@@ -278,8 +290,10 @@ final class CommandRunner {
   }
 
   private void completeCommand(DocumentBranch branch, byte[] result) {
-    branch.completeCommand(result);
-    resume(branch);
+    if (branch.reserveLocks(0)) {
+      branch.completeCommand(result);
+      resume(branch);
+    }
   }
 
   private void reject(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {

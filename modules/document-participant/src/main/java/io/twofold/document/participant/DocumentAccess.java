@@ -1,6 +1,5 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.EditCursor;
 import io.twofold.document.json.EditException;
 import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.Document;
@@ -169,36 +168,30 @@ final class DocumentAccess {
           }
           branch.loadedBytes += size;
           List<String> paths = participant.worker().isInline(size) ? List.of() : listPaths(hold);
+          long byteCount = (long) size + hold.getDraft().getPatch().size();
           compute(
-              branch,
-              size,
-              () -> {
-                JsonTree body = new JsonTree(document.value());
-                paths.forEach(body::expand);
-                return body;
-              },
-              body -> replayEdits(hold, body, retry));
+              branch, byteCount, () -> replayEdits(hold, document, paths, retry), Runnable::run);
         });
   }
 
-  private void replayEdits(DocumentHold hold, JsonTree body, Runnable retry) {
+  /** May run on a worker, and returns how the loop continues. */
+  private Runnable replayEdits(
+      DocumentHold hold, Document document, List<String> paths, Runnable retry) {
+    JsonTree body = new JsonTree(document.value());
     try {
       hold.getDraft().loadBody(body);
     } catch (EditException _) {
       // Another program has changed an external document, but not its version (R27).
-      hold.branch.refuse(participant.createConflictError(hold.key));
-      return;
+      return () -> hold.branch.refuse(participant.createConflictError(hold.key));
     }
-    retry.run();
+    paths.forEach(body::expand);
+    return retry;
   }
 
-  /** Returns the paths of a document that its draft and the remaining commands use. */
+  /** Returns the paths of a document that the remaining commands use. */
   private static List<String> listPaths(DocumentHold hold) {
     List<String> paths = new ArrayList<>();
-    EditCursor edit = hold.getDraft().viewEdits(new EditCursor());
-    while (edit.advance()) {
-      paths.add(edit.getPath());
-    }
+
     CommandView command = new CommandView();
     CommandCursor commands = new CommandCursor().moveTo(hold.branch.getCommands());
     int currentIndex = commands.index();

@@ -1,5 +1,7 @@
 package io.twofold.document.participant;
 
+import io.twofold.document.json.Draft;
+import io.twofold.document.json.JsonTree;
 import io.twofold.document.store.RangeLister;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.Cancellable;
@@ -31,11 +33,14 @@ final class DocumentBranch extends Branch implements Runnable {
   /** An intent of this attempt that a get has shown at {@code version}. */
   record InheritedIntent(long version, long baseVersion) {}
 
+  private static final int MAX_UNCOUNTED_BODY_BYTES = 512;
+
   final DocumentParticipant participant;
 
   /** The number of documents that the attempt has read or written. */
   int documentCount;
 
+  int writtenDocumentCount;
   int writtenBytes;
 
   /** The total size of the bodies that the drafts have loaded. */
@@ -68,6 +73,7 @@ final class DocumentBranch extends Branch implements Runnable {
   /** Each with its timeout. */
   private @Nullable Map<Runnable, Cancellable> endListeners;
 
+  private int reservedLockCount;
   private boolean hasEnded;
 
   DocumentBranch(DocumentParticipant participant) {
@@ -155,11 +161,28 @@ final class DocumentBranch extends Branch implements Runnable {
     return false;
   }
 
+  /** Counts the text that following one path in {@code draft} may scan. */
+  void addPathCost(Draft draft) {
+    if (draft.getSize() > MAX_UNCOUNTED_BODY_BYTES && draft.hasBody()) {
+      addExaminedBytes(Math.min(draft.getSize(), JsonTree.MAX_RUN_BYTES));
+    }
+  }
+
   void addExaminedBytes(long byteCount) {
     if (budget == null) {
       budget = new ExecutionBudget();
     }
     budget.addExaminedBytes(byteCount);
+  }
+
+  /** As {@link #reserveData}, for the attempt's locks and {@code furtherCount} more. */
+  boolean reserveLocks(int furtherCount) {
+    int missingCount = getHoldCount() + furtherCount - reservedLockCount;
+    if (missingCount <= 0) {
+      return true;
+    }
+    reservedLockCount += missingCount;
+    return reserveData((long) missingCount * BYTES_PER_LOCK);
   }
 
   void unloadBodies() {

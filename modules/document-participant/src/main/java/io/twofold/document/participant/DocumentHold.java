@@ -37,6 +37,9 @@ final class DocumentHold extends Hold implements Consumer<Document>, LongConsume
   /** The number of documents that the attempt had opened before. */
   int openIndex;
 
+  /** Whether {@link DocumentBranch#writtenDocumentCount} includes it. */
+  boolean isWritten;
+
   /** Whether an intent with {@link #intentPatch} is known to be durable. */
   boolean isPrepared;
 

@@ -51,6 +51,7 @@ final class DocumentRead implements Runnable {
       access.reread(hold, document -> callback.accept(draft, document.value()));
     } else if (draft.hasBody()) {
       String readPath = path;
+      branch.addPathCost(draft);
       access.<byte @Nullable []>compute(
           branch,
           draft.measure(path),

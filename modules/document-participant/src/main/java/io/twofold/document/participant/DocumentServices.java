@@ -3,6 +3,7 @@ package io.twofold.document.participant;
 import io.twofold.document.external.DocumentDatabases;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.participant.DocumentSettings.ParticipantHost;
+import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.document.store.DocumentStoreServer;
@@ -28,6 +29,7 @@ public final class DocumentServices {
   private final Executor executor;
   private final ParticipantHost placement;
   private final WritePacer pacer;
+  private final BodyWindows windows = new BodyWindows();
 
   /** Creates the services of a node, which parse large bodies on {@code executor}. */
   public DocumentServices(ClusterContext context, Executor executor) {
@@ -53,7 +55,7 @@ public final class DocumentServices {
   public LeaderService forDocumentShard(LeaderService views) {
     return host -> {
       ReplicatedDocumentStore.open(
-          host, createWorker(host), pacer, store -> serveStore(host, store));
+          host, createWorker(host), pacer, windows, store -> serveStore(host, store));
       views.start(
           new ForwardingStore(host) {
             @Override

@@ -6,6 +6,7 @@ import io.twofold.document.store.RangeLister;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.transaction.Branch;
 import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ExecutionBudget;
 import io.twofold.transaction.ScanPage;
@@ -26,7 +27,6 @@ import java.util.function.Consumer;
  * Confirmation}, since another participant may serve the shard (R8).
  */
 final class ScanExecution {
-  private static final int BYTES_PER_LOCK = 256;
 
   private final DocumentParticipant participant;
   private final DocumentBranch branch;
@@ -38,6 +38,10 @@ final class ScanExecution {
   private ByteKey endKey;
   private long listedVersion;
   private long pageBytes;
+
+  /** The values of {@link #entries}, which count as data until the page is a result. */
+  private long reservedBytes;
+
   private boolean isRunning;
   private boolean isResumed;
 
@@ -113,8 +117,8 @@ final class ScanExecution {
         unreadKeys.add(document.key);
       }
     }
-    if (branch.reserveData(
-        unreadKeys.stream().mapToLong(key -> key.bytes().length + BYTES_PER_LOCK).sum())) {
+    if (branch.reserveLocks(unreadKeys.size())
+        && branch.reserveData(unreadKeys.stream().mapToLong(key -> key.bytes().length).sum())) {
       resume();
     }
   }
@@ -129,6 +133,7 @@ final class ScanExecution {
     while (isResumed && branch.isActive()) {
       isResumed = false;
       if (unreadKeys.isEmpty()) {
+        branch.releaseData(reservedBytes);
         branch.addScannedRange(
             new DocumentBranch.ScannedRange(
                 scan.key(), endKey, listedVersion, branch.documentCount));
@@ -152,10 +157,14 @@ final class ScanExecution {
   }
 
   private void addDocument(ByteKey key, Draft draft, byte[] value) {
-    budget.addExaminedBytes(8L * BYTES_PER_LOCK + draft.getSize());
+    budget.addExaminedBytes(8L * Branch.BYTES_PER_LOCK + draft.getSize());
     if (draft.exists()) {
       pageBytes += key.bytes().length + value.length;
       if (scan.admits(key, pageBytes)) {
+        if (!branch.reserveData(value.length)) {
+          return;
+        }
+        reservedBytes += value.length;
         entries.add(new Entry(key.bytes(), value));
       } else {
         endKey = key;

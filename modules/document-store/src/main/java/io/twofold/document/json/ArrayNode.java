@@ -3,6 +3,7 @@ package io.twofold.document.json;
 import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An array. Elements that no path has addressed stay together in runs of text. */
@@ -44,6 +45,11 @@ final class ArrayNode implements JsonNode {
   /** Removes a present element, and returns by how many bytes the text shrinks. */
   int removeElement(int index) {
     return runs.remove(isolateElement(index)).node.computeSize() + (runs.isEmpty() ? 0 : 1);
+  }
+
+  @Override
+  public void replaceChildren(UnaryOperator<JsonNode> replacer) {
+    runs.replaceAll(run -> new Run(replacer.apply(run.node), run.elementCount));
   }
 
   @Override

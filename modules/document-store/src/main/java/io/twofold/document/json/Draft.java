@@ -91,7 +91,10 @@ public final class Draft {
   /** Supplies the original version's body. The draft takes ownership of it. */
   public void loadBody(JsonTree body) {
     tree = body;
-    getPatch().decodeEdits().forEach(body::apply);
+    for (EditCursor edit = viewEdits(new EditCursor()); edit.advance(); ) {
+      body.apply(edit.decodeEdit());
+      body.compactNodes();
+    }
     size = body.getSize();
   }
 
@@ -167,6 +170,7 @@ public final class Draft {
     } else if (hasBody()) {
       Edit decoded = edit.decodeEdit();
       getTree().apply(decoded);
+      getTree().compactNodes();
       size = getTree().getSize();
       arrays = arrays == null ? null : Outline.recordEdit(arrays, decoded, edit.paths);
     } else {
@@ -182,7 +186,9 @@ public final class Draft {
 
   /** Returns the compact text at {@code path}, or null. Requires {@link #hasBody}. */
   public byte @Nullable [] read(String path) {
-    return getTree().read(path);
+    byte[] value = getTree().read(path);
+    getTree().compactNodes();
+    return value;
   }
 
   /** Returns the size of what {@link #read} would return. Requires {@link #hasBody}. */

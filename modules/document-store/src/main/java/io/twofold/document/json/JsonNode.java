@@ -1,6 +1,7 @@
 package io.twofold.document.json;
 
 import io.twofold.runtime.ByteWriter;
+import java.util.function.UnaryOperator;
 
 /** A value of a {@link JsonTree}: a slice of text, or a container that a path has entered. */
 sealed interface JsonNode permits JsonNode.Slice, ObjectNode, ArrayNode {
@@ -13,6 +14,9 @@ sealed interface JsonNode permits JsonNode.Slice, ObjectNode, ArrayNode {
   default JsonNode expand() {
     return this;
   }
+
+  /** Replaces each parsed child with an equal node. */
+  default void replaceChildren(UnaryOperator<JsonNode> replacer) {}
 
   /** Compact text that has not been parsed. */
   record Slice(byte[] text, int start, int end) implements JsonNode {

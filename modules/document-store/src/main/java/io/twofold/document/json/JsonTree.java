@@ -20,8 +20,16 @@ public final class JsonTree {
   private static final Slice EMPTY_OBJECT = new Slice(new byte[] {'{', '}'});
   private static final Slice EMPTY_ARRAY = new Slice(new byte[] {'[', ']'});
 
+  /** The memory of a parsed container, and of what a path adds to one. */
+  private static final int CONTAINER_BYTES = 384;
+
+  private static final int ENTRY_BYTES = 128;
+
   private @Nullable JsonNode root;
   private int size;
+
+  /** An upper estimate of the memory of the parsed nodes. */
+  private long nodeBytes;
 
   /** The target of the previous edit, if that was an append. */
   private @Nullable ArrayNode appendTarget;
@@ -47,9 +55,7 @@ public final class JsonTree {
     if (node instanceof Slice(byte[] text, int start, int end) && end - start == text.length) {
       return text;
     }
-    ByteWriter output = new ByteWriter(path.isEmpty() ? size : node.computeSize());
-    node.writeTo(output);
-    return output.array();
+    return toSlice(node, path.isEmpty() ? size : node.computeSize()).text();
   }
 
   /** Returns the size of what {@link #read} would return, or 0. */
@@ -61,15 +67,57 @@ public final class JsonTree {
     return node == null ? 0 : node.computeSize();
   }
 
-  /** Parses the containers on {@code path}, so that a later read or edit there scans no text. */
+  /**
+   * Turns parsed nodes back into text once they outweigh it, since those of a path take 200 times
+   * its size. Large containers are slow to parse again, so they stay if that frees enough.
+   */
+  void compactNodes() {
+    if (nodeBytes <= size || root == null) {
+      return;
+    }
+    appendTarget = null;
+    nodeBytes = 0;
+    root = compactSmallContainers(root);
+    if (nodeBytes > size / 2) {
+      replaceRoot(toSlice(root, size));
+    }
+  }
+
+  private JsonNode compactSmallContainers(JsonNode node) {
+    if (node instanceof Slice) {
+      return node;
+    }
+    int nodeSize = node.computeSize();
+    if (nodeSize <= MAX_RUN_BYTES) {
+      return toSlice(node, nodeSize);
+    }
+    nodeBytes += CONTAINER_BYTES;
+    node.replaceChildren(
+        child -> {
+          nodeBytes += ENTRY_BYTES;
+          return compactSmallContainers(child);
+        });
+    return node;
+  }
+
+  private static Slice toSlice(JsonNode node, int nodeSize) {
+    ByteWriter output = new ByteWriter(nodeSize);
+    node.writeTo(output);
+    return new Slice(output.array());
+  }
+
+  /**
+   * Parses the containers on {@code path} while they are few, so that a later use scans no text.
+   */
   public void expand(String path) {
-    if (!path.isEmpty()) {
+    if (!path.isEmpty() && nodeBytes <= size / 2) {
       findNode(JsonPointers.splitTokens(path));
     }
   }
 
   /** Applies an edit, or throws {@link EditException}, after which the tree must be discarded. */
   public void apply(Edit edit) {
+    nodeBytes += ENTRY_BYTES;
     if (!(edit instanceof Edit.Append)) {
       appendTarget = null;
     }
@@ -94,6 +142,7 @@ public final class JsonTree {
 
   private void replaceRoot(@Nullable Slice value) {
     root = value;
+    nodeBytes = 0;
     size = value == null ? 0 : value.computeSize();
   }
 
@@ -137,7 +186,8 @@ public final class JsonTree {
   }
 
   private @Nullable JsonNode findNode(List<String> tokens) {
-    root = root == null ? null : root.expand();
+    nodeBytes += ENTRY_BYTES;
+    root = root == null ? null : expandNode(root);
     JsonNode node = root;
     for (int i = 0; i < tokens.size() && node != null; i++) {
       node = expandChild(node, tokens.get(i));
@@ -150,12 +200,12 @@ public final class JsonTree {
     if (root == null) {
       replaceRoot(tokens.isEmpty() ? initialValue : EMPTY_OBJECT);
     }
-    JsonNode node = requireNonNull(root).expand();
+    JsonNode node = expandNode(requireNonNull(root));
     root = node;
     for (int i = 0; i < tokens.size(); i++) {
       JsonNode child = expandChild(node, tokens.get(i));
       if (child == null) {
-        child = (i == tokens.size() - 1 ? initialValue : EMPTY_OBJECT).expand();
+        child = expandNode(i == tokens.size() - 1 ? initialValue : EMPTY_OBJECT);
         addChild(path, node, tokens.get(i), child);
       }
       node = child;
@@ -181,10 +231,16 @@ public final class JsonTree {
     }
   }
 
-  private static @Nullable JsonNode expandChild(JsonNode parent, String token) {
+  private JsonNode expandNode(JsonNode node) {
+    JsonNode expanded = node.expand();
+    nodeBytes += node instanceof Slice && !(expanded instanceof Slice) ? CONTAINER_BYTES : 0;
+    return expanded;
+  }
+
+  private @Nullable JsonNode expandChild(JsonNode parent, String token) {
     JsonNode child = getChild(parent, token);
     if (child instanceof Slice) {
-      child = child.expand();
+      child = expandNode(child);
       replaceChild(parent, token, child);
     }
     return child;

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,13 @@ final class ObjectNode implements JsonNode {
     member.value = null;
     presentCount--;
     return size + (isEmpty() ? 0 : 1);
+  }
+
+  @Override
+  public void replaceChildren(UnaryOperator<JsonNode> replacer) {
+    for (Member member : membersByOffset.values()) {
+      member.value = member.value == null ? null : replacer.apply(member.value);
+    }
   }
 
   @Override

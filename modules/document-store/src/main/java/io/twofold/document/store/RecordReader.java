@@ -8,8 +8,8 @@ import io.twofold.document.json.PathCache;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
-import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -22,8 +22,8 @@ final class RecordReader {
   private final BodyWorker worker;
   private final PathCache paths = new PathCache();
 
-  /** Large bodies are read one at a time, which bounds their memory. The first is in progress. */
-  private final ArrayDeque<Runnable> largeReads = new ArrayDeque<>();
+  /** A shard reads large bodies one at a time. */
+  private final ByteWindow.Share largeReads;
 
   /** The key of the last head that was read, unless any head was written since. */
   private @Nullable ByteKey recentKey;
@@ -43,9 +43,11 @@ final class RecordReader {
     Function<@Nullable JsonTree, T> create(Head head);
   }
 
-  RecordReader(ReplicatedStore records, BodyWorker worker) {
+  RecordReader(ReplicatedStore records, BodyWorker worker, ByteWindow readWindow) {
     this.records = records;
     this.worker = worker;
+    this.largeReads = readWindow.openShare(records.loop(), 1);
+    records.onClose(largeReads::close);
   }
 
   void onHeadWritten() {
@@ -105,41 +107,32 @@ final class RecordReader {
                     runOnBody(record, current.size, task.create(current), callback));
             return;
           }
-          largeReads.add(
+          Consumer<T> onResult =
+              result -> {
+                largeReads.releaseBytes(head.size);
+                callback.accept(result);
+              };
+          largeReads.reserveBytes(
+              head.size,
               () -> {
                 if (isNeeded.getAsBoolean()) {
-                  readHead(key, current -> processLargeBody(key, current, task, callback));
+                  readHead(key, current -> processLargeBody(key, current, task, onResult));
                 } else {
-                  startNextLargeRead();
+                  largeReads.releaseBytes(head.size);
                 }
               });
-          if (largeReads.size() == 1) {
-            largeReads.getFirst().run();
-          }
         });
   }
 
   private <T> void processLargeBody(
-      ByteKey key, Head head, BodyTask<T> task, Consumer<T> callback) {
+      ByteKey key, Head head, BodyTask<T> task, Consumer<T> onResult) {
     Function<@Nullable JsonTree, T> work = task.create(head);
-    Consumer<T> onResult =
-        result -> {
-          startNextLargeRead();
-          callback.accept(result);
-        };
     if (head.exists()) {
       records.getLarge(
           toRecordKey(head.getBodyKeyspace(), key),
           record -> runOnBody(record, head.size, work, onResult));
     } else {
       runOnBody(null, 0, work, onResult);
-    }
-  }
-
-  private void startNextLargeRead() {
-    largeReads.removeFirst();
-    if (!largeReads.isEmpty()) {
-      records.loop().execute(largeReads.getFirst());
     }
   }
 

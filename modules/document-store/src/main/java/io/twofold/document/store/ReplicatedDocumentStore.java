@@ -11,6 +11,7 @@ import io.twofold.document.store.PatchResult.Kind;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteSlice;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
 import io.twofold.runtime.InternalLimit;
@@ -38,6 +39,9 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
    */
   private static final int MAX_HANDLED_BYTES = 64 << 10;
 
+  private static final InternalLimit SHARD_REWRITE_BYTES =
+      new InternalLimit("rewrite_window_bytes", 4 << 20, 1);
+
   private static final int LOST_BODY_RETRY_DELAY_MS = 1_000;
 
   private final ReplicatedStore records;
@@ -46,10 +50,8 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   private final BodyRecords bodies;
   private final Attachments attachments;
   private final StagedWrites stagedWrites;
-  private final RewriteWindow smallRewrites;
-
-  /** Separate, so that an edit of a small body never waits for the pacing of large ones. */
-  private final RewriteWindow largeRewrites;
+  private final ByteWindow.Share smallRewrites;
+  private final ByteWindow.Share largeRewrites;
 
   private final DurableVersions durableVersions;
   private final long firstVersion;
@@ -78,7 +80,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     StagedWrites.@Nullable Write staged;
     long handledBytes;
 
-    /** Its share of a {@link RewriteWindow}, or 0 if it has not needed the body. */
+    /** Its share of a rewrite window, or 0 if it has not needed the body. */
     long reservedBytes;
 
     Update(int maxUnstagedBytes) {
@@ -87,16 +89,23 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
   }
 
   private ReplicatedDocumentStore(
-      ReplicatedStore records, BodyWorker worker, WritePacer pacer, long epoch) {
+      ReplicatedStore records,
+      BodyWorker worker,
+      WritePacer pacer,
+      BodyWindows windows,
+      long epoch) {
     this.records = records;
     this.worker = worker;
-    this.reader = new RecordReader(records, worker);
+    this.reader = new RecordReader(records, worker, windows.largeReads());
     this.bodies = new BodyRecords(records);
     this.attachments = new Attachments(records);
     this.stagedWrites =
         new StagedWrites(records, bodies, attachments, pacer, worker.maxInlineBytes());
-    this.smallRewrites = new RewriteWindow(records.loop());
-    this.largeRewrites = new RewriteWindow(records.loop());
+    int rewriteBytes = records.loop().getLimit(SHARD_REWRITE_BYTES);
+    this.smallRewrites = windows.smallRewrites().openShare(records.loop(), rewriteBytes);
+    this.largeRewrites = windows.largeRewrites().openShare(records.loop(), rewriteBytes);
+    records.onClose(smallRewrites::close);
+    records.onClose(largeRewrites::close);
     this.durableVersions = new DurableVersions(records);
     this.firstVersion = Versions.getFirstVersion(epoch);
     this.absentVersions = new AbsentVersions(records.loop(), firstVersion);
@@ -108,6 +117,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
       ReplicatedStore records,
       BodyWorker worker,
       WritePacer pacer,
+      BodyWindows windows,
       Consumer<DocumentStore> callback) {
     records.get(
         DocumentFormat.EPOCH_KEY,
@@ -115,7 +125,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
           long epoch = DocumentFormat.decodeEpoch(previous) + 1;
           records.put(DocumentFormat.EPOCH_KEY, DocumentFormat.encodeEpoch(epoch));
           ReplicatedDocumentStore store =
-              new ReplicatedDocumentStore(records, worker, pacer, epoch);
+              new ReplicatedDocumentStore(records, worker, pacer, windows, epoch);
           Runnable onRecovered =
               new Countdown(2, () -> records.whenDurable(() -> callback.accept(store)));
           store.attachments.recover(onRecovered);
@@ -289,7 +299,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     if (byteCount == 0) {
       return;
     }
-    RewriteWindow window = getRewriteWindow(byteCount);
+    ByteWindow.Share window = getRewriteWindow(byteCount);
     if (isRewritten) {
       records.whenDurable(() -> window.releaseBytes(byteCount));
     } else {
@@ -297,7 +307,7 @@ public final class ReplicatedDocumentStore implements DocumentStore, RangeLister
     }
   }
 
-  private RewriteWindow getRewriteWindow(long byteCount) {
+  private ByteWindow.Share getRewriteWindow(long byteCount) {
     return worker.isInline(byteCount) ? smallRewrites : largeRewrites;
   }
 

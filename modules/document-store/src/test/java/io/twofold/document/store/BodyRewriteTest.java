@@ -34,7 +34,8 @@ final class BodyRewriteTest {
 
   private final SimulatedWorld world = new SimulatedWorld(1);
   private final EventLoop loop = world.addNode(1, _ -> {}).loop();
-  private final NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
+  private final BodyWindows windows = new BodyWindows(6 << 20);
+  private NavigableMap<ByteKey, byte[]> durableRecords = new TreeMap<>();
   private DocumentStore store;
   private long readBytes;
 
@@ -63,7 +64,8 @@ final class BodyRewriteTest {
     store =
         await(
             callback ->
-                ReplicatedDocumentStore.open(records, worker, new WritePacer(1 << 30), callback));
+                ReplicatedDocumentStore.open(
+                    records, worker, new WritePacer(1 << 30), windows, callback));
   }
 
   /** The sizes are those of an inline body, of a worker's, and of a staged one. */
@@ -87,6 +89,35 @@ final class BodyRewriteTest {
     for (ByteKey key : keys) {
       assertThat(readDocument(key, "/round").value()).isEqualTo("1".getBytes(UTF_8));
     }
+  }
+
+  @Test
+  void rewritesOfManyShardsShareOneWindow() {
+    int shardCount = 12;
+    int bodyBytes = 2 << 20;
+    List<Edit> edits =
+        Collections.nCopies(bodyBytes / 400, new Edit.Assign("/round", "1".getBytes(UTF_8)));
+    List<Long> newVersions = new ArrayList<>();
+    List<Runnable> rewrites = new ArrayList<>();
+    for (int index = 0; index < shardCount; index++) {
+      durableRecords = new TreeMap<>();
+      startLeader();
+      DocumentStore shard = store;
+      ByteKey key = createDocuments(1, bodyBytes).getFirst();
+      long version = readDocument(key, null).version();
+      rewrites.add(() -> shard.compareAndSet(key, version, edits, NO_ATTACHMENT, newVersions::add));
+    }
+    readBytes = 0;
+
+    rewrites.forEach(Runnable::run);
+
+    world.runUntil(
+        "all rewrites are durable",
+        10_000_000,
+        () -> {
+          assertThat(readBytes - (long) newVersions.size() * bodyBytes).isLessThan(12 << 20);
+          return newVersions.size() == shardCount;
+        });
   }
 
   @Test

@@ -48,7 +48,8 @@ public abstract class DocumentStoreContract {
   protected DocumentStore openStore(BodyWorker worker) {
     return await(
         callback ->
-            ReplicatedDocumentStore.open(records, worker, new WritePacer(1 << 30), callback));
+            ReplicatedDocumentStore.open(
+                records, worker, new WritePacer(1 << 30), new BodyWindows(), callback));
   }
 
   @BeforeEach

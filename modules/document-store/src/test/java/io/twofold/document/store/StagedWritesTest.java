@@ -72,7 +72,8 @@ final class StagedWritesTest {
     store =
         await(
             callback ->
-                ReplicatedDocumentStore.open(delayed, worker, new WritePacer(1 << 30), callback));
+                ReplicatedDocumentStore.open(
+                    delayed, worker, new WritePacer(1 << 30), new BodyWindows(), callback));
   }
 
   @Test

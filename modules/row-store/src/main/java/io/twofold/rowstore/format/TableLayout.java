@@ -41,6 +41,7 @@ public final class TableLayout {
   private final List<Column> valueColumns = new ArrayList<>();
   private final Map<String, Integer> keyIndexes = new HashMap<>();
   private final Map<String, Integer> valueIndexes;
+  private final Map<String, Integer> columnIndexes = new LinkedHashMap<>();
   private final BitSet droppedIndexes = new BitSet();
   private final List<Bounds> keyBounds;
   private final List<Bounds> valueBounds;
@@ -56,6 +57,7 @@ public final class TableLayout {
     this.prefix = new ByteKey(RowKeys.encodeTablePrefix(table.id()));
     Map<String, Column> columns = new LinkedHashMap<>();
     schema.columns().forEach(column -> columns.put(column.name(), column));
+    columns.keySet().forEach(name -> columnIndexes.put(name, columnIndexes.size()));
     for (List<String> names : List.of(schema.partitionKey(), schema.clusteringKey())) {
       for (String name : names) {
         keyIndexes.put(name, keyColumns.size());
@@ -251,15 +253,15 @@ public final class TableLayout {
   public Map<String, Value> decodeColumns(byte[] key, byte[] row) {
     List<Value> keyValues = decodeKey(key);
     Value[] values = decodeValues(row);
-    Map<String, Value> columns = LinkedHashMap.newLinkedHashMap(schema.columns().size());
-    for (Column column : schema.columns()) {
+    Value[] columns = new Value[schema.columns().size()];
+    for (int index = 0; index < columns.length; index++) {
+      Column column = schema.columns().get(index);
       int keyIndex = findKeyIndex(column.name());
-      columns.put(
-          column.name(),
+      columns[index] =
           column.fromStored(
-              keyIndex >= 0 ? keyValues.get(keyIndex) : values[findValueIndex(column.name())]));
+              keyIndex >= 0 ? keyValues.get(keyIndex) : values[findValueIndex(column.name())]);
     }
-    return columns;
+    return new RowColumns(columnIndexes, columns);
   }
 
   /** Returns the length of the prefix of a row key that ends with its partition key. */

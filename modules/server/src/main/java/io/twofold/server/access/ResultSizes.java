@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBufUtil;
 import io.twofold.api.SchemaProtos;
+import io.twofold.api.wire.FeedWire;
 import io.twofold.model.FeedTransaction;
-import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Result;
 import io.twofold.model.Value;
@@ -69,10 +69,7 @@ public final class ResultSizes {
     if (transaction.schemaChange() != null) {
       byteCount += SchemaProtos.toProto(transaction.schemaChange()).getSerializedSize();
     }
-    for (Operation write : transaction.operations()) {
-      byteCount += FRAMING_BYTES_PER_COLUMN + estimateKeyBytes(write) + estimateValueBytes(write);
-    }
-    return byteCount;
+    return byteCount + FeedWire.countOperationBytes(transaction.operations());
   }
 
   /** The JDK's encoder is vectorized for ASCII, but makes a copy. */
@@ -80,28 +77,5 @@ public final class ResultSizes {
     return text.length() <= MAX_COPIED_CHARS
         ? text.getBytes(UTF_8).length
         : ByteBufUtil.utf8Bytes(text);
-  }
-
-  private static long estimateKeyBytes(Operation write) {
-    return switch (write) {
-      case Operation.RowOperation row -> row.table().length() + estimateByteCount(row.key());
-      case Operation.DocumentOperation document ->
-          (long) document.collection().length() + document.key().length();
-    };
-  }
-
-  private static long estimateValueBytes(Operation write) {
-    return switch (write) {
-      case Operation.RowAdd add -> estimateByteCount(add.deltas());
-      case Operation.RowInsert insert -> estimateByteCount(insert.values());
-      case Operation.RowPut put -> estimateByteCount(put.values());
-      case Operation.RowUpdate update -> estimateByteCount(update.values());
-      case Operation.DocumentInsert insert -> insert.json().length();
-      case Operation.DocumentPut put -> put.json().length();
-      case Operation.DocumentSet set -> (long) set.path().length() + set.json().length();
-      case Operation.DocumentAppend append ->
-          (long) append.path().length() + append.json().length();
-      default -> 0;
-    };
   }
 }

@@ -9,6 +9,7 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Inspection;
+import io.twofold.model.Limits;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
@@ -28,7 +29,6 @@ import org.slf4j.LoggerFactory;
 /** The node's services, restricted to one caller's {@link Right}. */
 public final class Session {
   private static final Logger logger = LoggerFactory.getLogger(Session.class);
-  private static final int MAX_BATCH_TRANSACTIONS = 10_000;
 
   private final GuardedServices services;
   private final Grant grant;
@@ -106,14 +106,7 @@ public final class Session {
    */
   public <T> CompletableFuture<List<Reply>> submitBatch(
       List<T> transactions, BiFunction<Session, T, CompletableFuture<Reply>> submitter) {
-    if (transactions.size() > MAX_BATCH_TRANSACTIONS) {
-      throw TwofoldException.invalid(
-          ErrorCode.TOO_LARGE,
-          "a batch of "
-              + transactions.size()
-              + " transactions is over the limit of "
-              + MAX_BATCH_TRANSACTIONS);
-    }
+    Limits.requireBatchSize(transactions.size());
     Session batchSession =
         new Session(services, grant, new ResultLimits(resultLimits.buffer(), new AtomicLong()));
     List<CompletableFuture<Reply>> replies =

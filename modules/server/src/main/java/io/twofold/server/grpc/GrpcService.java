@@ -16,27 +16,22 @@ import io.twofold.api.SchemaProtos;
 import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
-import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.RequestView;
 import io.twofold.api.wire.StreamWire;
+import io.twofold.api.wire.UnaryWire;
 import io.twofold.coordinator.gateway.CallService;
 import io.twofold.model.ChangeToken;
-import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
-import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Maps each call of {@code twofold.proto} to the caller's {@link Session}. */
 final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
@@ -52,18 +47,26 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
   }
 
   /**
-   * Returns the service with raw bytes instead of the generated classes for {@code Stream}, and for
-   * each call that is named after a field of {@code Request}.
+   * Returns the service with raw bytes instead of the generated classes for {@code Stream}, {@code
+   * TransactBatch} and each call that is named after a field of {@code Request}.
    */
   ServerServiceDefinition createDefinition() {
     Map<String, ServerMethodDefinition<?, ?>> methods = new LinkedHashMap<>();
-    for (ServerMethodDefinition<?, ?> method : bindService().getMethods()) {
+    for (ServerMethodDefinition<?, ?> method :
+        MessageSizeLimit.applyTo(bindService()).getMethods()) {
       methods.put(method.getMethodDescriptor().getFullMethodName(), replaceRequestType(method));
     }
     methods.put(
         StreamWire.METHOD.getFullMethodName(),
         ServerMethodDefinition.create(
             StreamWire.METHOD, ServerCalls.asyncBidiStreamingCall(this::openStream)));
+    MethodDescriptor<byte[], InputStream> batchMethod =
+        TwofoldGrpc.getTransactBatchMethod().toBuilder(
+                StreamWire.BYTES_MARSHALLER, StreamWire.STREAM_MARSHALLER)
+            .build();
+    methods.put(
+        batchMethod.getFullMethodName(),
+        ServerMethodDefinition.create(batchMethod, ServerCalls.asyncUnaryCall(this::submitBatch)));
     ServerServiceDefinition.Builder definition =
         ServerServiceDefinition.builder(TwofoldGrpc.SERVICE_NAME);
     methods.values().forEach(definition::addMethod);
@@ -76,37 +79,22 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       if (field.getJsonName().equalsIgnoreCase(descriptor.getBareMethodName())) {
         return ServerMethodDefinition.create(
             descriptor.toBuilder(
-                    new RequestMarshaller(field.getNumber()),
-                    TwofoldGrpc.getTransactMethod().getResponseMarshaller())
+                    new RequestMarshaller(field.getNumber()), StreamWire.STREAM_MARSHALLER)
                 .build(),
             ServerCalls.asyncUnaryCall(
                 (request, observer) ->
                     respond(
-                        observer,
-                        session -> submit(session, () -> request, request.length),
-                        ReplyWire::toProto)));
+                        observer, session -> submit(session, request), UnaryWire::encodeReply)));
       }
     }
     return method;
   }
 
-  @Override
-  public void transactBatch(
-      Proto.TransactBatchRequest request, StreamObserver<Proto.TransactBatchReply> observer) {
+  private void submitBatch(byte[] batch, StreamObserver<InputStream> observer) {
     respond(
         observer,
-        session ->
-            session.submitBatch(
-                listTransactions(request),
-                (batch, transaction) ->
-                    submit(
-                        batch,
-                        Proto.Request.newBuilder().setTransact(transaction).build()::toByteArray,
-                        transaction.getSerializedSize())),
-        replies ->
-            Proto.TransactBatchReply.newBuilder()
-                .addAllReplies(replies.stream().map(ReplyWire::toProto).toList())
-                .build());
+        session -> session.submitBatch(UnaryWire.splitBatch(batch), this::submit),
+        UnaryWire::encodeBatchReply);
   }
 
   @Override
@@ -174,16 +162,6 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         answer -> Proto.BackupMessage.newBuilder().setPayload(ByteString.copyFrom(answer)).build());
   }
 
-  private static List<Proto.TransactRequest> listTransactions(Proto.TransactBatchRequest request) {
-    Set<Integer> unknownNumbers = request.getUnknownFields().asMap().keySet();
-    if (!unknownNumbers.isEmpty()) {
-      throw TwofoldException.invalid(
-          ErrorCode.MALFORMED,
-          "TransactBatchRequest has the unknown field " + Collections.min(unknownNumbers));
-    }
-    return request.getTransactionsList();
-  }
-
   private StreamObserver<InputStream> openStream(StreamObserver<InputStream> observer) {
     return RequestStream.open(
         (ServerCallStreamObserver<InputStream>) observer,
@@ -193,13 +171,12 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
         requestBudget);
   }
 
-  private CompletableFuture<Reply> submit(
-      Session session, Supplier<byte[]> encoder, int encodedBytes) {
-    int byteCount = encodedBytes + RequestStream.REQUEST_OVERHEAD_BYTES;
+  private CompletableFuture<Reply> submit(Session session, byte[] request) {
+    int byteCount = request.length + RequestStream.REQUEST_OVERHEAD_BYTES;
     if (!requestBudget.tryReserve(byteCount, ByteBudget.Priority.ofRequestSize(byteCount))) {
-      return CompletableFuture.completedFuture(createOverloadReply(encoder.get()));
+      return CompletableFuture.completedFuture(createOverloadReply(request));
     }
-    return LargeRequests.start(byteCount, () -> session.submitEncoded(encoder.get()))
+    return LargeRequests.start(byteCount, () -> session.submitEncoded(request))
         .whenComplete((_, _) -> requestBudget.release(byteCount));
   }
 

@@ -30,7 +30,7 @@ final class Dashboard {
   private static Response load(String fileName, String mediaType) {
     try (InputStream input = Dashboard.class.getResourceAsStream("/dashboard/" + fileName)) {
       byte[] bytes = requireNonNull(input, fileName).readAllBytes();
-      return new Response(200, mediaType + "; charset=utf-8", () -> bytes);
+      return new Response(200, mediaType + "; charset=utf-8", buffer -> buffer.writeBytes(bytes));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -2,8 +2,8 @@ package io.twofold.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -206,16 +206,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Response response,
       ClientBuffer replyBuffer) {
     releaseBody(exchange);
-    byte[] body = response.body().get();
+    ByteBuf body = encodeBody(context, response);
+    // Escapes can make the JSON of one legal reply larger than the budget.
+    long bodyBytes = Math.min(body.readableBytes(), budgets.replies().getCapacityBytes() * 3 / 4);
     FullHttpResponse message =
         new DefaultFullHttpResponse(
-            HttpVersion.HTTP_1_1,
-            HttpResponseStatus.valueOf(response.statusCode()),
-            Unpooled.wrappedBuffer(body));
+            HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.statusCode()), body);
     message
         .headers()
         .set(HttpHeaderNames.CONTENT_TYPE, response.contentType())
-        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes())
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)
         .set("x-content-type-options", "nosniff")
@@ -236,10 +236,22 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 });
     if (!write.isDone()) {
       // Results are reserved already. This covers schemas, metrics and what JSON adds.
-      if (!replyBuffer.tryGrowTo(body.length, ByteBudget.Priority.HIGH)) {
+      if (!replyBuffer.tryGrowTo(bodyBytes, ByteBudget.Priority.HIGH)) {
         context.close();
       }
       replyBuffer.awaitClient();
+    }
+  }
+
+  /** Encodes into the buffer that the socket sends, which lies outside the heap. */
+  private static ByteBuf encodeBody(ChannelHandlerContext context, Response response) {
+    ByteBuf body = context.alloc().ioBuffer();
+    try {
+      response.body().accept(body);
+      return body;
+    } catch (RuntimeException e) {
+      body.release();
+      throw e;
     }
   }
 

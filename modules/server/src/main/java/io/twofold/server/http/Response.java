@@ -2,6 +2,8 @@ package io.twofold.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
@@ -12,12 +14,12 @@ import io.twofold.server.json.JsonOutput;
 import io.twofold.server.json.ReplyJson;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 
 /** An HTTP response whose body is not encoded yet, so that the I/O thread does that work. */
 record Response(
-    int statusCode, String contentType, Supplier<byte[]> body, Map<String, String> headers) {
-  Response(int statusCode, String contentType, Supplier<byte[]> body) {
+    int statusCode, String contentType, Consumer<ByteBuf> body, Map<String, String> headers) {
+  Response(int statusCode, String contentType, Consumer<ByteBuf> body) {
     this(
         statusCode,
         contentType,
@@ -32,7 +34,8 @@ record Response(
   }
 
   static Response ofJson(int statusCode, JsonOutput json) {
-    return new Response(statusCode, "application/json", json::toBytes);
+    return new Response(
+        statusCode, "application/json", buffer -> json.writeLine(new ByteBufOutputStream(buffer)));
   }
 
   static Response ofReply(Reply reply) {

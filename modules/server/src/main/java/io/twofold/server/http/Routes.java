@@ -333,7 +333,7 @@ final class Routes {
         new Response(
             200,
             "text/plain; version=0.0.4; charset=utf-8",
-            () -> meters.scrape().getBytes(UTF_8)));
+            buffer -> buffer.writeBytes(meters.scrape().getBytes(UTF_8))));
   }
 
   private static CompletableFuture<Response> respondWithTable(

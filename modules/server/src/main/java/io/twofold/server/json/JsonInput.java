@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import io.twofold.api.ComputedList;
 import io.twofold.model.ColumnType;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -17,12 +18,14 @@ import io.twofold.model.Value;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A field named {@code value} holds a document. It is checked for syntax but not expanded, and
  * {@link #getSourceText} returns it exactly as it was written.
+ *
+ * <p>The arrays of a large value keep only the offsets of their elements, and parse one at each
+ * access. So the memory of a tree does not grow with its text.
  */
 public final class JsonInput {
   /** The levels around a document in a batch: body, list, transaction, list and operation. */
@@ -43,6 +49,13 @@ public final class JsonInput {
 
   private static final Pattern NEGATIVE_ZERO = Pattern.compile("-0(\\.0+)?([eE].*)?");
   private static final int MAX_EXPANDED_VALUES = 2_000_000;
+
+  /** The size of the largest value whose arrays keep their elements. */
+  static final int MAX_EXPANDED_CHARS = 256 << 10;
+
+  /** Bounds the values in memory. No request has so many fields outside its arrays. */
+  private static final int MAX_RETAINED_VALUES = 200_000;
+
   private static final int MAX_QUOTED_CHARS = 60;
 
   /**
@@ -64,14 +77,14 @@ public final class JsonInput {
 
   private final String name;
   private final JsonToken token;
-  private final String source;
+  private final char[] source;
   private final int start;
   private int end;
   private String text = "";
   private Map<String, JsonInput> fields = Map.of();
   private List<JsonInput> elements = List.of();
 
-  private JsonInput(String name, JsonToken token, String source, int start) {
+  private JsonInput(String name, JsonToken token, char[] source, int start) {
     this.name = name;
     this.token = token;
     this.source = source;
@@ -81,18 +94,24 @@ public final class JsonInput {
   /** Parses one value from UTF-8. Errors call it {@code name}. */
   public static JsonInput parse(String name, byte[] utf8) {
     try {
-      return parse(name, UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8)).toString());
+      CharBuffer source = UTF_8.newDecoder().decode(ByteBuffer.wrap(utf8));
+      return parse(name, source.array(), 0, source.length());
     } catch (CharacterCodingException e) {
       throw malformed(name + " is not valid UTF-8");
     }
   }
 
   public static JsonInput parse(String name, String source) {
-    try (JsonParser parser = FACTORY.createParser(source.toCharArray())) {
+    return parse(name, source.toCharArray(), 0, source.length());
+  }
+
+  private static JsonInput parse(String name, char[] source, int start, int end) {
+    try (JsonParser parser = FACTORY.createParser(source, start, end - start)) {
       if (parser.nextToken() == null) {
         throw malformed(name + " is empty; expected JSON");
       }
-      JsonInput value = new TreeReader(parser, source).readValue(name);
+      JsonInput value =
+          new TreeReader(parser, source, start, end - start > MAX_EXPANDED_CHARS).readValue(name);
       if (parser.nextToken() != null) {
         throw malformed(name + " has more text after its JSON value");
       }
@@ -182,13 +201,17 @@ public final class JsonInput {
   }
 
   public String getSourceText() {
-    return source.substring(start, end);
+    return new String(source, start, end - start);
   }
 
   /** Returns the text of a field if this is an object and the field is a string. */
   public @Nullable String findString(String fieldName) {
     JsonInput field = fields.get(fieldName);
     return field != null && field.token == JsonToken.VALUE_STRING ? field.text : null;
+  }
+
+  boolean isLarge() {
+    return end - start > MAX_EXPANDED_CHARS;
   }
 
   boolean isNull() {
@@ -235,12 +258,20 @@ public final class JsonInput {
 
   private static final class TreeReader {
     private final JsonParser parser;
-    private final String source;
-    private int valueCount;
+    private final char[] source;
 
-    TreeReader(JsonParser parser, String source) {
+    /** The index in {@link #source} from which the parser counts its offsets. */
+    private final int baseOffset;
+
+    private final boolean isLarge;
+    private int valueCount;
+    private int retainedCount;
+
+    TreeReader(JsonParser parser, char[] source, int baseOffset, boolean isLarge) {
       this.parser = parser;
       this.source = source;
+      this.baseOffset = baseOffset;
+      this.isLarge = isLarge;
     }
 
     JsonInput readValue(String name) throws IOException {
@@ -251,9 +282,18 @@ public final class JsonInput {
                 + MAX_EXPANDED_VALUES
                 + " JSON values outside its documents");
       }
+      if (++retainedCount > MAX_RETAINED_VALUES) {
+        throw TwofoldException.invalid(
+            ErrorCode.TOO_LARGE,
+            "an object has more than " + MAX_RETAINED_VALUES + " fields outside its arrays");
+      }
       JsonToken token = parser.currentToken();
       JsonInput value =
-          new JsonInput(name, token, source, (int) parser.currentTokenLocation().getCharOffset());
+          new JsonInput(
+              name,
+              token,
+              source,
+              baseOffset + (int) parser.currentTokenLocation().getCharOffset());
       if (token.isScalarValue()) {
         value.text = parser.getText();
       } else if (name.equals("value")) {
@@ -264,9 +304,10 @@ public final class JsonInput {
       } else if (token == JsonToken.START_OBJECT) {
         value.fields = readFields();
       } else {
-        value.elements = readElements("each element of " + abbreviate(name));
+        String elementName = "each element of " + abbreviate(name);
+        value.elements = isLarge ? indexElements(elementName) : readElements(elementName);
       }
-      value.end = (int) parser.currentLocation().getCharOffset();
+      value.end = baseOffset + (int) parser.currentLocation().getCharOffset();
       return value;
     }
 
@@ -279,6 +320,20 @@ public final class JsonInput {
         }
       }
       return fields;
+    }
+
+    private List<JsonInput> indexElements(String elementName) throws IOException {
+      IntStream.Builder builder = IntStream.builder();
+      int earlierCount = retainedCount;
+      while (parser.nextToken() != JsonToken.END_ARRAY) {
+        JsonInput element = readValue(elementName);
+        builder.add(element.start).add(element.end);
+        retainedCount = earlierCount;
+      }
+      int[] offsets = builder.build().toArray();
+      return new ComputedList<>(
+          offsets.length / 2,
+          index -> parse(elementName, source, offsets[2 * index], offsets[2 * index + 1]));
     }
 
     private List<JsonInput> readElements(String elementName) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.function.Function;
@@ -19,13 +20,18 @@ public interface JsonOutput {
   /** Returns the value as one line of UTF-8, with its line break. */
   default byte[] toBytes() {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(256);
-    try (JsonGenerator json = FACTORY.createGenerator(bytes)) {
+    writeLine(bytes);
+    return bytes.toByteArray();
+  }
+
+  /** Writes what {@link #toBytes} returns, and closes {@code output}. */
+  default void writeLine(OutputStream output) {
+    try (JsonGenerator json = FACTORY.createGenerator(output)) {
       writeTo(json);
       json.writeRaw('\n');
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return bytes.toByteArray();
   }
 
   /** Returns an object whose fields {@code fields} writes. */

@@ -1,9 +1,9 @@
 package io.twofold.server.json;
 
+import io.twofold.api.ComputedList;
 import io.twofold.api.Requests;
 import io.twofold.model.Operation;
 import io.twofold.model.Request;
-import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import java.util.ArrayList;
@@ -75,18 +75,22 @@ public final class RequestJson {
     return new Request.CloseSnapshot(input.asObject().allowOnly("snapshot").getString("snapshot"));
   }
 
+  /**
+   * The operations of a large request are read, and may be INVALID, only when they are accessed.
+   */
   private static List<Operation> readOperations(JsonInput input) {
-    List<Operation> operations = new ArrayList<>();
-    for (JsonInput element : input.asList()) {
-      try {
-        operations.add(readOperation(element));
-      } catch (TwofoldException e) {
-        throw new TwofoldException(
-            e.getStatus(),
-            new TransactionError(e.getError().code(), e.getError().message(), operations.size()));
-      }
-    }
-    return operations;
+    List<JsonInput> elements = input.asList();
+    List<Operation> operations =
+        new ComputedList<>(
+            elements.size(),
+            index -> {
+              try {
+                return readOperation(elements.get(index));
+              } catch (TwofoldException e) {
+                throw e.withOperationIndex(index);
+              }
+            });
+    return input.isLarge() ? operations : new ArrayList<>(operations);
   }
 
   private static Operation readOperation(JsonInput input) {

@@ -1,21 +1,23 @@
 package io.twofold.simulator.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.Settings;
 import io.twofold.runtime.system.RuntimeSettings;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,21 +26,18 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The memory that a request makes a node hold is reserved from {@code buffer_budget}. */
 final class BufferAccountingTest {
   /** What the row participant reserves for each lock. */
   private static final int LOCK_BYTES = 256;
 
+  private static final int DEFAULT_ROW_BYTES = 20_000;
+
   private final OneNodeCluster node =
       new OneNodeCluster(1, Settings.DEFAULTS.with(RuntimeSettings.BUFFER_BUDGET.key(), "96MiB"));
 
   @Test
-  @ExpectedToFail(
-      value = "a step releases the reservation of earlier results that are still retained",
-      withExceptions = MultipleFailuresError.class)
   void retainedResultsStayReservedWhileTheNextStepWaits() {
     int documentBytes = 60_000;
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
@@ -48,10 +47,13 @@ final class BufferAccountingTest {
     String holder = beginWith("holder", lock);
     String waiter = beginWith("waiter", read);
 
-    CompletableFuture<Reply> step = node.submit(new Request.Execute(waiter, 2, lock, 0));
+    // The first operation makes the participant release its own copy of the results.
+    List<Operation> waitingStep =
+        List.of(new Operation.DocumentGet("c", "large", "/absent", false), lock.getFirst());
+    CompletableFuture<Reply> step = node.submit(new Request.Execute(waiter, 2, waitingStep, 0));
     node.world.runFor(100);
     assertThat(step).isNotDone();
-    long reservedBytes = node.getHost().node().budgets().replies().getUsedBytes();
+    long reservedBytes = sumReservedBytes();
     node.call(new Request.Rollback(holder));
     assertThat(node.cluster.waitFor("step 2 is answered", step).error()).isNull();
 
@@ -60,29 +62,16 @@ final class BufferAccountingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the after-images of rows are not reserved",
-      withExceptions = MultipleFailuresError.class)
   void defaultValuesOfWrittenRowsAreReserved() {
-    int columnCount = 20;
-    int defaultBytes = 1_000;
     int rowCount = 100;
-    createTable(
-        IntStream.range(0, columnCount)
-            .mapToObj(
-                index ->
-                    Column.of("c" + index, ColumnType.STRING)
-                        .withDefault(Value.of("x".repeat(defaultBytes)))));
+    createTableWithDefaults();
 
     beginWith("writer", createRowPuts(rowCount, Map.of()));
 
-    assertReserved(sumReservedBytes(), (long) rowCount * columnCount * defaultBytes);
+    assertReserved(sumReservedBytes(), (long) rowCount * DEFAULT_ROW_BYTES);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the document participant reserves only the bytes of commands",
-      withExceptions = MultipleFailuresError.class)
   void documentLocksAreReserved() {
     int documentCount = 5_000;
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
@@ -98,9 +87,6 @@ final class BufferAccountingTest {
 
   /** The feed's copy of a write has the column names, whereas a command has column indexes. */
   @Test
-  @ExpectedToFail(
-      value = "the feed's copy of an open transaction's writes is not reserved",
-      withExceptions = MultipleFailuresError.class)
   void feedWritesOfAnOpenTransactionAreReserved() {
     int rowCount = 200;
     List<String> names =
@@ -116,12 +102,10 @@ final class BufferAccountingTest {
     assertReserved(sumReservedBytes(), rowCount * names.stream().mapToLong(String::length).sum());
   }
 
+  /** The count of reads bounds ordinary pages, which have up to 4 MiB. */
   @Test
-  @ExpectedToFail(
-      value = "reads of the feed are limited by count, not by bytes",
-      withExceptions = MultipleFailuresError.class)
   void feedEntryIsReservedWhileItIsRead() {
-    int documentBytes = 1_000_000;
+    int documentBytes = 5_000_000;
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
     String cursor = enableFeed();
     putDocument("large", documentBytes);
@@ -140,8 +124,58 @@ final class BufferAccountingTest {
     assertReserved(peakBytes.get(), documentBytes);
   }
 
+  /** Its writes are spread over both shards, and exceed the half that large transactions share. */
+  @Test
+  void transactionThatIsAloneMayUseMostOfTheBudget() {
+    createTableWithDefaults();
+
+    assertThat(
+            node.call(new Request.OneShot("fits", createRowPuts(3_200, Map.of()), 60_000)).error())
+        .isNull();
+  }
+
+  @Test
+  void transactionThatCanNeverFitIsTooLargeAndReleasesEverything() {
+    createTableWithDefaults();
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    String handle = beginWith("writer", createRowPuts(3_200, Map.of()));
+    List<Operation> puts =
+        Collections.nCopies(
+            20, new Operation.DocumentPut("c", "k", '"' + "x".repeat(1_000_000) + '"'));
+
+    Reply reply = node.call(new Request.Execute(handle, 2, puts, 0));
+
+    assertThat(reply.status()).isEqualTo(Status.ABORTED);
+    assertThat(reply.error().code()).isEqualTo(ErrorCode.TOO_LARGE);
+    node.world.runFor(1_000);
+    assertThat(sumReservedBytes()).isZero();
+  }
+
+  @Test
+  void largeFeedEntryIsRefusedOnlyWhileTheBudgetIsFull() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    Request read = new Request.ReadFeed(enableFeed(), 0);
+    putDocument("large", 5_000_000);
+    ByteBudget replies = node.getHost().node().budgets().replies();
+    assertThat(replies.tryReserve(46 << 20, ByteBudget.Priority.HIGH)).isTrue();
+
+    assertThat(node.call(read).error().code()).isEqualTo(ErrorCode.OVERLOADED);
+    replies.release(46 << 20);
+    assertThat(node.call(read).findFeedPage().transactions()).hasSize(1);
+    assertThat(sumReservedBytes()).isZero();
+  }
+
+  private void createTableWithDefaults() {
+    createTable(
+        IntStream.range(0, DEFAULT_ROW_BYTES / 1_000)
+            .mapToObj(
+                index ->
+                    Column.of("c" + index, ColumnType.STRING)
+                        .withDefault(Value.of("x".repeat(1_000)))));
+  }
+
   private static void assertReserved(long reservedBytes, long minBytes) {
-    assertSoftly(softly -> softly.assertThat(reservedBytes).isGreaterThanOrEqualTo(minBytes));
+    assertThat(reservedBytes).isGreaterThanOrEqualTo(minBytes);
   }
 
   private long sumReservedBytes() {

@@ -30,9 +30,6 @@ final class CatalogPropagationTest extends ScriptedCluster {
   private static final int METADATA_COPY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 2;
 
   @Test
-  @ExpectedToFail(
-      value = "each invalid row operation fetches the whole catalog",
-      withExceptions = MultipleFailuresError.class)
   void concurrentInvalidOperationsShareCatalogFetches() {
     startCluster(StoreKind.ROWS);
     Operation invalid =
@@ -45,8 +42,7 @@ final class CatalogPropagationTest extends ScriptedCluster {
         Stream.generate(() -> submit(createId(), invalid)).limit(200).toList();
 
     assertThat(replies).allMatch(reply -> waitFor(reply).status() == Status.INVALID);
-    int fetchCount = fetches.messages().size();
-    assertSoftly(softly -> softly.assertThat(fetchCount).isLessThan(replies.size() / 10));
+    assertThat(fetches.messages()).hasSizeLessThan(replies.size() / 10);
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,6 +17,7 @@ import org.slf4j.LoggerFactory;
 final class DiskTasks {
   private static final Logger LOG = LoggerFactory.getLogger(DiskTasks.class);
   private static final long RETRY_DELAY_MS = 500;
+  private static final int MAX_UNCOUNTED_BYTES = 8 << 10;
 
   private final String storeName;
   private final EventLoop loop;
@@ -50,18 +52,55 @@ final class DiskTasks {
   }
 
   /** Runs point reads of {@code checkpoint}, keeping it open. A failure ends the store. */
-  <T> void read(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
-    submitRead(resources::executeRead, checkpoint, task, callback);
+  <T> void read(
+      SharedCheckpoint checkpoint,
+      Task<T> task,
+      ToLongFunction<T> byteCounter,
+      Consumer<T> callback) {
+    submitCountedRead(resources::executeRead, checkpoint, task, byteCounter, callback);
   }
 
   /** Like {@link #read}, but on other threads, so that a long scan delays no point read. */
-  <T> void scan(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
-    submitRead(resources.getScanners(), checkpoint, task, callback);
+  <T> void scan(
+      SharedCheckpoint checkpoint,
+      Task<T> task,
+      ToLongFunction<T> byteCounter,
+      Consumer<T> callback) {
+    submitCountedRead(resources.getScanners(), checkpoint, task, byteCounter, callback);
   }
 
   /** Like {@link #read}, for a chunk of an outgoing snapshot. */
   <T> void readTransfer(SharedCheckpoint checkpoint, Task<T> task, Consumer<T> callback) {
     submitRead(resources.getTransferWorkers(), checkpoint, task, callback);
+  }
+
+  /** Runs a read whose result counts toward the {@link ReadBacklog} until the loop reaches it. */
+  private <T> void submitCountedRead(
+      Executor worker,
+      SharedCheckpoint checkpoint,
+      Task<T> task,
+      ToLongFunction<T> byteCounter,
+      Consumer<T> callback) {
+    Task<T> countedTask =
+        () -> {
+          T result = task.run();
+          long byteCount = byteCounter.applyAsLong(result);
+          if (byteCount > MAX_UNCOUNTED_BYTES) {
+            resources.getReadBacklog().addBytes(byteCount);
+            loop.execute(() -> resources.getReadBacklog().addBytes(-byteCount));
+          }
+          return result;
+        };
+    submitRead(read -> executeWithinBacklog(worker, read), checkpoint, countedTask, callback);
+  }
+
+  private void executeWithinBacklog(Executor worker, Runnable read) {
+    worker.execute(
+        () -> {
+          if (!resources.getReadBacklog().deferIfFull(() -> executeWithinBacklog(worker, read))) {
+            read.run();
+          }
+        });
   }
 
   private <T> void submitRead(

@@ -238,11 +238,21 @@ public final class LeaderState {
     misses = new ArrayList<>();
     int batchKeyCount = loop.getLimit(MAX_BATCH_KEY_COUNT);
     for (int start = 0; start < all.size() && !closed; start += batchKeyCount) {
-      List<Miss> batch = all.subList(start, Math.min(all.size(), start + batchKeyCount));
-      List<byte[]> keys = new ArrayList<>(batch.size());
-      batch.forEach(miss -> keys.add(miss.key()));
-      store.readFromDisk(keys, (values, laterWrites) -> completeMisses(batch, values, laterWrites));
+      readBatch(all.subList(start, Math.min(all.size(), start + batchKeyCount)));
     }
+  }
+
+  private void readBatch(List<Miss> batch) {
+    List<byte[]> keys = new ArrayList<>(batch.size());
+    batch.forEach(miss -> keys.add(miss.key()));
+    store.readFromDisk(
+        keys,
+        (values, laterWrites) -> {
+          completeMisses(batch.subList(0, values.size()), values, laterWrites);
+          if (values.size() < batch.size() && !closed) {
+            readBatch(batch.subList(values.size(), batch.size()));
+          }
+        });
   }
 
   private void completeMisses(

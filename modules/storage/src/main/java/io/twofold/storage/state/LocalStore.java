@@ -3,6 +3,7 @@ package io.twofold.storage.state;
 import static java.util.Objects.requireNonNull;
 
 import io.micrometer.core.instrument.Counter;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
@@ -19,6 +20,7 @@ import io.twofold.storage.memory.ReadCache;
 import io.twofold.storage.memory.TransientTable;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -42,6 +44,15 @@ public final class LocalStore {
   private static final InternalLimit CHUNK_BYTES =
       new InternalLimit("apply_chunk_bytes", 128 << 10, 128);
 
+  private static final InternalLimit MAX_READ_BATCH_BYTES =
+      new InternalLimit("disk_read_batch_bytes", 1 << 20, 1);
+
+  /** A scan whose unfinished page exceeds this continues only within {@link #scanShare}. */
+  private static final InternalLimit MAX_UNRESERVED_PAGE_BYTES =
+      new InternalLimit("unreserved_page_bytes", 16 << 10, 0);
+
+  private static final int MAX_PAGE_RESERVATION_BYTES = 8 << 20;
+
   /** Above this multiple of the memtable budget, applying pauses. */
   private static final double HARD_LIMIT_FRACTION = 1.5;
 
@@ -49,6 +60,7 @@ public final class LocalStore {
   private final EventLoop loop;
   private final StorageResources resources;
   private final DiskTasks diskTasks;
+  private final ByteWindow.Share scanShare;
   private final KeyFilters filters;
   private final SpaceReclaimer reclaimer;
   private final Counter checkpointCounter;
@@ -94,6 +106,7 @@ public final class LocalStore {
     this.loop = loop;
     this.resources = resources;
     this.diskTasks = new DiskTasks(name, loop, resources, onDamaged);
+    this.scanShare = resources.openScanShare(task -> loop.execute(() -> diskTasks.runIfOpen(task)));
     this.filters = new KeyFilters(database, loop, resources, diskTasks);
     this.reclaimer = new SpaceReclaimer(database, loop, diskTasks);
     this.checkpointCounter = resources.getMeters().counter("twofold.storage.checkpoints");
@@ -181,12 +194,39 @@ public final class LocalStore {
     tables.lookUp(chain, lookup);
   }
 
-  /** Reads {@code keys} from the checkpoint, and passes their values on with all later writes. */
+  /**
+   * Reads {@code keys} from the checkpoint, or only the first if their values are large, and passes
+   * the values on with all later writes.
+   */
   void readFromDisk(
       List<byte[]> keys, BiConsumer<List<byte @Nullable []>, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
     diskReadCounter.increment(keys.size());
-    diskTasks.read(checkpoint, () -> data.getAll(keys), withLaterWrites(callback));
+    int maxBytes = loop.getLimit(MAX_READ_BATCH_BYTES);
+    diskTasks.read(
+        checkpoint,
+        () -> readFirstValues(data, keys, maxBytes),
+        LocalStore::countBytes,
+        withLaterWrites(callback));
+  }
+
+  private static List<byte @Nullable []> readFirstValues(
+      Checkpoint data, List<byte[]> keys, int maxBytes) throws IOException {
+    List<byte @Nullable []> values = new ArrayList<>(keys.size());
+    for (long byteCount = 0; values.size() < keys.size() && byteCount < maxBytes; ) {
+      List<byte @Nullable []> value = data.getAll(List.of(keys.get(values.size())));
+      values.addAll(value);
+      byteCount += countBytes(value);
+    }
+    return values;
+  }
+
+  private static long countBytes(List<byte @Nullable []> values) {
+    long byteCount = 0;
+    for (byte[] value : values) {
+      byteCount += value == null ? 0 : value.length;
+    }
+    return byteCount;
   }
 
   /** Completes {@code lookup} with the state that is applied now, and joins it on a worker. */
@@ -208,7 +248,11 @@ public final class LocalStore {
             pinned.forEach(Memtable::unpin);
           }
         };
-    diskTasks.scan(checkpoint, task, value -> callback.accept(value.orElse(null)));
+    diskTasks.scan(
+        checkpoint,
+        task,
+        value -> value.map(bytes -> bytes.length).orElse(0),
+        value -> callback.accept(value.orElse(null)));
   }
 
   /** Takes note of a leader's disk read that found nothing. */
@@ -219,25 +263,72 @@ public final class LocalStore {
   /** Reads a page of a range, with at least everything that is applied now. Asynchronous. */
   public void scan(
       KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
+    scanIfNeeded(range, order, maxCount, maxBytes, () -> true, callback);
+  }
+
+  /** Like {@link #scan}, but drops a scan that is not needed after its wait for memory. */
+  public void scanIfNeeded(
+      KeyRange range,
+      ScanOrder order,
+      int maxCount,
+      int maxBytes,
+      BooleanSupplier isNeeded,
+      Consumer<Page> callback) {
+    int byteCount = Math.min(maxBytes, MAX_PAGE_RESERVATION_BYTES);
+    Consumer<Page> releaseAndDeliver =
+        page -> {
+          scanShare.releaseBytes(byteCount);
+          callback.accept(page);
+        };
+    Runnable restart =
+        () -> {
+          if (isNeeded.getAsBoolean()) {
+            continueScan(createScan(range, order, maxCount, maxBytes), releaseAndDeliver, null);
+          } else {
+            scanShare.releaseBytes(byteCount);
+          }
+        };
+    continueScan(
+        createScan(range, order, maxCount, maxBytes),
+        callback,
+        scan -> {
+          if (scanShare.tryReserve(byteCount)) {
+            continueScan(scan, releaseAndDeliver, null);
+          } else {
+            // It starts again, so that it holds no page while it waits.
+            scanShare.reserveBytes(byteCount, restart);
+          }
+        });
+  }
+
+  private RangeScan createScan(KeyRange range, ScanOrder order, int maxCount, int maxBytes) {
     RangeScan scan = new RangeScan(range, order, maxCount, maxBytes, loop::getLimit);
     TransientTable transients = tables.getTransients();
     if (!scan.getRemainingRange().isEmpty() && transients.overlaps(scan.getRemainingRange())) {
       transients.spillTo(active.getMemtable());
     }
-    continueScan(scan, callback);
+    return scan;
   }
 
-  private void continueScan(RangeScan scan, Consumer<Page> callback) {
+  /**
+   * {@code onLargePage}, unless null, takes over a scan whose unfinished page needs a reservation.
+   */
+  private void continueScan(
+      RangeScan scan, Consumer<Page> callback, @Nullable Consumer<RangeScan> onLargePage) {
     diskTasks.scan(
         checkpoint,
         scan.prepareStep(checkpoint.getData(), memtables.listMemtables()),
+        RangeScan.Step::countStoredBytes,
         withLaterWrites(
             (step, laterWrites) -> {
               tables.flush();
               if (scan.finishStep(step, laterWrites.listMemtables())) {
                 callback.accept(scan.getPage());
+              } else if (onLargePage != null
+                  && scan.getPage().getByteCount() > loop.getLimit(MAX_UNRESERVED_PAGE_BYTES)) {
+                onLargePage.accept(scan);
               } else {
-                continueScan(scan, callback);
+                continueScan(scan, callback, onLargePage);
               }
             }));
   }
@@ -247,7 +338,10 @@ public final class LocalStore {
       KeyRange range, int maxCount, int maxBytes, BiConsumer<Page, MemtableChain> callback) {
     Checkpoint data = checkpoint.getData();
     diskTasks.scan(
-        checkpoint, () -> data.scan(range, maxCount, maxBytes), withLaterWrites(callback));
+        checkpoint,
+        () -> data.scan(range, maxCount, maxBytes),
+        Page::getByteCount,
+        withLaterWrites(callback));
   }
 
   /**
@@ -342,6 +436,7 @@ public final class LocalStore {
   /** Releases the store's memory budget. No callback follows. */
   public void stop() {
     diskTasks.close();
+    scanShare.close();
     endLeadership();
     tables.release();
     retireLinksBefore(null);

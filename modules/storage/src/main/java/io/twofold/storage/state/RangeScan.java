@@ -37,7 +37,13 @@ final class RangeScan {
   /**
    * @param isLast whether no key of the range follows the candidates
    */
-  record Step(List<Candidate> candidates, boolean isLast) {}
+  record Step(List<Candidate> candidates, boolean isLast) {
+    long countStoredBytes() {
+      return candidates.stream()
+          .mapToLong(candidate -> candidate.storedValue == null ? 0 : candidate.storedValue.length)
+          .sum();
+    }
+  }
 
   private final int maxStepKeyCount;
   private final int maxStepBytes;

@@ -1,6 +1,7 @@
 package io.twofold.storage.state;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.runtime.Settings;
 import io.twofold.storage.StorageSettings;
@@ -36,6 +37,10 @@ public final class StorageResources {
   /** Keeps a cache within its record addresses, even if each record has a block to itself. */
   private static final long MAX_CACHE_SHARE_BYTES = 3L << 30;
 
+  private static final long SCAN_WINDOW_BYTES = 32 << 20;
+
+  private final ReadBacklog readBacklog = new ReadBacklog();
+  private final ByteWindow scanWindow = new ByteWindow(SCAN_WINDOW_BYTES);
   private final Executor appliers;
   private final Executor readers;
   private final Executor overflowReaders;
@@ -119,6 +124,15 @@ public final class StorageResources {
           task.run();
           readerTaskCount.decrementAndGet();
         });
+  }
+
+  ReadBacklog getReadBacklog() {
+    return readBacklog;
+  }
+
+  /** Opens a store's part of the memory for the pages that scans are filling. */
+  ByteWindow.Share openScanShare(Executor loop) {
+    return scanWindow.openShare(loop, SCAN_WINDOW_BYTES / 2);
   }
 
   Executor getScanners() {

@@ -78,6 +78,7 @@ public final class StoreView {
             releaseReference();
           }
         },
+        Page::getByteCount,
         callback);
   }
 

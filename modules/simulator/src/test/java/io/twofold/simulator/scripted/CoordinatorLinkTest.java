@@ -14,6 +14,7 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One link between two coordinator nodes is cut, and the third node reaches both. */
@@ -150,6 +152,18 @@ final class CoordinatorLinkTest extends ScriptedCluster {
     startCluster(StoreKind.DOCUMENTS_AT_COORDINATOR);
     cluster.waitUntilSettled();
     cutLink(getLeader(COORDINATOR), getLeader(OTHER_COORDINATOR));
+
+    cluster.listGateways().forEach(this::assertServesEveryCall);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void nodeThatRestartsDuringTheCutServesEveryCall(CrashMode mode) {
+    startWithCoordinatorShards(3);
+    Host gateway = getLeader(OTHER_COORDINATOR);
+    cutLink(getLeader(ShardId.METADATA), gateway);
+    gateway.machine().restart(mode);
+    world.runFor(DETECTION_TIMEOUT_MS);
 
     cluster.listGateways().forEach(this::assertServesEveryCall);
   }

@@ -133,10 +133,17 @@ final class ClusterCommand {
           boolean isOriginalDestroyed,
       @Parameters(paramLabel = "NODE", description = "The name of the waiting node.") String name) {
     try (TwofoldClient client = cluster.connect()) {
+      ClusterStatus status = client.await(client.getStatus());
+      // A node with an empty directory may exchange no heartbeats before the vouch.
+      boolean isSilent =
+          status.nodes().stream().anyMatch(node -> node.name().equals(name) && !node.reachable());
       List<String> waitingShards =
-          client.await(client.getStatus()).shards().stream()
+          status.shards().stream()
               .filter(
-                  shard -> shard.warnings().stream().anyMatch(text -> text.startsWith(name + ": ")))
+                  shard ->
+                      (isSilent && shard.replicas().contains(name))
+                          || shard.warnings().stream()
+                              .anyMatch(text -> text.startsWith(name + ": ")))
               .map(shard -> shard.shard().toString())
               .toList();
       client.await(client.changeCluster(new ClusterChange.VouchForDisk(name, isOriginalDestroyed)));

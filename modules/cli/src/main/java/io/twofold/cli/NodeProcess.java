@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.twofold.cli.config.DataDirectory;
 import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.cli.security.NodeCredentials;
 import io.twofold.cli.security.NodeSecurity;
@@ -72,14 +73,22 @@ record NodeProcess(
     SystemRuntime runtime = SystemRuntime.start(options);
     MachineLoad load = MachineLoadSampler.start(options.isLoopback(), runtime::setCpuPercent);
     CompletableFuture<?> prefetch = prefetchFiles(dataDirectory.resolve(SharedLog.DIRECTORY));
+    new DataDirectory(dataDirectory, config, self).activateFoundingRequest(runtime.disk());
     syncExistingData(dataDirectory);
-    if (SharedLog.isSupersededLegacyLog(runtime)) {
-      new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id())
-          .recordSupersededLegacy();
-    }
+    LineageFile lineageFile =
+        new LineageFile(runtime.disk(), config, Node.SHARED_SETTINGS, self.id());
+    boolean isSupersededLegacy = SharedLog.isSupersededLegacyLog(runtime);
+    // The engine writes to the temporary directory, which may be on the data volume.
     RocksStorageEngine engine =
-        RocksStorageEngine.open(
-            RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
+        NoSpaceRetry.runStep(
+            () -> {
+              if (isSupersededLegacy) {
+                lineageFile.recordSupersededLegacy();
+              }
+              lineageFile.prepareStart();
+              return RocksStorageEngine.open(
+                  RestoreCommand.getCheckpointDirectory(dataDirectory), config.settings());
+            });
     // A read that overlapped a direct write could leave the old bytes in the page cache.
     prefetch.join();
     Node node =

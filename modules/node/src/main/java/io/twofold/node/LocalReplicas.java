@@ -44,6 +44,14 @@ final class LocalReplicas implements Topology.Listener {
   /** A shard keeps its loop, so that its deletion and its next start run in order. */
   private final Map<ShardId, EventLoop> loopsByShard = new HashMap<>();
 
+  /** Whether the replicas that the first current metadata places here have been started. */
+  private boolean hasStartedPlacedReplicas;
+
+  /**
+   * Whether a vouch came before {@link #hasStartedPlacedReplicas}, and so covers those replicas.
+   */
+  private volatile boolean hasPendingVouch;
+
   LocalReplicas(
       NodeRuntime runtime,
       ReplicaHost host,
@@ -69,15 +77,27 @@ final class LocalReplicas implements Topology.Listener {
         startReplica(shard, metadata);
       }
     }
+    if (current && topology.isMetadataStored()) {
+      hasStartedPlacedReplicas = true;
+      hasPendingVouch = false;
+    }
   }
 
   @Override
   public CompletableFuture<Boolean> onDiskVouchedFor(boolean isOriginalDestroyed) {
+    hasPendingVouch = !hasStartedPlacedReplicas;
     return agents.values().stream()
         .map(agent -> agent.vouchForDisk(isOriginalDestroyed))
         .reduce(
             CompletableFuture.completedFuture(true),
-            (first, second) -> first.thenCombine(second, Boolean::logicalAnd));
+            (first, second) -> first.thenCombine(second, Boolean::logicalAnd))
+        .thenApply(
+            isAccepted -> {
+              if (!isAccepted) {
+                hasPendingVouch = false;
+              }
+              return isAccepted;
+            });
   }
 
   @Override
@@ -117,8 +137,12 @@ final class LocalReplicas implements Topology.Listener {
                   loop,
                   () -> topology.getMetadata().getReplicas(shard),
                   hasCheckpoint -> topology.mayFound(shard, hasCheckpoint),
+                  topology.createRollbackCheck(shard, loop),
                   services.apply(shard, loop),
                   agent::attach));
+      if (hasPendingVouch) {
+        var _ = agent.vouchForDisk(false);
+      }
     }
   }
 

@@ -25,17 +25,22 @@ final class ReplicaAgent {
   /** For how long at most a move waits for the JIT compilers of its new nodes. */
   private static final int MAX_WARM_UP_POLLS = 100;
 
+  /** For how long a shard may need a full node before it is full. A shorter lag is ordinary. */
+  private static final int MAX_FULL_QUORUM_POLLS = 10;
+
   private static final int HANDOVER_POLL_INTERVAL_MS = 10;
 
   private final ShardId shard;
   private final EventLoop loop;
   private final Topology topology;
   private final AtomicLong nextSheddingMs;
+  private final CompletableFuture<Boolean> hasStarted = new CompletableFuture<>();
   private @Nullable RaftGroup raft;
   private @Nullable LeadershipPolicy policy;
   private Cancellable timer = () -> {};
   private long metadataVersion = -1;
   private int warmUpPolls;
+  private long fullQuorumPolls;
   private boolean reportingMove;
 
   ReplicaAgent(ShardId shard, EventLoop loop, Topology topology, AtomicLong nextSheddingMs) {
@@ -52,6 +57,7 @@ final class ReplicaAgent {
     metadataVersion = -1;
     timer.cancel();
     timer = loop.scheduleRepeating(LeadershipPolicy.POLL_INTERVAL_MS, this::poll);
+    hasStarted.complete(true);
   }
 
   void stop() {
@@ -59,16 +65,24 @@ final class ReplicaAgent {
         () -> {
           timer.cancel();
           topology.setWarning(shard, null);
+          hasStarted.complete(false);
         });
   }
 
-  /** Completes with the result of {@link RaftGroup#vouchForDisk}. */
+  /** Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. */
   CompletableFuture<Boolean> vouchForDisk(boolean isOriginalDestroyed) {
     CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
-    long knownTerm = topology.getKnownTerm(shard);
-    loop.execute(
-        () ->
-            isAccepted.complete(raft == null || raft.vouchForDisk(isOriginalDestroyed, knownTerm)));
+    // The vouch runs outside the future, which would swallow an exception.
+    var _ =
+        hasStarted.thenAccept(
+            isStarted ->
+                loop.execute(
+                    () ->
+                        isAccepted.complete(
+                            !isStarted
+                                || getRaft()
+                                    .vouchForDisk(
+                                        isOriginalDestroyed, topology.getKnownTerm(shard)))));
     return isAccepted;
   }
 
@@ -88,6 +102,11 @@ final class ReplicaAgent {
   }
 
   private void poll() {
+    if (topology.isReportedRemoved()) {
+      getRaft().close();
+      topology.setWarning(shard, "stopped: this node was removed from the cluster");
+      return;
+    }
     ClusterMetadata metadata = topology.getMetadata();
     ShardPlacement placement = metadata.getPlacement(shard);
     if (metadata.version() != metadataVersion) {
@@ -103,12 +122,23 @@ final class ReplicaAgent {
     RaftStatus status = getRaft().getStatus();
     boolean leads = status.leaderNodeId() == loop.nodeId();
     topology.setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
+    fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
+    topology.setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);
     requireNonNull(policy).poll(status, placement.move() != null);
     if (placement.move() == null) {
       warmUpPolls = 0;
     } else if (leads) {
       advanceMove(placement.move(), status);
     }
+  }
+
+  private boolean needsFullNode(RaftStatus status) {
+    return status.voters().stream().anyMatch(topology::isFull)
+        && status.voters().stream()
+                .filter(
+                    nodeId -> status.caughtUpNodeIds().contains(nodeId) && !topology.isFull(nodeId))
+                .count()
+            <= status.voters().size() / 2;
   }
 
   private void advanceMove(ShardPlacement.Move move, RaftStatus status) {

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * has the voters accept a higher incarnation, and a replica whose incarnation they refuse probes
  * after all (R22).
  *
+ * <p>Voters that are all outdated confirm each other, so a probe also awaits the {@link
+ * RollbackCheck}.
+ *
  * <p>A majority of empty replicas sets no floor unless the group is new: it is lost (R21).
  *
  * <p>A vouch ends the probe without the terms of the silent or emptied voters, so the replica skips
@@ -34,7 +37,18 @@ final class DiskRecovery {
   private static final int INCARNATIONS_PER_MS_LOG2 = 20;
   private static final long MAX_INCARNATION_STEP = 1L << 32;
 
-  /** A lock token has 24 bits for a term, which limits both steps. */
+  /**
+   * Lock tokens and delivery numbers keep only a term's low 24 and 20 bits, and wrap around. The
+   * random steps change those bits by little, so nearby leaders differ in them. The higher bits
+   * take the time of the vouch, which orders it after earlier ones that no running node remembers.
+   */
+  private static final int TERMS_PER_SECOND_LOG2 = 24;
+
+  /** A Unix time before the first release. Counting from it keeps terms short. */
+  private static final long TERM_CLOCK_ORIGIN_SECONDS = 1_700_000_000;
+
+  private static final long MAX_TERM_CLOCK_SECONDS = 1L << 32;
+
   private static final long MIN_VOUCH_TERM_STEP = 1L << 11;
 
   /** Larger, because the history that an empty disk has lost may contain vouches. */
@@ -57,6 +71,7 @@ final class DiskRecovery {
   private Probe probe;
   private LogPosition floor = LogPosition.ORIGIN;
   private long tickCount;
+  private boolean isAwaitingRollbackCheck;
 
   /** The tick from which an operator has accepted whatever the answering peers lack. */
   private long lossAcceptedTick = NEVER;
@@ -76,7 +91,8 @@ final class DiskRecovery {
     return state.log.isProvenIntact()
         && !state.isCheckpointLost()
         && state.getIncarnation() != Incarnations.NONE
-        && state.isCommittedVoter();
+        && state.isCommittedVoter()
+        && findRollbackWaitReason() == null;
   }
 
   void start() {
@@ -117,7 +133,7 @@ final class DiskRecovery {
       return;
     }
     tickCount++;
-    if (tickCount == lossAcceptedTick) {
+    if (tickCount == lossAcceptedTick || isAwaitingRollbackCheck) {
       evaluateAnswers();
     }
     checkFloor();
@@ -207,15 +223,26 @@ final class DiskRecovery {
       return "the shard is lost: the replicas on nodes %s are empty".formatted(findEmptyVoters());
     }
     return switch (phase) {
-      case PROBING ->
-          hasNoSource()
-              ? "unable to start: the checkpoint is lost and the shard has no other replica"
-              : "waiting for nodes %s to confirm that this disk has lost nothing"
-                  .formatted(findSilentVoters());
+      case PROBING -> describeProbing();
       case BELOW_FLOOR ->
           "catching up from %s to %s before it can lead".formatted(state.getLastPosition(), floor);
       case RECOVERED -> null;
     };
+  }
+
+  private String describeProbing() {
+    if (hasNoSource()) {
+      return "unable to start: the checkpoint is lost and the shard has no other replica";
+    }
+    String rollbackWaitReason = findSilentVoters().isEmpty() ? findRollbackWaitReason() : null;
+    return rollbackWaitReason != null
+        ? rollbackWaitReason
+        : "waiting for nodes %s to confirm that this disk has lost nothing"
+            .formatted(findSilentVoters());
+  }
+
+  private @Nullable String findRollbackWaitReason() {
+    return state.findRollbackWaitReason(findOtherVoters().isEmpty());
   }
 
   /**
@@ -256,7 +283,12 @@ final class DiskRecovery {
   }
 
   private void evaluateAnswers() {
+    isAwaitingRollbackCheck = false;
     if (!isLossAccepted() && (hasNoSource() || !findSilentVoters().isEmpty() || isGroupLost())) {
+      return;
+    }
+    if (isProbing() && findRollbackWaitReason() != null) {
+      isAwaitingRollbackCheck = true;
       return;
     }
     LogPosition highest = LogPosition.ORIGIN;
@@ -288,9 +320,19 @@ final class DiskRecovery {
     for (ProbeReply answer : answers.values()) {
       highestTerm = Math.max(highestTerm, answer.term());
     }
-    state.saveVote(highestTerm + termStep, HardState.VOTE_FORFEITED);
+    state.saveVote(
+        termStep == 0 ? highestTerm : raiseToClock(highestTerm + termStep),
+        HardState.VOTE_FORFEITED);
     state.setIncarnation(probe.incarnation());
     phase = Phase.BELOW_FLOOR;
+    isAwaitingRollbackCheck = false;
+  }
+
+  private long raiseToClock(long term) {
+    long seconds =
+        Math.min(
+            state.loop.wallClockMs() / 1000 - TERM_CLOCK_ORIGIN_SECONDS, MAX_TERM_CLOCK_SECONDS);
+    return term + (Math.max(0, seconds - (term >> TERMS_PER_SECOND_LOG2)) << TERMS_PER_SECOND_LOG2);
   }
 
   /** The step is random, so that two vouches from the same term continue in different terms. */

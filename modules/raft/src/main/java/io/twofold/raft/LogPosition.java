@@ -4,22 +4,22 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 
 /** The term and index of an entry. A log that ends at a greater position is more up to date. */
-record LogPosition(long term, long index) implements Comparable<LogPosition> {
-  static final LogPosition ORIGIN = new LogPosition(0, 0);
+public record LogPosition(long term, long index) implements Comparable<LogPosition> {
+  public static final LogPosition ORIGIN = new LogPosition(0, 0);
 
-  static LogPosition max(LogPosition first, LogPosition second) {
+  public static LogPosition max(LogPosition first, LogPosition second) {
     return first.reaches(second) ? first : second;
   }
 
-  static LogPosition decode(ByteReader reader) {
+  public static LogPosition decode(ByteReader reader) {
     return new LogPosition(reader.readVarint(), reader.readVarint());
   }
 
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeVarint(term).writeVarint(index);
   }
 
-  boolean reaches(LogPosition other) {
+  public boolean reaches(LogPosition other) {
     return compareTo(other) >= 0;
   }
 

@@ -21,6 +21,7 @@ public record RaftOptions(
     int address,
     List<Integer> initialVoters,
     BooleanSupplier mayBeNew,
+    RollbackCheck rollbackCheck,
     Settings settings,
     CatchUpBandwidth catchUpBandwidth) {
   public RaftOptions {

@@ -199,7 +199,11 @@ public final class RaftReplica implements RaftGroup {
   private void onTick() {
     state.onTick();
     state.setCampaignDelay(applier.isBehind() ? campaignDelay.asLastCandidate() : campaignDelay);
+    boolean wasProbing = recovery.isProbing();
     recovery.onTick();
+    if (wasProbing) {
+      campaignIfUncontested();
+    }
     role.onTick();
     if (state.isClosed()) {
       return;

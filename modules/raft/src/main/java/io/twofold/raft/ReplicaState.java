@@ -173,6 +173,23 @@ final class ReplicaState {
     return options.mayBeNew().getAsBoolean();
   }
 
+  /** See {@link RollbackCheck}. An empty replica has no earlier state to return to. */
+  @Nullable String findRollbackWaitReason(boolean isOnlyVoter) {
+    return isEmpty()
+        ? null
+        : options
+            .rollbackCheck()
+            .findWaitReason(
+                new RollbackCheck.StoredReplica(
+                    getLastPosition(), isOnlyVoter, log.isProvenIntact()));
+  }
+
+  void reportCommitIfOnlyVoter() {
+    if (getConfiguration().voters().size() == 1) {
+      options.rollbackCheck().onUnreplicatedCommit(getPosition(commitIndex));
+    }
+  }
+
   boolean isCheckpointLost() {
     return hardState.provenance == Provenance.CHECKPOINT_LOST;
   }

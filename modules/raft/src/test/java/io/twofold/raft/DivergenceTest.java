@@ -4,6 +4,7 @@ import static io.twofold.raft.RaftCluster.matchMessages;
 import static io.twofold.simulation.CrashMode.POWER_LOSS;
 import static io.twofold.simulation.CrashMode.PROCESS_KILL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.raft.RaftCluster.DiskImage;
 import io.twofold.raft.RaftMessage.TermMessage;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A replica that meets a leader without its committed entries, which takes a wrong vouch. */
 class DivergenceTest {
@@ -107,8 +109,21 @@ class DivergenceTest {
 
   /** No node that takes part in the second vouch knows the term of the first. */
   @Test
-  @ExpectedToFail("the silent voter is more terms ahead than a vouch skips")
   void secondWrongVouchContinuesAboveTheTermOfTheFirst() {
+    assertThat(measureTermGainOfSecondVouch(0)).isPositive();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the clock orders vouches whose terms no running node knows",
+      withExceptions = MultipleFailuresError.class)
+  void secondWrongVouchWithALateClockContinuesAboveTheTermOfTheFirst() {
+    long termGain = measureTermGainOfSecondVouch(-60_000);
+
+    assertSoftly(softly -> softly.assertThat(termGain).isPositive());
+  }
+
+  private long measureTermGainOfSecondVouch(long clockOffsetMs) {
     DiskImage image = cluster.takeImage(2);
     cluster.getNode(1).crash(PROCESS_KILL);
     cluster.eraseDisk(2, POWER_LOSS);
@@ -118,10 +133,10 @@ class DivergenceTest {
     long lostTerm = cluster.getStatus(3).term();
     cluster.getNode(3).crash(PROCESS_KILL);
     cluster.restoreImage(2, image, POWER_LOSS);
+    cluster.getNode(2).setWallClockOffsetMs(clockOffsetMs);
     List.of(1, 2).forEach(cluster::startNode);
     acceptLoss(2);
-
-    assertThat(cluster.getStatus(cluster.awaitLeader()).term()).isGreaterThan(lostTerm);
+    return cluster.getStatus(cluster.awaitLeader()).term() - lostTerm;
   }
 
   /** Vouches for {@code nodeId}, and expects the loss of all but the 5 initial commands. */

@@ -111,6 +111,7 @@ final class RaftCluster {
             ADDRESS,
             bootstrapVoters,
             () -> getCommittedCommands().isEmpty(),
+            _ -> null,
             settings,
             catchUpBandwidth);
     try {

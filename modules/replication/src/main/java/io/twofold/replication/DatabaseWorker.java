@@ -5,6 +5,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
+import io.twofold.storage.DiskFullException;
 import io.twofold.storage.StorageEngine;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -15,7 +16,8 @@ import java.util.function.Consumer;
 
 /**
  * Opens, quarantines and deletes the databases of one loop's replicas, in call order on a thread of
- * its own. Callbacks run on the loop. A failure other than damaged data stops the node.
+ * its own. Callbacks run on the loop. A failure other than damaged data or a full disk stops the
+ * node.
  */
 final class DatabaseWorker {
   private interface Task {
@@ -37,7 +39,11 @@ final class DatabaseWorker {
     this.quarantineCounter = runtime.meters().counter("twofold.replicas.quarantined");
   }
 
-  void open(String name, Consumer<Database> onOpened, Consumer<DamagedDataException> onDamaged) {
+  void open(
+      String name,
+      Consumer<Database> onOpened,
+      Consumer<DamagedDataException> onDamaged,
+      Consumer<DiskFullException> onDiskFull) {
     submit(
         "open",
         name,
@@ -48,6 +54,8 @@ final class DatabaseWorker {
             loop.execute(() -> onOpened.accept(database));
           } catch (DamagedDataException e) {
             loop.execute(() -> onDamaged.accept(e));
+          } catch (DiskFullException e) {
+            loop.execute(() -> onDiskFull.accept(e));
           }
         });
   }

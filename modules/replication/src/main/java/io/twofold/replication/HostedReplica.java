@@ -8,6 +8,7 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
+import io.twofold.storage.DiskFullException;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
@@ -45,6 +46,7 @@ final class HostedReplica {
   private @Nullable Running running;
   private Cancellable recoveryTimer = () -> {};
   private boolean isStopped;
+  private boolean isAwaitingSpace;
   private boolean hasRepairedOnRequest;
 
   HostedReplica(
@@ -63,7 +65,18 @@ final class HostedReplica {
   }
 
   void start() {
-    databases.open(name, this::onOpened, this::repair);
+    databases.open(name, this::onOpened, this::repair, this::startLater);
+  }
+
+  private void startLater(DiskFullException cause) {
+    if (isStopped) {
+      return;
+    }
+    if (!isAwaitingSpace) {
+      LOG.warn("{} waits for disk space to open its data: {}", name, cause.getMessage());
+    }
+    isAwaitingSpace = true;
+    recoveryTimer = loop.schedule(RECOVERY_POLL_INTERVAL_MS, this::start);
   }
 
   /** Stops the replica for good. Its database stays open until it is deleted. */
@@ -89,6 +102,7 @@ final class HostedReplica {
   }
 
   private void onOpened(Database database) {
+    isAwaitingSpace = false;
     if (isStopped) {
       return;
     }

@@ -7,6 +7,7 @@ import io.twofold.raft.CatchUpBandwidth;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftOptions;
 import io.twofold.raft.RaftReplica;
+import io.twofold.raft.RollbackCheck;
 import io.twofold.raft.log.DiskLevel;
 import io.twofold.raft.log.GroupLog;
 import io.twofold.raft.log.Redundancy;
@@ -86,6 +87,7 @@ public final class ReplicaHost implements AutoCloseable {
       EventLoop loop,
       Supplier<List<Integer>> initialVoters,
       FoundingPolicy foundingPolicy,
+      RollbackCheck rollbackCheck,
       LeaderService service,
       Consumer<RaftGroup> onStarted) {
     HostedReplica replica =
@@ -97,7 +99,14 @@ public final class ReplicaHost implements AutoCloseable {
             initialVoters.get().size() > 1,
             store -> {
               RaftGroup raft =
-                  startGroup(shard, loop, store, initialVoters.get(), foundingPolicy, service);
+                  startGroup(
+                      shard,
+                      loop,
+                      store,
+                      initialVoters.get(),
+                      foundingPolicy,
+                      rollbackCheck,
+                      service);
               onStarted.accept(raft);
               return raft;
             });
@@ -132,6 +141,7 @@ public final class ReplicaHost implements AutoCloseable {
       LocalStore store,
       List<Integer> voters,
       FoundingPolicy foundingPolicy,
+      RollbackCheck rollbackCheck,
       LeaderService service) {
     GroupLog groupLog = log.openGroup(shard.code(), loop);
     store.startReclaimer(() -> log.hasReached(DiskLevel.RECLAIMING));
@@ -149,6 +159,7 @@ public final class ReplicaHost implements AutoCloseable {
             Endpoint.RAFT.getAddress(shard),
             voters,
             () -> foundingPolicy.mayFound(store.getCheckpointMetadata() != null),
+            rollbackCheck,
             settings,
             catchUpBandwidth);
     RaftGroup raft = RaftReplica.start(options, loop, groupLog, stateMachine, runtime.meters());

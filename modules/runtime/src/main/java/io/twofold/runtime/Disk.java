@@ -10,6 +10,13 @@ import java.util.List;
  * and creations, renames and deletions after {@link #syncDirectory}.
  */
 public interface Disk {
+  /** The text of {@code ENOSPC}, which is all that the JDK and RocksDB report of that error. */
+  String NO_SPACE_REASON = "No space left on device";
+
+  static boolean isNoSpaceError(IOException exception) {
+    return String.valueOf(exception.getMessage()).contains(NO_SPACE_REASON);
+  }
+
   /** Opens a file, creating it and its parent directories if they are absent. */
   DiskFile open(String path) throws IOException;
 

@@ -2,6 +2,7 @@ package io.twofold.storage;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.storage.ReplacementSpace.Reservation;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -10,7 +11,6 @@ import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,20 +27,19 @@ final class RocksDatabase implements Database {
   private final Path directory;
   private final RocksOptions options;
 
-  /** The engine's one database whose replacement may use the reserved workspace, if any. */
-  private final AtomicReference<@Nullable RocksDatabase> workspaceOwner;
+  private final ReplacementSpace replacementSpace;
 
   /** Includes replaced generations for as long as a checkpoint reads them. */
   private final List<RocksInstance> instances = new ArrayList<>();
 
   private volatile RocksInstance current;
+  private volatile @Nullable Reservation lastReservation;
   private long nextGeneration = 1;
   private boolean closed;
 
-  RocksDatabase(
-      Path directory, RocksOptions options, AtomicReference<@Nullable RocksDatabase> workspaceOwner)
+  RocksDatabase(Path directory, RocksOptions options, ReplacementSpace replacementSpace)
       throws IOException {
-    this.workspaceOwner = workspaceOwner;
+    this.replacementSpace = replacementSpace;
     this.directory = directory;
     this.options = options;
     Directories.createDurably(directory);
@@ -112,7 +111,7 @@ final class RocksDatabase implements Database {
   public CheckpointWriter beginUpdate(List<KeyRange> deletedRanges, boolean mayDropFiles)
       throws IOException {
     RocksInstance instance = getCurrent();
-    return new SstCheckpointWriter(instance, 0, Long.MAX_VALUE) {
+    return new SstCheckpointWriter(instance, null) {
       @Override
       void install(List<String> files) throws IOException {
         // Dropping a file can uncover older values, so the range tombstones must come after it.
@@ -127,29 +126,24 @@ final class RocksDatabase implements Database {
 
   @Override
   public CheckpointWriter beginReplacement(long maxGrowthBytes) throws IOException {
-    if (maxGrowthBytes == 0 && !workspaceOwner.compareAndSet(null, this)) {
-      throw new DiskFullException(
-          "another replacement uses the workspace that " + directory + " needs");
-    }
+    Reservation reservation = replacementSpace.beginReservation(getSizeBytes(), maxGrowthBytes);
+    lastReservation = reservation;
     try {
-      return createReplacementWriter(maxGrowthBytes);
+      return createReplacementWriter(reservation);
     } catch (IOException e) {
-      releaseWorkspace();
+      reservation.releaseBytes();
       throw e;
     }
   }
 
-  private void releaseWorkspace() {
-    workspaceOwner.compareAndSet(this, null);
-  }
-
-  private CheckpointWriter createReplacementWriter(long maxGrowthBytes) throws IOException {
+  private CheckpointWriter createReplacementWriter(Reservation reservation) throws IOException {
     RocksInstance instance = createGeneration();
-    return new SstCheckpointWriter(instance, getSizeBytes(), maxGrowthBytes) {
+    return new SstCheckpointWriter(instance, reservation) {
       @Override
       void install(List<String> files) throws IOException {
         instance.ingest(files);
         replaceCurrent(instance);
+        reservation.commitBytes();
       }
 
       @Override
@@ -158,7 +152,7 @@ final class RocksDatabase implements Database {
         if (!instance.equals(getCurrent())) {
           instance.retire();
         }
-        releaseWorkspace();
+        reservation.releaseBytes();
       }
     };
   }
@@ -187,7 +181,10 @@ final class RocksDatabase implements Database {
   public synchronized void close() {
     closed = true;
     instances.forEach(RocksInstance::close);
-    releaseWorkspace();
+    Reservation reservation = lastReservation;
+    if (reservation != null) {
+      reservation.releaseBytes();
+    }
   }
 
   private synchronized RocksInstance getCurrent() {

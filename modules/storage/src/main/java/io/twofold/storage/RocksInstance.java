@@ -1,5 +1,6 @@
 package io.twofold.storage;
 
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.Invariants;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -36,7 +37,9 @@ import org.slf4j.LoggerFactory;
 /** One open RocksDB. A lock keeps it from being closed during a call, which would crash the JVM. */
 final class RocksInstance {
   private static final Logger LOG = LoggerFactory.getLogger(RocksInstance.class);
-  private static final String NO_SPACE_REASON = "No space left on device";
+
+  /** An opening that fails for lack of space leaves files behind, so none is tried below this. */
+  private static final long MIN_OPENING_BYTES = 1 << 20;
 
   private final Path directory;
   private final RocksOptions options;
@@ -101,9 +104,7 @@ final class RocksInstance {
     if (exception instanceof NoSuchFileException) {
       return new DamagedDataException("a database is damaged: " + exception);
     }
-    return String.valueOf(exception.getMessage()).endsWith(NO_SPACE_REASON)
-        ? new DiskFullException(exception.toString())
-        : exception;
+    return Disk.isNoSpaceError(exception) ? new DiskFullException(exception.toString()) : exception;
   }
 
   static RocksInstance openExisting(Path directory, RocksOptions options) throws IOException {
@@ -112,6 +113,10 @@ final class RocksInstance {
           "database " + directory + " is damaged: file CURRENT is missing");
     }
     SstCheckpointWriter.deleteStagedFiles(directory);
+    if (Files.getFileStore(directory).getUsableSpace() < MIN_OPENING_BYTES) {
+      throw new DiskFullException(
+          "opening database %s needs %d free bytes".formatted(directory, MIN_OPENING_BYTES));
+    }
     return new RocksInstance(directory, options);
   }
 
@@ -312,7 +317,7 @@ final class RocksInstance {
    */
   private static boolean isDiskFull(Status status) {
     return status.getSubCode() == Status.SubCode.NoSpace
-        || String.valueOf(status.getState()).contains(NO_SPACE_REASON)
+        || String.valueOf(status.getState()).contains(Disk.NO_SPACE_REASON)
         || status.getCode() == Status.Code.Undefined;
   }
 

@@ -2,10 +2,6 @@ package io.twofold.storage;
 
 import io.twofold.runtime.Settings;
 import io.twofold.storage.sst.SstBuilder;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.ThreadLocalRandom;
 import org.rocksdb.BlockBasedTableConfig;
@@ -15,7 +11,6 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.DbPath;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -24,7 +19,6 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.MergeOperator;
 import org.rocksdb.Options;
 import org.rocksdb.RateLimiter;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.SstPartitionerFactory;
@@ -32,7 +26,7 @@ import org.rocksdb.SstPartitionerFixedPrefixFactory;
 import org.rocksdb.StringAppendOperator;
 
 /** The RocksDB configuration, and the native objects that a node's instances share. */
-final class RocksOptions implements AutoCloseable {
+class RocksOptions implements AutoCloseable {
   static final long TARGET_FILE_BYTES = 64L << 20;
 
   /** The mean number of sorted runs that starts a compaction. A read may consult each of them. */
@@ -64,15 +58,18 @@ final class RocksOptions implements AutoCloseable {
   /** Where the file system discards freed blocks, freeing more at once stalls every fdatasync. */
   private static final long DELETE_CHUNK_BYTES = 2 << 20;
 
-  /** Once obsolete files exceed this multiple of the live ones, they are deleted at once. */
-  private static final double MAX_TRASH_RATIO = 1;
+  /**
+   * Once obsolete files exceed this multiple of their instance's live ones, they are deleted at
+   * once.
+   */
+  private static final double MAX_TRASH_RATIO = 8;
 
   /** A data block is rarely read twice, so it should not evict an index or a filter. */
   private static final double METADATA_CACHE_FRACTION = 0.8;
 
   /**
-   * RocksDB's minimum; memtables hold only range deletions. Each opening of a database adds this
-   * size to the free space that the file manager requires to clear a no-space error.
+   * RocksDB's minimum; memtables hold only range deletions. Clearing a no-space error needs this
+   * much free space.
    */
   private static final long WRITE_BUFFER_BYTES = 64 << 10;
 
@@ -83,18 +80,16 @@ final class RocksOptions implements AutoCloseable {
   private final SstPartitionerFactory keyspacePartitioner = new SstPartitionerFixedPrefixFactory(1);
   private final Cache blockCache;
   private final RateLimiter rateLimiter;
-  private final SstFileManager fileManager;
+
   private final Options databaseOptions;
 
-  RocksOptions(Settings settings) throws RocksDBException {
+  RocksOptions(Settings settings) {
     blockCache =
         new LRUCache(
             settings.get(StorageSettings.BLOCK_CACHE_MEMORY), -1, false, METADATA_CACHE_FRACTION);
     long bytesPerSecond = Math.max(1 << 20, settings.get(StorageSettings.COMPACTION_RATE));
     rateLimiter = new RateLimiter(bytesPerSecond, RATE_LIMIT_PERIOD_MICROS);
-    fileManager =
-        new SstFileManager(
-            Env.getDefault(), null, bytesPerSecond, MAX_TRASH_RATIO, DELETE_CHUNK_BYTES);
+
     databaseOptions =
         createBaseOptions()
             .setMergeOperator(appendOperator)
@@ -110,7 +105,6 @@ final class RocksOptions implements AutoCloseable {
             .setRateLimiter(rateLimiter)
             .setBytesPerSync(WRITE_BACK_BYTES)
             .setWritableFileMaxBufferSize(WRITE_BACK_BYTES)
-            .setSstFileManager(fileManager)
             .setWriteBufferSize(WRITE_BUFFER_BYTES)
             .setAllowFAllocate(false)
             .setMaxFileOpeningThreads(1)
@@ -162,28 +156,30 @@ final class RocksOptions implements AutoCloseable {
     return runCount + ThreadLocalRandom.current().nextInt(-runCount / 4, runCount / 4 + 1);
   }
 
+  Options createInstanceOptions() throws RocksDBException {
+    Options options =
+        new Options(databaseOptions)
+            .setLevel0FileNumCompactionTrigger(drawCompactionTrigger(false));
+    setFileManager(options);
+    return options;
+  }
+
   /**
-   * Makes the file manager measure free space in {@code directory}, without writing there. It
-   * clears no-space errors only while the table directory of its first database exists, and a
-   * snapshot or a move deletes that of any shard. Must precede the opening of other databases.
+   * Gives an instance a file manager of its own, which paces its deletions and clears its no-space
+   * errors. A shared one deadlocks if an instance gets such an error soon after another has closed
+   * with one.
    */
-  void setFreeSpaceDirectory(Path directory) throws IOException, RocksDBException {
-    Path temporaryDirectory = Files.createTempDirectory("twofold-rocksdb-");
-    try (Options options = new Options(databaseOptions)) {
-      options.setDbPaths(List.of(new DbPath(directory, Long.MAX_VALUE)));
-      RocksDB.open(options, temporaryDirectory.toString()).close();
-    } finally {
-      Directories.deleteRecursively(temporaryDirectory);
+  void setFileManager(Options options) throws RocksDBException {
+    // The options share the ownership of the native object.
+    try (SstFileManager fileManager =
+        new SstFileManager(
+            Env.getDefault(),
+            null,
+            rateLimiter.getBytesPerSecond(),
+            MAX_TRASH_RATIO,
+            DELETE_CHUNK_BYTES)) {
+      options.setSstFileManager(fileManager);
     }
-  }
-
-  Options createInstanceOptions() {
-    return new Options(databaseOptions)
-        .setLevel0FileNumCompactionTrigger(drawCompactionTrigger(false));
-  }
-
-  Options getDatabaseOptions() {
-    return databaseOptions;
   }
 
   /** Blocks until the node's compaction rate allows {@code byteCount} more bytes. */
@@ -197,7 +193,6 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     databaseOptions.close();
-    fileManager.close();
     rateLimiter.close();
     blockCache.close();
     appendOperator.close();

@@ -1,17 +1,16 @@
 package io.twofold.storage;
 
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.Settings;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
-import org.rocksdb.RocksDBException;
 
 /**
  * One RocksDB instance for each database, all sharing one block cache, one compaction rate limit
@@ -22,7 +21,7 @@ public final class RocksStorageEngine implements StorageEngine {
   private final Path directory;
   private final RocksOptions options;
   private final Map<String, RocksDatabase> databases = new ConcurrentHashMap<>();
-  private final AtomicReference<@Nullable RocksDatabase> workspaceOwner = new AtomicReference<>();
+  private final ReplacementSpace replacementSpace = new ReplacementSpace();
 
   private RocksStorageEngine(Path directory, RocksOptions options) {
     this.directory = directory;
@@ -38,13 +37,7 @@ public final class RocksStorageEngine implements StorageEngine {
         Directories.deleteRecursively(database);
       }
     }
-    try {
-      RocksOptions options = new RocksOptions(settings);
-      options.setFreeSpaceDirectory(directory.toAbsolutePath());
-      return new RocksStorageEngine(directory.toAbsolutePath(), options);
-    } catch (RocksDBException e) {
-      throw new IOException("cannot configure RocksDB: " + e.getMessage(), e);
-    }
+    return new RocksStorageEngine(directory.toAbsolutePath(), new RocksOptions(settings));
   }
 
   /** RocksJava would delete its copy of the library only on a clean exit. */
@@ -60,9 +53,14 @@ public final class RocksStorageEngine implements StorageEngine {
 
   @Override
   public Database openDatabase(String name) throws IOException {
-    RocksDatabase database = new RocksDatabase(directory.resolve(name), options, workspaceOwner);
-    databases.put(name, database);
-    return database;
+    try {
+      RocksDatabase database =
+          new RocksDatabase(directory.resolve(name), options, replacementSpace);
+      databases.put(name, database);
+      return database;
+    } catch (FileSystemException e) {
+      throw Disk.isNoSpaceError(e) ? new DiskFullException(e.toString()) : e;
+    }
   }
 
   @Override

@@ -25,12 +25,9 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
   private static final int SYNC_BYTES = 1 << 20;
 
   private final RocksInstance instance;
-  private final long maxGrowthBytes;
+  private final ReplacementSpace.@Nullable Reservation reservation;
   private final List<String> files = new ArrayList<>();
   private @Nullable OpenFile openFile;
-
-  /** The size of the files, less that of the data that they replace. */
-  private long growthBytes;
 
   private final class OpenFile implements Closeable {
     final FileChannel channel;
@@ -51,11 +48,8 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     }
 
     void writeChunk(byte[] bytes, int length) throws IOException {
-      growthBytes += length;
-      if (growthBytes > maxGrowthBytes) {
-        throw new DiskFullException(
-            "%s exceeds the data that it replaces by more than %d bytes"
-                .formatted(instance.getDirectory(), maxGrowthBytes));
+      if (reservation != null) {
+        reservation.reserveBytes(length);
       }
       for (int offset = 0; offset < length; ) {
         int count = Math.min(length - offset, SYNC_BYTES - unsyncedBytes);
@@ -71,11 +65,10 @@ abstract class SstCheckpointWriter implements CheckpointWriter {
     }
   }
 
-  /** Files that exceed {@code replacedBytes} by more than {@code maxGrowthBytes} fill the disk. */
-  SstCheckpointWriter(RocksInstance instance, long replacedBytes, long maxGrowthBytes) {
+  /** The files must fit {@code reservation}, if there is one. */
+  SstCheckpointWriter(RocksInstance instance, ReplacementSpace.@Nullable Reservation reservation) {
     this.instance = instance;
-    this.growthBytes = -replacedBytes;
-    this.maxGrowthBytes = maxGrowthBytes;
+    this.reservation = reservation;
   }
 
   static void deleteStagedFiles(Path directory) throws IOException {

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.rocksdb.Env;
+import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 import org.rocksdb.Status;
@@ -46,11 +46,15 @@ class RocksFullDiskTest {
   void compactionWithoutSpaceSucceedsOnceThereIsSpace() throws IOException, RocksDBException {
     byte[] value = new byte[1 << 20];
     new SplittableRandom(1).nextBytes(value);
-    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS);
-        SstFileManager fileManager = new SstFileManager(Env.getDefault())) {
-      options.getDatabaseOptions().setSstFileManager(fileManager);
-      try (RocksDatabase database =
-          new RocksDatabase(directory, options, new AtomicReference<>())) {
+    try (SstFileManager fileManager = new SstFileManager(Env.getDefault());
+        RocksOptions options =
+            new RocksOptions(Settings.DEFAULTS) {
+              @Override
+              void setFileManager(Options instanceOptions) {
+                instanceOptions.setSstFileManager(fileManager);
+              }
+            }) {
+      try (RocksDatabase database = new RocksDatabase(directory, options, new ReplacementSpace())) {
         try (CheckpointWriter writer = database.beginUpdate(List.of(), false)) {
           writer.put(DELETED_KEY, value);
           writer.put(RETAINED_KEY, value);
@@ -134,6 +138,62 @@ class RocksFullDiskTest {
         assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
       }
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void databaseWhoseOpeningFoundNoSpaceOpensLaterWithItsData() throws IOException {
+    try (StorageEngine engine = RocksStorageEngine.open(directory, Settings.DEFAULTS)) {
+      try (Database database = engine.openDatabase("row-0")) {
+        assertThat(tryDeleteRange(database)).isTrue();
+      }
+      // The files of an opening have unused numbers, except the one that stages a missing IDENTITY.
+      Files.delete(directory.resolve("row-0/0000000001/IDENTITY"));
+      Path link =
+          Files.createSymbolicLink(
+              directory.resolve("row-0/0000000001/000000.dbtmp"), Path.of("/dev/full"));
+
+      assertThatThrownBy(() -> engine.openDatabase("row-0")).isInstanceOf(DiskFullException.class);
+
+      Files.deleteIfExists(link);
+      try (Checkpoint checkpoint = engine.openDatabase("row-0").openCheckpoint()) {
+        assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
+      }
+    }
+  }
+
+  /** The timeout only ends the test if RocksDB deadlocks. */
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  @EnabledOnOs(OS.LINUX)
+  void backgroundErrorClearsAfterAnotherDatabaseClosedWithSuchAnError() throws Exception {
+    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS)) {
+      // A shared file manager would measure the free space here, and so keep each error pending.
+      openDatabase("deleted", options).close();
+      RocksDatabase.delete(directory.resolve("deleted"));
+      Database database = openDatabase("row-1", options);
+      List<Path> links = linkToFullDevice("row-1/0000000001/%06d.sst");
+      try (Database other = openDatabase("row-0", options)) {
+        linkToFullDevice("row-0/0000000001/%06d.sst");
+        assertThat(tryDeleteRange(other)).isFalse();
+      }
+      assertThat(tryDeleteRange(database)).isFalse();
+
+      for (Path link : links) {
+        Files.deleteIfExists(link);
+      }
+      while (!tryDeleteRange(database)) {
+        Thread.sleep(50);
+      }
+      try (Checkpoint checkpoint = database.openCheckpoint()) {
+        assertThat(checkpoint.getAll(List.of(RETAINED_KEY))).containsExactly(new byte[1]);
+      }
+      database.close();
+    }
+  }
+
+  private Database openDatabase(String name, RocksOptions options) throws IOException {
+    return new RocksDatabase(directory.resolve(name), options, new ReplacementSpace());
   }
 
   private static boolean tryDeleteRange(Database database) throws IOException {

@@ -222,6 +222,33 @@ class RocksStorageEngineTest {
   }
 
   @Test
+  void concurrentReplacementsShareTheHeadroom() throws IOException {
+    byte[] value = new byte[400 << 10];
+    new SplittableRandom(1).nextBytes(value);
+    long headroomBytes = 1 << 20;
+    try (CheckpointWriter first = database.beginReplacement(headroomBytes);
+        CheckpointWriter second = engine.openDatabase("row-1").beginReplacement(headroomBytes)) {
+      for (CheckpointWriter writer : List.of(first, second)) {
+        writer.put(new byte[] {1}, value);
+        writer.finishFile();
+      }
+
+      assertThatThrownBy(
+              () -> {
+                second.put(KEY, value);
+                second.finishFile();
+              })
+          .isInstanceOf(DiskFullException.class);
+
+      first.put(KEY, value);
+      first.commit();
+    }
+    try (Checkpoint checkpoint = database.openCheckpoint()) {
+      assertThat(checkpoint.getAll(List.of(KEY))).containsExactly(value);
+    }
+  }
+
+  @Test
   void keysAboveAllStoredOnesGetAFileOfTheirOwn() throws IOException {
     Memtable memtable = new Memtable(new SlabPool(Runnable::run), 1);
     for (int i = 0; i < 270_000; i++) {

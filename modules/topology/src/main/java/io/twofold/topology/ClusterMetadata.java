@@ -89,6 +89,13 @@ public record ClusterMetadata(
         .toList();
   }
 
+  List<Integer> listRemovedNodeIds() {
+    return members.stream()
+        .filter(member -> member.state() == NodeState.REMOVED)
+        .map(Member::id)
+        .toList();
+  }
+
   Set<String> listRemovedNodeNames() {
     return members.stream()
         .filter(member -> member.state() == NodeState.REMOVED)

@@ -1,6 +1,8 @@
 package io.twofold.topology;
 
+import io.twofold.model.ShardId;
 import io.twofold.replication.ReplicatedStore;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -52,8 +54,12 @@ final class CommitProbe {
   }
 
   /** Thread-safe. */
-  Heartbeat.Leadership describeLeadership() {
+  Heartbeat.Leadership describeLeadership(Set<ShardId> shardsThatNeedFullNode) {
     return new Heartbeat.Leadership(
-        store.shard(), store.term(), hasProgressed, timeSinceProgressMs.get());
+        store.shard(),
+        store.term(),
+        hasProgressed,
+        timeSinceProgressMs.get(),
+        shardsThatNeedFullNode.contains(store.shard()));
   }
 }

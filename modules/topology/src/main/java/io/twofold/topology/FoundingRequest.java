@@ -25,6 +25,13 @@ public final class FoundingRequest {
     file.write(writer -> writer.writeLong(deadlineMs));
   }
 
+  /** Like {@link #write}, but keeps a request with a later deadline. */
+  public void extendTo(long deadlineMs) throws IOException {
+    if (!isValidAt(deadlineMs)) {
+      write(deadlineMs);
+    }
+  }
+
   boolean isValidAt(long wallClockMs) throws IOException {
     ByteReader contents = file.read();
     return contents != null && wallClockMs < contents.readLong();

@@ -40,8 +40,10 @@ record Heartbeat(
    *
    * @param hasProgressed whether a probe has succeeded in this term
    * @param stallMs the time since the last such probe, or else since the start of the leadership
+   * @param needsFullNode whether the replicas with space are too far behind to form a quorum
    */
-  record Leadership(ShardId shard, long term, boolean hasProgressed, long stallMs) {}
+  record Leadership(
+      ShardId shard, long term, boolean hasProgressed, long stallMs, boolean needsFullNode) {}
 
   record Warning(ShardId shard, String text) {}
 
@@ -60,7 +62,8 @@ record Heartbeat(
                     decodeShard(input),
                     input.readVarint(),
                     input.readBoolean(),
-                    input.readVarint())),
+                    input.readVarint(),
+                    input.readBoolean())),
         reader.readList(input -> new Warning(decodeShard(input), input.readString())),
         reader.readList(ByteReader::readString),
         reader.readList(DatabaseReports.Report::decode),
@@ -88,7 +91,8 @@ record Heartbeat(
                     .writeVarint(leadership.shard.code())
                     .writeVarint(leadership.term)
                     .writeBoolean(leadership.hasProgressed)
-                    .writeVarint(leadership.stallMs))
+                    .writeVarint(leadership.stallMs)
+                    .writeBoolean(leadership.needsFullNode))
         .writeList(
             warnings,
             (warning, output) -> output.writeVarint(warning.shard.code()).writeString(warning.text))

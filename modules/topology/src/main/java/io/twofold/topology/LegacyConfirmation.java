@@ -19,6 +19,9 @@ record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replicaCount)
   /** The attribute of a {@link PeerIdentity} that holds its {@link LegacyHistory}. */
   static final String HISTORY_KEY = "legacy_history";
 
+  /** The attribute that says whether the node's witness shows the directory to be its own. */
+  static final String WITNESS_KEY = "legacy_witness";
+
   /**
    * Returns why the unconfirmed {@code lineage} must wait, or nothing if it is confirmed.
    *
@@ -50,9 +53,32 @@ record LegacyConfirmation(int nodeId, List<Integer> memberIds, int replicaCount)
     }
     List<Integer> unconfirmedIds =
         histories.keySet().stream().filter(id -> !isConfirmed(id, histories)).toList();
-    return unconfirmedIds.isEmpty()
-        ? Optional.empty()
-        : describeConflict(unconfirmedIds, "the other replicas");
+    if (!unconfirmedIds.isEmpty()) {
+      return describeConflict(unconfirmedIds, "the other replicas");
+    }
+    return lineage.hasUpgradeId() ? Optional.empty() : findUnrelatedNodes(histories, identities);
+  }
+
+  /** Equal catalogs are no evidence of one cluster. Common shards are, and so are witnesses. */
+  private static Optional<String> findUnrelatedNodes(
+      Map<Integer, LegacyHistory> histories, Map<Integer, PeerIdentity> identities) {
+    return histories.keySet().stream()
+        .map(id -> LegacyHistory.findNodeIdsLinkedByShards(id, histories))
+        .filter(linkedIds -> linkedIds.size() < histories.size())
+        .filter(
+            linkedIds ->
+                linkedIds.stream()
+                    .noneMatch(
+                        id ->
+                            Boolean.parseBoolean(
+                                requireNonNull(identities.get(id)).attributes().get(WITNESS_KEY))))
+        .findFirst()
+        .flatMap(
+            linkedIds ->
+                describeWait(
+                    ("nothing shows that the data of release 0.1.0 on nodes %s and on the other nodes is of one cluster."
+                            + " Check every node's volume, write the same word to the file 'upgrade-id' in each data directory, and restart the nodes")
+                        .formatted(linkedIds)));
   }
 
   private boolean isConfirmed(int memberId, Map<Integer, LegacyHistory> histories) {

@@ -15,6 +15,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,20 +78,56 @@ record LegacyHistory(Map<Integer, LogSample> samples) {
    * order. A peer without a catalog links nobody, since it agrees with any node of other shards.
    */
   static Set<Integer> findLinkedNodeIds(int nodeId, Map<Integer, LegacyHistory> histories) {
+    return findConnectedNodeIds(
+        nodeId,
+        histories,
+        LegacyHistory::agreesWith,
+        history -> history.samples.containsKey(CATALOG_ID));
+  }
+
+  /**
+   * Returns the nodes that a chain of common shards links to {@code nodeId}, in ascending order.
+   */
+  static Set<Integer> findNodeIdsLinkedByShards(int nodeId, Map<Integer, LegacyHistory> histories) {
+    return findConnectedNodeIds(nodeId, histories, LegacyHistory::sharesShardsWith, _ -> true);
+  }
+
+  private static Set<Integer> findConnectedNodeIds(
+      int nodeId,
+      Map<Integer, LegacyHistory> histories,
+      BiPredicate<LegacyHistory, LegacyHistory> areLinked,
+      Predicate<LegacyHistory> extendsChain) {
     Set<Integer> linkedIds = new TreeSet<>(List.of(nodeId));
     Queue<LegacyHistory> pending = new ArrayDeque<>(List.of(requireNonNull(histories.get(nodeId))));
     while (!pending.isEmpty()) {
       LegacyHistory linked = pending.remove();
       histories.forEach(
           (id, other) -> {
-            if (linked.agreesWith(other)
-                && linkedIds.add(id)
-                && other.samples.containsKey(CATALOG_ID)) {
+            if (areLinked.test(linked, other) && linkedIds.add(id) && extendsChain.test(other)) {
               pending.add(other);
             }
           });
     }
     return linkedIds;
+  }
+
+  /** An idle shard is no evidence, unless neither node has a shard that the other lacks. */
+  private boolean sharesShardsWith(LegacyHistory peer) {
+    Set<Integer> groupIds = listGroupIds();
+    return agreesWith(peer)
+        && (groupIds.equals(peer.listGroupIds())
+            || groupIds.stream()
+                .anyMatch(
+                    id -> {
+                      LogSample other = peer.samples.get(id);
+                      return other != null
+                          && compareSamples(requireNonNull(samples.get(id)), other)
+                              == Comparison.EQUAL;
+                    }));
+  }
+
+  private Set<Integer> listGroupIds() {
+    return samples.keySet().stream().filter(id -> id != CATALOG_ID).collect(Collectors.toSet());
   }
 
   /** One equal sample is no proof, because two clusters may have created the same tables. */

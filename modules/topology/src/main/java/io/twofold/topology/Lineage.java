@@ -111,9 +111,11 @@ record Lineage(
 
   /** Returns whether {@code restore} wrote a first checkpoint for every replica of the cluster. */
   boolean isRestored() {
-    return !backupId.equals(NONE)
-        && !backupId.equals(LEGACY)
-        && !backupId.startsWith(UPGRADE_ID_PREFIX);
+    return !backupId.equals(NONE) && !backupId.equals(LEGACY) && !hasUpgradeId();
+  }
+
+  boolean hasUpgradeId() {
+    return backupId.startsWith(UPGRADE_ID_PREFIX);
   }
 
   boolean hasFoundingId() {
@@ -137,7 +139,7 @@ record Lineage(
     Map<String, String> requirements = new TreeMap<>(parameters);
     requirements.put(PEER_PROTOCOL_KEY, Integer.toString(ProductVersions.PEER_PROTOCOL));
     requirements.put(FOUNDING_ID_KEY, foundingId);
-    boolean hasUpgradeId = backupId.startsWith(UPGRADE_ID_PREFIX);
+    boolean hasUpgradeId = hasUpgradeId();
     requirements.put(BACKUP_KEY, hasUpgradeId ? NONE : backupId);
     requirements.put(
         UPGRADE_ID_KEY,

@@ -26,7 +26,9 @@ public final class LineageFile {
   private static final int FORMAT_VERSION = 2;
 
   /** Written by the operator while release 0.1.0 still runs on the directory. */
-  private static final String UPGRADE_ID_PATH = "upgrade-id";
+  public static final String UPGRADE_ID_PATH = "upgrade-id";
+
+  public static final String FILE_NAME = "lineage";
 
   private static final int MAX_UPGRADE_ID_LENGTH = 64;
 
@@ -42,7 +44,7 @@ public final class LineageFile {
 
   public LineageFile(Disk disk, ClusterConfig config, SharedSettings sharedSettings, int nodeId) {
     this.disk = disk;
-    this.file = new ChecksummedFile(disk, "", "lineage");
+    this.file = new ChecksummedFile(disk, "", FILE_NAME);
     this.stamps =
         Stream.of("log", "checkpoints")
             .map(directory -> new ChecksummedFile(disk, directory, "founding-id"))
@@ -69,6 +71,11 @@ public final class LineageFile {
     if (lineage.isLegacy()) {
       write(lineage.withBackup("an outdated or foreign directory of 0.1.0"));
     }
+  }
+
+  /** Makes the writes of a first start or an upgrade, so that a caller can retry them alone. */
+  public void prepareStart() throws IOException {
+    open(MetadataFile.load(disk));
   }
 
   /** Returns whether the directory belongs to a founded cluster. */

@@ -8,13 +8,16 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
 import io.twofold.runtime.RpcServer;
-import java.util.HashMap;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +29,31 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>a majority of the shard's nodes hold a replica, so that empty ones cannot form a quorum; or
- *   <li>every node has answered, and the cluster is new or some node of the shard holds a replica.
+ *   <li>every node has answered or an operator has vouched, and the cluster is new or some node of
+ *       the shard holds a replica.
  * </ul>
+ *
+ * <p>The answers also carry {@link CommitWatermarks}, and serve the {@link RollbackDetector}.
  */
 final class MetadataSurvey {
 
   private static final int CALL_TIMEOUT_MS = 3_000;
 
-  /** A node's state at some time after the surveying node's start. */
-  record Answer(boolean holdsReplica, ClusterMetadata metadata) implements Message {
+  /**
+   * A node's state at some time after the surveying node's start.
+   *
+   * @param hasAwaitedContact whether it has read the metadata shard or has run long enough to hear
+   *     of its removal, and has not heard of one
+   */
+  record Answer(boolean holdsReplica, boolean hasAwaitedContact, ClusterMetadata metadata)
+      implements Message {
     static Answer decode(ByteReader reader) {
-      return new Answer(reader.readBoolean(), ClusterMetadata.decode(reader));
+      return new Answer(reader.readBoolean(), reader.readBoolean(), ClusterMetadata.decode(reader));
     }
 
     @Override
     public void encode(ByteWriter writer) {
-      metadata.encode(writer.writeBoolean(holdsReplica));
+      metadata.encode(writer.writeBoolean(holdsReplica).writeBoolean(hasAwaitedContact));
     }
   }
 
@@ -49,11 +61,24 @@ final class MetadataSurvey {
   private final ClusterConfig config;
   private final int requestAddress;
   private final RpcClient client;
+  private final CommitWatermarks watermarks;
+  private final Consumer<ClusterMetadata> observer;
 
   /** For each node that has answered, whether it holds a replica. */
-  private final Map<Integer, Boolean> answers = new HashMap<>();
+  private final Map<Integer, Boolean> answers = new ConcurrentHashMap<>();
 
-  MetadataSurvey(EventLoop loop, ClusterConfig config, int requestAddress, int responseAddress) {
+  private volatile boolean hasPeerAwaitedContact;
+
+  /** {@code observer} gets the metadata of each answer. */
+  MetadataSurvey(
+      EventLoop loop,
+      ClusterConfig config,
+      int requestAddress,
+      int responseAddress,
+      CommitWatermarks watermarks,
+      Consumer<ClusterMetadata> observer) {
+    this.watermarks = watermarks;
+    this.observer = observer;
     this.loop = loop;
     this.config = config;
     this.requestAddress = requestAddress;
@@ -61,14 +86,32 @@ final class MetadataSurvey {
   }
 
   void listen(Supplier<Answer> localState) {
-    RpcServer.register(loop, requestAddress, (_, responder) -> responder.accept(localState.get()));
+    RpcServer.register(
+        loop,
+        requestAddress,
+        (_, responder) -> {
+          Answer answer = localState.get();
+          responder.accept(
+              writer -> {
+                answer.encode(writer);
+                watermarks.encode(writer);
+              });
+        });
   }
 
-  /** Asks the shard's nodes, and all that have not answered. {@code observer} gets their copies. */
-  void sendRound(ClusterMetadata metadata, Consumer<ClusterMetadata> observer) {
+  /** Asks the shard's nodes, and all that have not answered. */
+  void sendRound(ClusterMetadata metadata) {
 
     Set<Integer> nodeIds = findSilentNodeIds(metadata);
     nodeIds.addAll(metadata.getReplicas(ShardId.METADATA));
+    askNodes(nodeIds);
+  }
+
+  void askSilentNodes(ClusterMetadata metadata) {
+    askNodes(findSilentNodeIds(metadata));
+  }
+
+  private void askNodes(Set<Integer> nodeIds) {
     for (int nodeId : nodeIds) {
       client.call(
           nodeId,
@@ -79,40 +122,65 @@ final class MetadataSurvey {
             if (response != null) {
               Answer answer = Answer.decode(response);
               observer.accept(answer.metadata());
+              watermarks.mergePositions(response);
               answers.put(nodeId, answer.holdsReplica());
+              if (answer.hasAwaitedContact()) {
+                hasPeerAwaitedContact = true;
+              }
             }
           });
     }
   }
 
   /** Returns why no replica may be created yet, or null. {@code metadata} is the newest copy. */
-  @Nullable String getStallReason(ClusterMetadata metadata, boolean mayBeNew) {
+  @Nullable String getStallReason(
+      ClusterMetadata metadata, boolean mayBeNew, boolean isVouchedFor) {
     List<Integer> replicas = metadata.getReplicas(ShardId.METADATA);
     long holderCount = replicas.stream().filter(id -> answers.getOrDefault(id, false)).count();
     if (holderCount > replicas.size() / 2) {
       return null;
     }
     Set<Integer> silentNodeIds = findSilentNodeIds(metadata);
-    if (!silentNodeIds.isEmpty()) {
-      return "waiting for nodes %s to confirm that the shard has not moved"
-          .formatted(silentNodeIds);
+    if (!silentNodeIds.isEmpty() && !(isVouchedFor && holderCount > 0)) {
+      return describeSilence(silentNodeIds);
     }
     return holderCount > 0 || mayBeNew
         ? null
         : "unable to start: every replica of the shard is lost";
   }
 
-  private Set<Integer> findSilentNodeIds(ClusterMetadata metadata) {
-    Set<Integer> nodeIds = new TreeSet<>();
-    config.nodes().forEach(node -> nodeIds.add(node.id()));
+  static String describeSilence(Collection<Integer> nodeIds) {
+    return "waiting for nodes %s to confirm that the shard has not moved".formatted(nodeIds);
+  }
+
+  /** Thread-safe. */
+  boolean hasPeerAwaitedContact() {
+    return hasPeerAwaitedContact;
+  }
+
+  /** Thread-safe. */
+  Set<Integer> listAnsweredNodeIds() {
+    return Set.copyOf(answers.keySet());
+  }
+
+  /** Returns the nodes of the configuration file and of {@code metadata}, except removed ones. */
+  List<NodeConfig> listKnownNodes(ClusterMetadata metadata) {
+    Map<Integer, NodeConfig> nodes = new TreeMap<>();
+    config.nodes().forEach(node -> nodes.put(node.id(), node));
     for (Member member : metadata.members()) {
       if (member.state() == NodeState.REMOVED) {
-        nodeIds.remove(member.id());
+        nodes.remove(member.id());
       } else {
-        nodeIds.add(member.id());
+        nodes.put(member.id(), member.node());
       }
     }
-    nodeIds.removeAll(answers.keySet());
-    return nodeIds;
+    return List.copyOf(nodes.values());
+  }
+
+  private Set<Integer> findSilentNodeIds(ClusterMetadata metadata) {
+    return listKnownNodes(metadata).stream()
+        .map(NodeConfig::id)
+        .filter(nodeId -> !answers.containsKey(nodeId))
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 }

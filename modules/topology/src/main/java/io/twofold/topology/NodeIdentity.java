@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +35,15 @@ final class NodeIdentity {
   private static final String RELEASE_KEY = "release";
   private static final String MAX_CLUSTER_VERSION_KEY = "max_cluster_version";
 
+  /** A handshake is all that reaches a removed node whose certificate is revoked. */
+  private static final String REMOVED_NODES_KEY = "removed_nodes";
+
+  /** The {@link Heartbeat#incarnation} of a node that started without a lineage. */
+  private static final String INCARNATION_KEY = "incarnation";
+
+  /** Followed by a node id. The value is that node's incarnation for which an operator vouched. */
+  private static final String VOUCH_KEY_PREFIX = "vouch.";
+
   private final NodeRuntime runtime;
   private final EventLoop loop;
   private final ClusterConfig config;
@@ -47,6 +58,8 @@ final class NodeIdentity {
   private final String drawnFoundingId;
 
   private boolean isWorkerBusy;
+  private boolean isVouchedFor;
+  private volatile boolean isRemoved;
   private volatile Lineage lineage;
   private volatile boolean hasFoundingRequest;
   private volatile @Nullable String diskFailure;
@@ -69,7 +82,7 @@ final class NodeIdentity {
     loop = runtime.loops().getFirst();
     file = new LineageFile(runtime.disk(), config, sharedSettings, runtime.nodeId());
     worker = runtime.createWorker("lineage", 1);
-    attributes = sharedSettings.getFileValues(config.settings());
+    attributes = new ConcurrentSkipListMap<>(sharedSettings.getFileValues(config.settings()));
     attributes.put(RELEASE_KEY, ProductVersions.RELEASE);
     attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
@@ -85,12 +98,84 @@ final class NodeIdentity {
       attributes.put(
           LegacyConfirmation.HISTORY_KEY,
           LegacyHistory.create(SharedLog.readSamples(runtime), storedMetadata).toText());
+      attributes.put(
+          LegacyConfirmation.WITNESS_KEY, Boolean.toString(SharedLog.isProvenIntact(runtime)));
     }
     runtime.setIdentity(lineage.toIdentity(attributes));
   }
 
   Lineage getLineage() {
     return lineage;
+  }
+
+  /** Lets a vouch name this start of a node that exchanges no heartbeats yet. */
+  void presentIncarnation(long incarnation) {
+    if (!lineage.isFounded()) {
+      presentAttribute(INCARNATION_KEY, Long.toString(incarnation));
+    }
+  }
+
+  /**
+   * Lets the peer {@code nodeId} take this node's lineage without a second opinion. Returns the
+   * peer's incarnation, or null unless it waits for a lineage.
+   */
+  @Nullable Long presentVouch(int nodeId) {
+    PeerIdentity peer = runtime.getPeerIdentities().get(nodeId);
+    String incarnation =
+        peer != null && lineage.isFounded() && lineage.isJoining(peer)
+            ? peer.attributes().get(INCARNATION_KEY)
+            : null;
+    if (incarnation == null) {
+      return null;
+    }
+    presentAttribute(VOUCH_KEY_PREFIX + nodeId, incarnation);
+    return Long.valueOf(incarnation);
+  }
+
+  void recordVouch() {
+    isVouchedFor = true;
+  }
+
+  /** Returns whether an operator has vouched for this start of the node. */
+  boolean isVouchedFor() {
+    return isVouchedFor;
+  }
+
+  /** Presents the nodes that {@code metadata} shows as removed, and learns whether this one is. */
+  void exchangeRemovedNodes(ClusterMetadata metadata) {
+    List<Integer> removedIds = metadata.listRemovedNodeIds();
+    if (!removedIds.isEmpty()) {
+      presentAttribute(
+          REMOVED_NODES_KEY,
+          removedIds.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    }
+    runtime
+        .getPeerIdentities()
+        .forEach(
+            (peerId, peer) -> {
+              if (isRemovedBy(peer)
+                  && !removedIds.contains(peerId)
+                  && lineage.toIdentity(Map.of()).matches(peer)) {
+                isRemoved = true;
+              }
+            });
+  }
+
+  /** Returns whether a peer of the same lineage has presented this node as removed. */
+  boolean isRemoved() {
+    return isRemoved;
+  }
+
+  private boolean isRemovedBy(PeerIdentity peer) {
+    String listedIds = peer.attributes().get(REMOVED_NODES_KEY);
+    return listedIds != null
+        && List.of(listedIds.split(",")).contains(Integer.toString(runtime.nodeId()));
+  }
+
+  private void presentAttribute(String key, String value) {
+    if (!value.equals(attributes.put(key, value))) {
+      runtime.setIdentity(lineage.toIdentity(attributes));
+    }
   }
 
   /** Takes the next step toward the lineage of the cluster, if there is one to take. */
@@ -111,7 +196,11 @@ final class NodeIdentity {
               .flatMap(peer -> lineage.findAdoptable(peer).stream())
               .toList();
       if (!offers.isEmpty()) {
-        chooseLineage(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+        // A removed node neither rejoins nor founds a rival.
+        if (runtime.getPeerIdentities().values().stream()
+            .noneMatch(peer -> isRemovedBy(peer) && lineage.findAdoptable(peer).isPresent())) {
+          chooseLineage(offers).ifPresent(chosen -> runOnWorker(() -> store(chosen)));
+        }
       } else if (!lineage.isFounded() && runtime.nodeId() == config.nodes().getFirst().id()) {
         foundIfRequested();
       }
@@ -197,7 +286,8 @@ final class NodeIdentity {
     return hasFoundingRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
         : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"
-            + " check that its volume is mounted. If the cluster is new, run `twofold cluster found` on "
+            + " check that its volume is mounted. If the disk was replaced and other nodes are lost, vouch for it."
+            + " If the cluster is new, run `twofold cluster found` on "
             + config.nodes().getFirst().name());
   }
 
@@ -209,12 +299,13 @@ final class NodeIdentity {
 
   /**
    * Chooses the lineage of most peers. One peer may run on a foreign directory, so an empty
-   * directory follows a single peer only once it has heard every founder.
+   * directory follows a single peer only once it has heard every founder, or after a vouch.
    */
   private Optional<Lineage> chooseLineage(List<Lineage> offers) {
     boolean hasHeardAll =
         config.getFoundingNodes().stream().allMatch(node -> findIdentity(node.id()).isPresent());
-    boolean trustsOnePeer = hasHeardAll || lineage.isFounded();
+    boolean trustsOnePeer =
+        hasHeardAll || lineage.isFounded() || isVouchedFor || isVouchPresented();
     int minCount =
         Math.max(
             offers.size() / 2 + 1, trustsOnePeer ? 1 : Math.min(2, config.replicationFactor()));
@@ -226,6 +317,14 @@ final class NodeIdentity {
                         .count()
                     >= minCount)
         .max(Comparator.comparingInt(Lineage::clusterVersion));
+  }
+
+  private boolean isVouchPresented() {
+    return runtime.getPeerIdentities().values().stream()
+        .map(peer -> peer.attributes().get(VOUCH_KEY_PREFIX + runtime.nodeId()))
+        .anyMatch(
+            incarnation ->
+                incarnation != null && incarnation.equals(attributes.get(INCARNATION_KEY)));
   }
 
   private Optional<String> findUpgradeWaitReason() {

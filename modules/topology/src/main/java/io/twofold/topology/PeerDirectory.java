@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import io.twofold.model.ShardId;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +83,16 @@ final class PeerDirectory {
 
   boolean hasFullNode() {
     return peers.keySet().stream().anyMatch(this::isFull);
+  }
+
+  List<ShardId> listShardsThatNeedFullNode() {
+    return peers.keySet().stream()
+        .map(this::findHeartbeat)
+        .filter(Objects::nonNull)
+        .flatMap(heartbeat -> heartbeat.leaderships().stream())
+        .filter(Heartbeat.Leadership::needsFullNode)
+        .map(Heartbeat.Leadership::shard)
+        .toList();
   }
 
   boolean isWarmingUp(int nodeId) {

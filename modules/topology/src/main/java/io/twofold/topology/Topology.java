@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
+import io.twofold.raft.RollbackCheck;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
@@ -22,8 +24,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +57,7 @@ public final class Topology {
   private static final int SURVEY_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 6;
   private static final int SURVEY_RESPONSE_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 7;
   static final int LINK_REPORT_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 16;
+  private static final int WATERMARK_ADDRESS = Endpoint.FIRST_NODE_ADDRESS + 40;
 
   private final NodeRuntime runtime;
   private final ClusterConfig config;
@@ -62,6 +67,7 @@ public final class Topology {
   private final MetadataClient client;
   private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
+  private final Set<ShardId> shardsThatNeedFullNode = new ConcurrentSkipListSet<>();
   private final PeerDirectory peers = new PeerDirectory();
   private final DatabaseReports databaseReports;
   private final DatabaseReachability databaseReachability;
@@ -69,6 +75,8 @@ public final class Topology {
   private final MetadataMaintenance maintenance;
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
+  private final CommitWatermarks watermarks;
+  private final RollbackDetector rollbackDetector;
   private final SharedSettings sharedSettings;
   private final NodeIdentity identity;
   private final Administration administration;
@@ -107,12 +115,18 @@ public final class Topology {
             peers,
             shard -> getMetadata().getReplicas(shard),
             new DatabaseProbes(shard -> databaseProber.apply(shard)));
-    vouchChannel = new VouchChannel(loop, peers, directory, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
-    survey = new MetadataSurvey(loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS);
     client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
     this.sharedSettings = sharedSettings;
     ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
     identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
+    vouchChannel =
+        new VouchChannel(loop, peers, directory, identity, VOUCH_ADDRESS, VOUCH_RESPONSE_ADDRESS);
+    watermarks = new CommitWatermarks(runtime, WATERMARK_ADDRESS);
+    survey =
+        new MetadataSurvey(
+            loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS, watermarks, this::adoptIfNewer);
+    rollbackDetector =
+        new RollbackDetector(runtime.nodeId(), survey, watermarks, this::getMetadata);
     copy =
         new MetadataCopy(
             runtime,
@@ -129,9 +143,16 @@ public final class Topology {
         () -> {
           this.listener = listener;
           incarnation = loop.random().nextLong();
+          identity.presentIncarnation(incarnation);
           vouchChannel.listen(incarnation, listener);
+          watermarks.listen(nodeId -> !isRemoved(nodeId));
           survey.listen(
-              () -> new MetadataSurvey.Answer(listener.hasMetadataReplica(), getMetadata()));
+              () ->
+                  new MetadataSurvey.Answer(
+                      listener.hasMetadataReplica(),
+                      (isMetadataCurrent || !rollbackDetector.isAwaitingContact())
+                          && !identity.isRemoved(),
+                      getMetadata()));
           config.nodes().forEach(this::setAddress);
           loop.register(
               HEARTBEAT_ADDRESS,
@@ -158,7 +179,31 @@ public final class Topology {
 
   /** Returns the highest term in which {@code shard} is known to have had a leader, or 0. */
   public long getKnownTerm(ShardId shard) {
-    return directory.getKnownTerm(shard);
+    return Math.max(directory.getKnownTerm(shard), watermarks.getPosition(shard).term());
+  }
+
+  /**
+   * Returns the check for this node's replica of {@code shard}, which runs on {@code replicaLoop}.
+   */
+  public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
+    return new RollbackCheck() {
+      @Override
+      public @Nullable String findWaitReason(StoredReplica replica) {
+        return identity.isRemoved()
+            ? "this node was removed from the cluster"
+            : rollbackDetector.findWaitReason(shard, replica, isMetadataCurrent);
+      }
+
+      @Override
+      public void onUnreplicatedCommit(LogPosition position) {
+        watermarks.announcePosition(shard, position, replicaLoop, getMetadata());
+      }
+    };
+  }
+
+  /** Returns whether a peer says that this node was removed, whatever its own metadata says. */
+  public boolean isReportedRemoved() {
+    return identity.isRemoved();
   }
 
   /** Returns the newest metadata that this node has seen, which may be stale. */
@@ -299,6 +344,21 @@ public final class Topology {
     this.isShortOfSpace = isShortOfSpace;
   }
 
+  public boolean isFull(int nodeId) {
+    return peers.isFull(nodeId);
+  }
+
+  /**
+   * Sets whether a shard that this node leads commits only with a full node, and so is full (R28).
+   */
+  public void setNeedsFullNode(ShardId shard, boolean needsFullNode) {
+    if (needsFullNode) {
+      shardsThatNeedFullNode.add(shard);
+    } else {
+      shardsThatNeedFullNode.remove(shard);
+    }
+  }
+
   /** Returns whether this node's leaders refuse work that those of another node would accept. */
   public boolean isUnfitToLead() {
     return isShortOfSpace || databaseReachability.isCutOff();
@@ -355,7 +415,12 @@ public final class Topology {
   }
 
   private @Nullable String findSurveyStallReason() {
-    return survey.getStallReason(getMetadata(), mayBeNew(ShardId.METADATA));
+    return survey.getStallReason(
+        getMetadata(), mayBeNew(ShardId.METADATA), identity.isVouchedFor());
+  }
+
+  private boolean isRemoved(int nodeId) {
+    return getMetadata().listRemovedNodeIds().contains(nodeId);
   }
 
   /** Reads the metadata shard until that succeeds. No later version can predate this start. */
@@ -380,7 +445,7 @@ public final class Topology {
       return;
     }
     if (getMetadata().getPlacement(ShardId.METADATA).getHolders().contains(runtime.nodeId())) {
-      survey.sendRound(getMetadata(), this::adoptIfNewer);
+      survey.sendRound(getMetadata());
       setWarning(ShardId.METADATA, findSurveyStallReason());
       replicas.onMetadata(getMetadata(), false);
     }
@@ -391,11 +456,20 @@ public final class Topology {
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
-    directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
+    directory.setFullShards(
+        peers.hasFullNode()
+            ? Stream.concat(
+                    getStatus().listFullShards().stream(),
+                    peers.listShardsThatNeedFullNode().stream())
+                .toList()
+            : List.of());
     links.onHeartbeatInterval();
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
     queueHeartbeat();
     identity.advanceLineage(getMetadata().state());
+    identity.exchangeRemovedNodes(getMetadata());
+    rollbackDetector.onHeartbeatInterval();
+    watermarks.onHeartbeatInterval(getMetadata());
     maintenance.updateIfLeader(getMetadata());
     surveyIfReplicaIsMissing();
   }
@@ -418,14 +492,20 @@ public final class Topology {
             isShortOfSpace,
             isWarmingUp,
             cpuPercent,
-            localLeaderships.stream().map(CommitProbe::describeLeadership).toList(),
+            localLeaderships.stream()
+                .map(probe -> probe.describeLeadership(shardsThatNeedFullNode))
+                .toList(),
             List.copyOf(localWarnings.values()),
             listNodeWarnings(),
             databaseReports.listReports(),
             databaseReachability.getReachableDatabases());
+    boolean contactsRemovedNodes = shouldContactRemovedNodes();
     for (Member member : getMetadata().members()) {
       // A removed node that still runs must learn that it was removed.
-      boolean listening = member.state() != NodeState.REMOVED || peers.isReachable(member.id());
+      boolean listening =
+          member.state() != NodeState.REMOVED
+              || contactsRemovedNodes
+              || peers.isReachable(member.id());
       if (listening && member.id() != runtime.nodeId()) {
         loop.send(member.id(), HEARTBEAT_ADDRESS, heartbeat);
       }
@@ -433,8 +513,19 @@ public final class Topology {
     onHeartbeat(runtime.nodeId(), heartbeat);
   }
 
+  /** Removed nodes that return on old disk images could be all voters that a shard once had. */
+  private boolean shouldContactRemovedNodes() {
+    return getMetadata().listRemovedNodeIds().size() >= config.replicationFactor()
+        && (getMetadata().getReplicas(ShardId.METADATA).contains(runtime.nodeId())
+            || directory.getLiveLeaderNodeId(ShardId.METADATA) == ShardRouter.NO_LEADER);
+  }
+
   private void onHeartbeat(int senderNodeId, Heartbeat heartbeat) {
     peers.onHeartbeat(senderNodeId, heartbeat);
+    if (isRemoved(senderNodeId)) {
+      // On an old disk image, its terms and metadata versions may belong to a rival history.
+      return;
+    }
     for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
       directory.onAnnouncement(senderNodeId, leadership);
     }

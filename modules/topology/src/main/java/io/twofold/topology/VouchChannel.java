@@ -23,6 +23,7 @@ final class VouchChannel {
   private final EventLoop loop;
   private final PeerDirectory peers;
   private final LeaderDirectory directory;
+  private final NodeIdentity identity;
   private final int requestAddress;
   private final RpcClient client;
 
@@ -30,11 +31,13 @@ final class VouchChannel {
       EventLoop loop,
       PeerDirectory peers,
       LeaderDirectory directory,
+      NodeIdentity identity,
       int requestAddress,
       int responseAddress) {
     this.loop = loop;
     this.peers = peers;
     this.directory = directory;
+    this.identity = identity;
     this.requestAddress = requestAddress;
     this.client = new RpcClient(loop, responseAddress);
   }
@@ -49,41 +52,65 @@ final class VouchChannel {
             listener
                 .onDiskVouchedFor(request.readBoolean())
                 .thenAcceptAsync(
-                    isAccepted -> responder.accept(writer -> writer.writeBoolean(isAccepted)),
+                    isAccepted -> {
+                      if (isAccepted) {
+                        identity.recordVouch();
+                      }
+                      responder.accept(writer -> writer.writeBoolean(isAccepted));
+                    },
                     loop);
           }
         });
   }
 
   CompletableFuture<@Nullable Void> vouchFor(NodeConfig node, boolean isOriginalDestroyed) {
-    Heartbeat heartbeat = peers.findHeartbeat(node.id());
-    if (heartbeat == null) {
-      return CompletableFuture.failedFuture(createError(Status.RETRY, node, "is unreachable"));
-    }
     CompletableFuture<@Nullable Void> result = new CompletableFuture<>();
-    loop.execute(
-        () ->
-            client.call(
-                node.id(),
-                requestAddress,
-                writer ->
-                    writer
-                        .writeLong(heartbeat.incarnation())
-                        .writeList(
-                            directory.listKnownTerms(), (term, output) -> output.writeVarint(term))
-                        .writeBoolean(isOriginalDestroyed),
-                TIMEOUT_MS,
-                response -> {
-                  if (response == null) {
-                    result.completeExceptionally(
-                        createError(Status.UNKNOWN, node, "did not answer"));
-                  } else if (!response.readBoolean()) {
-                    result.completeExceptionally(createMovedError(node));
-                  } else {
-                    result.complete(null);
-                  }
-                }));
+    Heartbeat heartbeat = peers.findHeartbeat(node.id());
+    Long incarnation =
+        heartbeat == null
+            ? identity.presentVouch(node.id())
+            : Long.valueOf(heartbeat.incarnation());
+    if (incarnation == null) {
+      result.completeExceptionally(createError(Status.RETRY, node, "is unreachable"));
+    } else {
+      long deadlineMs = loop.nowMs() + TIMEOUT_MS;
+      loop.execute(
+          () -> sendOnceReachable(node, incarnation, isOriginalDestroyed, deadlineMs, result));
+    }
     return result;
+  }
+
+  /** A node with an empty directory becomes reachable once it has taken the lineage. */
+  private void sendOnceReachable(
+      NodeConfig node,
+      long incarnation,
+      boolean isOriginalDestroyed,
+      long deadlineMs,
+      CompletableFuture<@Nullable Void> result) {
+    if (!peers.isReachable(node.id()) && loop.nowMs() < deadlineMs) {
+      loop.schedule(
+          Heartbeat.INTERVAL_MS,
+          () -> sendOnceReachable(node, incarnation, isOriginalDestroyed, deadlineMs, result));
+      return;
+    }
+    client.call(
+        node.id(),
+        requestAddress,
+        writer ->
+            writer
+                .writeLong(incarnation)
+                .writeList(directory.listKnownTerms(), (term, output) -> output.writeVarint(term))
+                .writeBoolean(isOriginalDestroyed),
+        TIMEOUT_MS,
+        response -> {
+          if (response == null) {
+            result.completeExceptionally(createError(Status.UNKNOWN, node, "did not answer"));
+          } else if (!response.readBoolean()) {
+            result.completeExceptionally(createMovedError(node));
+          } else {
+            result.complete(null);
+          }
+        });
   }
 
   private static TwofoldException createMovedError(NodeConfig node) {

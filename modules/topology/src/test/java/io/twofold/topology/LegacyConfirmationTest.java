@@ -6,7 +6,9 @@ import io.twofold.raft.log.LogSample;
 import io.twofold.runtime.PeerIdentity;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,10 @@ class LegacyConfirmationTest {
   private static final LogSample FOREIGN = createSample(8, 2);
 
   private final Map<Integer, PeerIdentity> identities = new TreeMap<>();
+  private final Set<Integer> rebootedIds = new TreeSet<>();
+  private Lineage lineage = EMPTY;
+  private int replicaCount = 3;
+  private List<Integer> memberIds = NODE_IDS;
 
   @BeforeEach
   void mountOwnDirectories() {
@@ -73,6 +79,38 @@ class LegacyConfirmationTest {
     assertThat(listWaitReasons()).hasSize(9).containsOnly("");
   }
 
+  @Test
+  void equalCatalogsAloneConfirmNoDirectory() {
+    replicaCount = 1;
+    memberIds = List.of(0, 3);
+    identities.clear();
+    rebootNodes(memberIds);
+
+    assertAllNodesWait("write the same word to the file 'upgrade-id'");
+  }
+
+  @Test
+  void replicasOfAShardNeedOneWitnessAmongThem() {
+    rebootNodes(List.of(3, 4));
+    assertThat(listWaitReasons()).hasSize(9).containsOnly("");
+
+    rebootNodes(List.of(5));
+    assertAllNodesWait("on nodes [3, 4, 5] and on the other nodes is of one cluster");
+  }
+
+  @Test
+  void upgradeIdConfirmsRebootedNodes() {
+    lineage = EMPTY.withUpgradeId("tuesday");
+    rebootNodes(NODE_IDS);
+
+    assertThat(listWaitReasons()).hasSize(9).containsOnly("");
+  }
+
+  private void rebootNodes(List<Integer> nodeIds) {
+    rebootedIds.addAll(nodeIds);
+    nodeIds.forEach(nodeId -> mountDirectory(nodeId, OWN, OWN));
+  }
+
   private void assertAllNodesWait(String expectedReason) {
     assertThat(listWaitReasons()).isNotEmpty().allMatch(reason -> reason.contains(expectedReason));
   }
@@ -83,8 +121,8 @@ class LegacyConfirmationTest {
         .filter(nodeId -> EMPTY.parsePeerLineage(identities.get(nodeId)).isUnconfirmed())
         .map(
             nodeId ->
-                new LegacyConfirmation(nodeId, NODE_IDS, 3)
-                    .findWaitReason(EMPTY.withUnconfirmedLegacy(nodeId), identities)
+                new LegacyConfirmation(nodeId, memberIds, replicaCount)
+                    .findWaitReason(lineage.withUnconfirmedLegacy(nodeId), identities)
                     .orElse(""))
         .toList();
   }
@@ -97,10 +135,14 @@ class LegacyConfirmationTest {
     }
     identities.put(
         nodeId,
-        EMPTY
+        lineage
             .withUnconfirmedLegacy(nodeId)
             .toIdentity(
-                Map.of(LegacyConfirmation.HISTORY_KEY, new LegacyHistory(samples).toText())));
+                Map.of(
+                    LegacyConfirmation.HISTORY_KEY,
+                    new LegacyHistory(samples).toText(),
+                    LegacyConfirmation.WITNESS_KEY,
+                    Boolean.toString(!rebootedIds.contains(nodeId)))));
   }
 
   private static LogSample createSample(long index, int crc) {

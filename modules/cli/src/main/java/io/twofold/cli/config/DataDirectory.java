@@ -3,6 +3,7 @@ package io.twofold.cli.config;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.CommandException;
 import io.twofold.node.Node;
+import io.twofold.runtime.Disk;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
@@ -10,10 +11,18 @@ import io.twofold.topology.LineageFile;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
 public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
+  /**
+   * Holds a deadline and the change time of the lock file, which every copy of that file resets.
+   */
+  private static final String LOCAL_REQUEST_FILE_NAME = "local-founding-request";
+
   /** Returns the default directory of the first node, which founds the cluster. */
   public static DataDirectory locateFirst(Path configFile, ClusterConfig config) {
     NodeConfig node = config.nodes().getFirst();
@@ -40,9 +49,40 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     }
   }
 
+  /** Like {@link #requestFounding}, for the next start on this directory and on no copy of it. */
+  public void requestFoundingInPlace(long deadlineMs) throws IOException {
+    try (SystemDisk disk = new SystemDisk(path)) {
+      if (!createLineageFile(disk).isFounded()) {
+        Files.write(
+            path.resolve(LOCAL_REQUEST_FILE_NAME),
+            List.of(Long.toString(deadlineMs), readLockChangeTime()));
+      }
+    }
+  }
+
+  /**
+   * Consumes the request of {@link #requestFoundingInPlace}. The starting node has locked {@code
+   * disk}.
+   */
+  public void activateFoundingRequest(Disk disk) throws IOException {
+    Path file = path.resolve(LOCAL_REQUEST_FILE_NAME);
+    if (Files.exists(file)) {
+      List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
+      if (lines.size() == 2 && lines.getLast().equals(readLockChangeTime())) {
+        new FoundingRequest(disk).extendTo(Long.parseLong(lines.getFirst()));
+      }
+      Files.delete(file);
+    }
+  }
+
+  private String readLockChangeTime() throws IOException {
+    return Files.getAttribute(path.resolve(SystemDisk.LOCK_FILE_NAME), "unix:ctime").toString();
+  }
+
   /** Claims the directory, which may hold only the files of {@link #requestFounding}. */
   public OutputDirectory claimForRestore() throws IOException {
-    return OutputDirectory.claim(path, FoundingRequest.FILE_NAME, SystemDisk.LOCK_FILE_NAME);
+    return OutputDirectory.claim(
+        path, FoundingRequest.FILE_NAME, LOCAL_REQUEST_FILE_NAME, SystemDisk.LOCK_FILE_NAME);
   }
 
   public void recordRestore(String backupId) throws IOException {

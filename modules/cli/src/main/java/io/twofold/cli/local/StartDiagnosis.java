@@ -14,7 +14,7 @@ final class StartDiagnosis {
   private static final Pattern PERMANENT_WARNING =
       Pattern.compile(
           "shard is lost|checkpoint is lost|has another history|`twofold cluster found`"
-              + "|: refused (?!.*founding id is none there)");
+              + "|'upgrade-id'|: refused (?!.*founding id is none there)");
 
   private List<String> previousWarnings = List.of();
 

@@ -51,7 +51,7 @@ public final class InitCommand implements Callable<Integer> {
       4. Give each application ca.pem and a token from secrets/.
       """;
 
-  /** A deployment tool may copy the written directory again later, which must found nothing. */
+  /** A snapshot of the whole file system may be restored later, which must found nothing. */
   private static final Duration FOUNDING_PERIOD = Duration.ofHours(1);
 
   @Spec private CommandSpec spec;
@@ -124,7 +124,7 @@ public final class InitCommand implements Callable<Integer> {
     DatabaseUrls urls = databases.getUrls();
     urls.writeBeside(configFile);
     DataDirectory.locateFirst(configFile, config)
-        .requestFounding(Instant.now().plus(FOUNDING_PERIOD).toEpochMilli());
+        .requestFoundingInPlace(Instant.now().plus(FOUNDING_PERIOD).toEpochMilli());
     ConfigFile.write(configFile, config);
     spec.commandLine()
         .getErr()

@@ -13,8 +13,8 @@ final class LogIdentity {
   private static final String FILE_NAME = "identity";
   private static final String PATH = Segment.DIRECTORY + "/" + FILE_NAME;
 
-  /** All versions have the same frames, but each has entries that earlier releases cannot apply. */
-  private static final int FORMAT_VERSION = 3;
+  /** All versions have the same frames, but each has records that earlier releases cannot apply. */
+  private static final int FORMAT_VERSION = 4;
 
   private static final int CHECKED_SIZE = 16;
 

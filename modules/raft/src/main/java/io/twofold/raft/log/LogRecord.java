@@ -12,9 +12,26 @@ sealed interface LogRecord {
   int STATE = 2;
   int REMOVE = 3;
   int START = 4;
+  int COPY = 5;
+  int ADOPT_COPIES = 6;
+
+  /** A record from which an entry can be read. */
+  sealed interface EntryRecord extends LogRecord {
+    int groupId();
+
+    LogEntry entry();
+  }
 
   /** Writes an entry, discarding those at or after its index. */
-  record Append(int groupId, LogEntry entry) implements LogRecord {}
+  record Append(int groupId, LogEntry entry) implements EntryRecord {}
+
+  /**
+   * Like {@link Append}, but for a second list of entries that has no effect until it is adopted.
+   */
+  record Copy(int groupId, LogEntry entry) implements EntryRecord {}
+
+  /** Replaces a group's entries with its copies. A {@link State} follows in the same frame. */
+  record AdoptCopies(int groupId) implements LogRecord {}
 
   /**
    * Replaces all of a group's state other than its entries, and discards the entries outside {@code
@@ -42,20 +59,21 @@ sealed interface LogRecord {
 
   /** Returns about how many bytes {@link #encode} writes. */
   default int estimateSize() {
-    return 32 + (this instanceof Append append ? append.entry.payload().length : 0);
+    return 32 + (this instanceof EntryRecord written ? written.entry().payload().length : 0);
   }
 
   default void encode(ByteWriter writer) {
     int start = writer.size();
     switch (this) {
-      case Append(int groupId, LogEntry entry) ->
+      case EntryRecord written ->
           writer
-              .writeByte(APPEND)
-              .writeVarint(groupId)
-              .writeVarint(entry.index())
-              .writeVarint(entry.term())
-              .writeByte(entry.type())
-              .writeBytes(entry.payload());
+              .writeByte(written instanceof Append ? APPEND : COPY)
+              .writeVarint(written.groupId())
+              .writeVarint(written.entry().index())
+              .writeVarint(written.entry().term())
+              .writeByte(written.entry().type())
+              .writeBytes(written.entry().payload());
+      case AdoptCopies(int groupId) -> writer.writeByte(ADOPT_COPIES).writeVarint(groupId);
       case State state ->
           writer
               .writeByte(STATE)
@@ -106,6 +124,8 @@ sealed interface LogRecord {
                   reader.readVarint(),
                   reader.readVarint(),
                   0);
+          case COPY -> new Copy(reader.readVarintAsInt(), decodeEntry(reader, keepsPayload));
+          case ADOPT_COPIES -> new AdoptCopies(reader.readVarintAsInt());
           case REMOVE -> new Remove(reader.readVarintAsInt());
           case START -> new Start(reader.readBoolean());
           default -> throw new DecodingException("unknown record kind " + kind);

@@ -90,6 +90,19 @@ final class LogRecovery {
         && inspectLog(runtime, log -> log.lastRunId != runId.getAsLong());
   }
 
+  /**
+   * Implements {@link SharedLog#isProvenIntact}. A run in which no group recovered proves nothing.
+   */
+  static boolean isProvenIntact(NodeRuntime runtime) throws IOException {
+    return runtime.witness().read() != null
+        && !Segment.listSequences(runtime.disk()).isEmpty()
+        && inspectLog(
+            runtime,
+            log ->
+                log.isProvenBy(runtime.witness())
+                    && log.groups.values().stream().anyMatch(group -> group.recovered));
+  }
+
   /** Implements {@link SharedLog#readSamples}. */
   static Map<Integer, LogSample> readSamples(NodeRuntime runtime) throws IOException {
     Map<Integer, LogSample> samples = new TreeMap<>();
@@ -183,6 +196,9 @@ final class LogRecovery {
     switch (logRecord) {
       case LogRecord.Append(int groupId, LogEntry entry) ->
           getOrCreateGroup(groupId).replay(entry, position, size);
+      case LogRecord.Copy(int groupId, LogEntry entry) ->
+          getOrCreateGroup(groupId).replayCopy(entry, position, size);
+      case LogRecord.AdoptCopies(int groupId) -> getOrCreateGroup(groupId).adoptCopies();
       case LogRecord.State state -> getOrCreateGroup(state.groupId()).replay(state);
       case LogRecord.Remove(int groupId) -> groups.remove(groupId);
       case LogRecord.Start(boolean provenIntact) -> applyProof(provenIntact);
@@ -263,10 +279,13 @@ final class LogRecovery {
     }
   }
 
+  private boolean isProvenBy(Witness witness) {
+    return new SyncedState(lastRunId, nextFrameNumber - 1, chain.getOldest().sequence())
+        .isProvenBy(witness);
+  }
+
   private Result finish(Witness witness, Redundancy redundancy) {
-    boolean provenIntact =
-        new SyncedState(lastRunId, nextFrameNumber - 1, chain.getOldest().sequence())
-            .isProvenBy(witness);
+    boolean provenIntact = isProvenBy(witness);
     applyProof(provenIntact);
     return new Result(logId, redundancy, chain, spares, groups, nextFrameNumber, provenIntact);
   }

@@ -229,7 +229,10 @@ final class LogWriter {
       return true;
     } catch (IOException e) {
       space.poll();
-      if (space.hasReached(DiskLevel.FULL) || runtime.disk().getUsableBytes() < bytes.limit()) {
+      // Another program may have freed space since the write.
+      if (Disk.isNoSpaceError(e)
+          || space.hasReached(DiskLevel.FULL)
+          || runtime.disk().getUsableBytes() < bytes.limit()) {
         return false;
       }
       throw e;

@@ -68,8 +68,10 @@ final class SegmentAllocator {
         () -> {
           long size = segment.file().size();
           segment.file().close();
-          if (spares.size() < maxSpareCount && size >= fullCapacity && size < 2 * fullCapacity) {
-            disk.rename(segment.path(), Segment.formatPath(nextSequence));
+          if (spares.size() < maxSpareCount
+              && size >= fullCapacity
+              && size < 2 * fullCapacity
+              && tryRenameToSpare(segment)) {
             disk.syncDirectory(Segment.DIRECTORY);
             spares.add(Segment.open(disk, nextSequence++));
           } else {
@@ -77,6 +79,22 @@ final class SegmentAllocator {
             disk.syncDirectory(Segment.DIRECTORY);
           }
         });
+  }
+
+  private boolean tryRenameToSpare(Segment segment) throws IOException {
+    try {
+      disk.rename(segment.path(), Segment.formatPath(nextSequence));
+      return true;
+    } catch (IOException e) {
+      rethrowUnlessNoSpace(e);
+      return false;
+    }
+  }
+
+  private static void rethrowUnlessNoSpace(IOException exception) throws IOException {
+    if (!Disk.isNoSpaceError(exception)) {
+      throw exception;
+    }
   }
 
   /** Keeps a single spare while {@code isSpaceScarce}. */
@@ -102,7 +120,14 @@ final class SegmentAllocator {
   }
 
   private void createSpare(long capacity) throws IOException {
-    DiskFile file = disk.openLog(Segment.formatPath(nextSequence));
+    DiskFile file;
+    try {
+      file = disk.openLog(Segment.formatPath(nextSequence));
+    } catch (IOException e) {
+      // The writer requests a spare again after its next frame.
+      rethrowUnlessNoSpace(e);
+      return;
+    }
     byte[] zeros = new byte[(int) Math.min(capacity, ZERO_WRITE_SIZE)];
     for (long offset = 0; offset < capacity; offset += zeros.length) {
       try {

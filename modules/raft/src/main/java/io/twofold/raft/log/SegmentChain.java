@@ -79,10 +79,10 @@ final class SegmentChain {
     String problem = "found another record";
     try {
       if (LogRecord.decode(new ByteReader(segment.read(offset, size)))
-              instanceof LogRecord.Append append
-          && append.groupId() == groupId
-          && append.entry().index() == index) {
-        return append.entry();
+              instanceof LogRecord.EntryRecord stored
+          && stored.groupId() == groupId
+          && stored.entry().index() == index) {
+        return stored.entry();
       }
     } catch (DecodingException e) {
       problem = e.toString();

@@ -1,28 +1,34 @@
 package io.twofold.raft.log;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One group's view of the {@link SharedLog}. Runs on the group's loop. */
 final class SharedGroupLog implements GroupLog {
-  /** The most that a group which cannot checkpoint copies forward to free old segments. */
-  private static final int MAX_RELOCATED_BYTES = 128 << 20;
+  /** How much a group that cannot checkpoint copies forward at a time, to free old segments. */
+  private static final InternalLimit RELOCATION_CHUNK_BYTES =
+      new InternalLimit("relocation_chunk_bytes", 16 << 20, 512);
+
+  /** The most bytes that a relocation of several chunks copies for each byte that it can free. */
+  private static final int MAX_RELOCATION_COST = 16;
 
   private record SyncWaiter(long writeNumber, Runnable callback) {}
 
   private final int groupId;
   private final SharedLog log;
   private final LoopBatcher batcher;
-  private final EntryIndex entries;
   private final EntryCache cache = new EntryCache();
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
   private final boolean provenIntact;
 
+  private EntryIndex entries;
   private byte @Nullable [] hardState;
   private boolean recovered;
   private long writeCount;
@@ -31,7 +37,10 @@ final class SharedGroupLog implements GroupLog {
   private long releasedIndex;
   private long retainedPosition;
   private long reclaimPosition;
-  private boolean relocating;
+
+  /** The entries that the relocation in progress has copied. */
+  private @Nullable EntryIndex copies;
+
   private volatile boolean removed;
 
   SharedGroupLog(int groupId, SharedLog log, LoopBatcher batcher, StoredGroup stored) {
@@ -250,10 +259,13 @@ final class SharedGroupLog implements GroupLog {
     if (removed) {
       return;
     }
-    if (write.logRecord instanceof LogRecord.Append append) {
-      long index = append.entry().index();
-      if (entries.contains(index) && entries.getPosition(index) == -write.writeNumber) {
-        entries.setLocation(index, write.position, write.size);
+    if (write.logRecord instanceof LogRecord.EntryRecord written) {
+      long index = written.entry().index();
+      EntryIndex target = written instanceof LogRecord.Copy ? copies : entries;
+      if (target != null
+          && target.contains(index)
+          && target.getPosition(index) == -write.writeNumber) {
+        target.setLocation(index, write.position, write.size);
         trimCache();
       }
     }
@@ -267,7 +279,10 @@ final class SharedGroupLog implements GroupLog {
   void onReclaimRequested(long position, boolean overdue) {
     reclaimPosition = position;
     compact();
-    if (overdue && retainedPosition < reclaimPosition && !relocating) {
+    if (overdue
+        && retainedPosition < reclaimPosition
+        && copies == null
+        && isRelocationWorthwhile()) {
       relocate();
     }
   }
@@ -305,25 +320,64 @@ final class SharedGroupLog implements GroupLog {
     }
   }
 
+  /** A long copy must fit on the disk, and must not repeat while the log holds little else. */
+  private boolean isRelocationWorthwhile() {
+    long byteCount =
+        LongStream.rangeClosed(releasedIndex + 1, getLastIndex()).map(this::getSize).sum();
+    return byteCount <= RELOCATION_CHUNK_BYTES.defaultValue()
+        || (byteCount <= log.getHeadroomBytes()
+            && log.getSizeBytes() - byteCount >= byteCount / MAX_RELOCATION_COST);
+  }
+
   /**
-   * Rewrites the unreleased entries at the end of the log, atomically because they share a batch.
-   * Otherwise one group without a quorum would fill the log and stop all the others.
+   * Rewrites the unreleased entries at the end of the log. Otherwise one group without a quorum
+   * would fill the log and stop all the others. The originals stay valid until the last chunk.
    */
   private void relocate() {
-    relocating = true;
+    EntryIndex copied = new EntryIndex();
+    copied.reset(releasedIndex, getTerm(releasedIndex));
+    copies = copied;
+    copyNextChunk(copied);
+  }
+
+  private void copyNextChunk(EntryIndex copied) {
     read(
-        releasedIndex + 1,
-        MAX_RELOCATED_BYTES,
-        unreleased -> {
-          relocating = false;
-          if (!unreleased.isEmpty()
-              && unreleased.getFirst().index() == releasedIndex + 1
-              && unreleased.getLast().index() == getLastIndex()) {
-            reset(releasedIndex, getTerm(releasedIndex));
-            unreleased.forEach(this::append);
-            compact();
-            log.countRelocation();
+        copied.getLastIndex() + 1,
+        getLoop().getLimit(RELOCATION_CHUNK_BYTES),
+        chunk -> {
+          if (chunk.isEmpty() || !isPrefixOfUnreleased(copied)) {
+            copies = null;
+          } else if (chunk.getLast().index() == getLastIndex()) {
+            finishRelocation(copied, chunk);
+          } else {
+            for (LogEntry entry : chunk) {
+              write(new LogRecord.Copy(groupId, entry));
+              copied.append(entry, -writeCount, entry.payload().length);
+            }
+            whenSynced(() -> copyNextChunk(copied));
           }
         });
+  }
+
+  /** Equal terms at the last index imply equal entries before it. */
+  private boolean isPrefixOfUnreleased(EntryIndex copied) {
+    long lastIndex = copied.getLastIndex();
+    return copied.getBaseIndex() == releasedIndex
+        && lastIndex <= getLastIndex()
+        && copied.getTerm(lastIndex) == getTerm(lastIndex)
+        && copied.findLastIndexBefore(retainedPosition) == releasedIndex;
+  }
+
+  /** Atomic, because its records share a batch. */
+  private void finishRelocation(EntryIndex copied, List<LogEntry> lastChunk) {
+    entries = copied;
+    copies = null;
+    cache.discardAfter(0);
+    evictableIndex = Math.min(evictableIndex, releasedIndex);
+    write(new LogRecord.AdoptCopies(groupId));
+    write(describeState());
+    lastChunk.forEach(this::append);
+    compact();
+    log.countRelocation();
   }
 }

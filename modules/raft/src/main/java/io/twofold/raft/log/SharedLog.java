@@ -82,6 +82,14 @@ public final class SharedLog implements AutoCloseable {
     return LogRecovery.isSupersededLegacyLog(runtime);
   }
 
+  /**
+   * Returns whether this host last ran the node on this log, which is not open. Blocks, and writes
+   * nothing.
+   */
+  public static boolean isProvenIntact(NodeRuntime runtime) throws IOException {
+    return LogRecovery.isProvenIntact(runtime);
+  }
+
   /** Samples each group of a log that is not open, by group id. Blocks, and writes nothing. */
   public static Map<Integer, LogSample> readSamples(NodeRuntime runtime) throws IOException {
     return LogRecovery.readSamples(runtime);
@@ -161,6 +169,10 @@ public final class SharedLog implements AutoCloseable {
   /** Returns whether the disk is at {@code level} or a later one. Thread-safe. */
   public boolean hasReached(DiskLevel level) {
     return writer.hasReached(level);
+  }
+
+  long getSizeBytes() {
+    return space.getLogSize();
   }
 
   long getHeadroomBytes() {

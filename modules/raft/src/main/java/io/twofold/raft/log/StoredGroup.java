@@ -7,16 +7,14 @@ final class StoredGroup {
   /** Marks a base that follows entries which were in reclaimed segments. */
   private static final long UNKNOWN_TERM = -1;
 
-  final EntryIndex entries = new EntryIndex();
+  EntryIndex entries = new EntryIndex();
   byte @Nullable [] hardState;
   boolean recovered;
   private boolean hasState;
+  private EntryIndex copies = new EntryIndex();
 
   void replay(LogEntry entry, long position, int size) {
-    if (entry.index() <= entries.getBaseIndex() || entry.index() > entries.getLastIndex() + 1) {
-      entries.reset(entry.index() - 1, UNKNOWN_TERM);
-    }
-    entries.append(entry, position, size);
+    addEntry(entries, entry, position, size);
   }
 
   void replay(LogRecord.State state) {
@@ -30,6 +28,23 @@ final class StoredGroup {
     } else if (state.baseIndex() >= entries.getBaseIndex()) {
       entries.discardThrough(state.baseIndex(), state.baseTerm());
     }
+  }
+
+  void replayCopy(LogEntry entry, long position, int size) {
+    addEntry(copies, entry, position, size);
+  }
+
+  /** The state that follows accounts for the copies that were in reclaimed segments. */
+  void adoptCopies() {
+    entries = copies;
+    copies = new EntryIndex();
+  }
+
+  private static void addEntry(EntryIndex entries, LogEntry entry, long position, int size) {
+    if (entry.index() <= entries.getBaseIndex() || entry.index() > entries.getLastIndex() + 1) {
+      entries.reset(entry.index() - 1, UNKNOWN_TERM);
+    }
+    entries.append(entry, position, size);
   }
 
   /** Returns whether the replayed records account for every entry after the base. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.simulation.CrashMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +56,22 @@ class LogCrashTest {
   @MethodSource("listRuns")
   void recoversEverythingThatWasReportedSynced(int seed, Redundancy redundancy) {
     fixture = new LogFixture(seed, redundancy);
+    runCrashRounds(seed);
+    assertThat(fixture.node.disk().list(Segment.DIRECTORY)).doesNotContain("000000000001.wal");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRuns")
+  void recoversFromRelocationsOfSeveralChunks(int seed, Redundancy redundancy) {
+    fixture = new LogFixture(seed, redundancy);
+    fixture.world.setLimits(InternalLimit::smallValue);
+    runCrashRounds(seed);
+    // A crash discards the chunks that a relocation has copied.
+    fixture.world.runFor(2_000);
+    assertThat(fixture.node.disk().list(Segment.DIRECTORY)).doesNotContain("000000000001.wal");
+  }
+
+  private void runCrashRounds(int seed) {
     random = new SplittableRandom(seed);
     for (int round = 0; round < 25; round++) {
       CrashMode mode = random.nextBoolean() ? CrashMode.POWER_LOSS : CrashMode.PROCESS_KILL;
@@ -72,7 +89,6 @@ class LogCrashTest {
       assertThat(fixture.openFailure).isNull();
       IntStream.range(0, GROUP_COUNT).forEach(this::checkRecoveredState);
     }
-    assertThat(fixture.node.disk().list(Segment.DIRECTORY)).doesNotContain("000000000001.wal");
   }
 
   private void changeGroup(int groupId) {

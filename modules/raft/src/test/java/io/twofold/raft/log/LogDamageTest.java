@@ -172,7 +172,7 @@ class LogDamageTest {
 
     ByteBuffer identity = ByteBuffer.allocate(Integer.BYTES);
     node.disk().open("log/identity").read(0, identity);
-    assertThat(identity.getInt(0)).isEqualTo(3);
+    assertThat(identity.getInt(0)).isEqualTo(4);
     assertThat(LogIdentity.loadOrCreate(node.disk(), node.id(), 0)).isEqualTo(LOG_ID);
   }
 

@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
@@ -15,18 +14,16 @@ import io.twofold.simulator.Host;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Recovery from a dead node while another node's disk is empty or full. */
 final class DeadNodeRecoveryTest extends ScriptedCluster {
   private static final List<Role> ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
 
-  @Test
-  @ExpectedToFail(
-      value = "an empty directory waits for every founder, even after a vouch",
-      withExceptions = MultipleFailuresError.class)
-  void vouchForAnEmptyNodeRecoversFromTheOnlyIntactNode() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void vouchForAnEmptyNodeRecoversFromTheOnlyIntactNode(int gatewayNodeId) {
     nodeRoles = Collections.nCopies(3, ROLES);
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();
@@ -38,13 +35,16 @@ final class DeadNodeRecoveryTest extends ScriptedCluster {
     emptyHost.machine().start();
     world.runFor(5_000);
 
-    for (Host host : List.of(emptyHost, intactHost)) {
-      waitFor(host.node().cluster().changeCluster(new ClusterChange.VouchForDisk(host.toString())));
-    }
+    assertThat(
+            callGateway(intactHost, createOneShot(createId(), 2_000, first.read())).isCommitted())
+        .isFalse();
+    ClusterService gateway = cluster.hosts().get(gatewayNodeId).node().cluster();
+    waitFor(gateway.changeCluster(new ClusterChange.VouchForDisk(emptyHost.toString())));
     world.runFor(20_000);
     Reply reply = callGateway(intactHost, createOneShot(ID, 2_000, first.increment()));
 
-    assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+    assertThat(reply.error()).isNull();
+    assertThat(readCounts(first, second)).containsExactly(1L, 0L);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchEndpoint;
+import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterStatus;
@@ -9,6 +11,9 @@ import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.replication.Endpoint;
+import io.twofold.runtime.Cancellable;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
 import java.util.Base64;
 import java.util.List;
@@ -16,6 +21,7 @@ import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A shard accepts writes for as long as a quorum of its replicas has disk space. */
 final class FullDiskTest extends ScriptedCluster {
@@ -92,6 +98,55 @@ final class FullDiskTest extends ScriptedCluster {
     assertThat(getStatus().listFullNodes()).isEmpty();
     assertThat(getLeader(first.shard())).isEqualTo(follower);
     assertThat(readCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      value = Role.class,
+      names = {"ROW", "COORDINATOR"})
+  void shardTakesNoNewDataWhileOnlyAFullFollowerKeepsUp(Role role) {
+    startCluster(StoreKind.ROWS, "disk_reserve=64MiB");
+    cluster.waitUntilSettled();
+    ShardId shard = new ShardId(role, 0);
+    Host leader = getLeader(shard);
+    List<Host> followers =
+        cluster.hosts().stream()
+            .filter(host -> host.config().canHold(role) && !host.equals(leader))
+            .toList();
+    setFreeBytes(followers.getFirst(), 48 << 20);
+    Cancellable lag =
+        network.drop(matchEndpoint(Endpoint.RAFT, shard).and(matchReceiver(followers.getLast())));
+    commit(first.increment());
+    world.runFor(REACTION_MS);
+
+    assertThat(waitFor(submit(createId(), first.increment())).toString())
+        .contains("OVERLOADED", "are full");
+    commit(second.delete());
+
+    lag.cancel();
+    world.runFor(REACTION_MS);
+    commit(first.increment());
+  }
+
+  @Test
+  void nodeThatRestartsWithoutFreeSpaceRejoinsOnceSpaceReturns() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Host host = getLeader(first.shard());
+    host.machine().crash(CrashMode.POWER_LOSS);
+    host.machine().disk().setCapacityBytes(0);
+    host.engine().setOpeningLacksSpace(true);
+    host.machine().start();
+    world.runFor(REACTION_MS);
+    commit(first.increment());
+    assertThat(getStatus().listFullNodes()).containsExactly(host.config().name());
+
+    host.machine().disk().setCapacityBytes(Long.MAX_VALUE);
+    host.engine().setOpeningLacksSpace(false);
+    cluster.waitUntilSettled();
+
+    assertThat(getLeader(first.shard())).isEqualTo(host);
+    assertThat(readCounts(first)).containsExactly(1L);
   }
 
   /** Lets the log and the databases of {@code host} share 3 MiB. */

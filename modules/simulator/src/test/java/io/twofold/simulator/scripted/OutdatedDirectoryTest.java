@@ -1,74 +1,283 @@
 package io.twofold.simulator.scripted;
 
+import static io.twofold.simulator.scripted.Messages.matchSender;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterChange;
 import io.twofold.model.ClusterService;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
+import io.twofold.model.ShardId;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
+import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /** Nodes that reboot on old images of their data directories. */
 final class OutdatedDirectoryTest extends ScriptedCluster {
+  private static final List<Role> ROLES = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
+
   @Test
-  @ExpectedToFail(
-      value = "a shard with one replica has no peer that detects the rollback",
-      withExceptions = MultipleFailuresError.class)
   void onlyReplicaOnAnImageFromAnEarlierStartServesNoPartialTransaction() {
-    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.DOCUMENT), List.of(Role.ROW));
-    replicationFactor = 1;
-    startCluster(StoreKind.ROWS);
-    Tally document = createTallyInOtherStore();
+    Tally document = startUnreplicatedCluster();
     Host rowHost = getLeader(first.shard());
     Host.Image image = rowHost.takeImage();
     restartNodes(Role.ROW);
     commit(first.increment(), document.increment());
     world.runFor(2_000);
 
-    rowHost.machine().crash(CrashMode.POWER_LOSS);
-    rowHost.restoreImage(image);
+    rebootOnImage(rowHost, image);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void onlyReplicaOnAnImageFromItsLastRunWaitsAfterAllNodesRebooted(int nodeId) {
+    Tally document = startUnreplicatedCluster();
+    Host host = cluster.hosts().get(nodeId);
+    Host peer = cluster.hosts().get(1 - nodeId);
+    Host.Image image = host.takeImage();
+    commit(first.increment(), document.increment());
+    world.runFor(1_000);
+    Host.Image current = host.takeImage();
+    peer.machine().crash(CrashMode.POWER_LOSS);
+
+    rebootOnImage(host, image);
+    host.machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(5_000);
+    peer.machine().start();
+    world.runFor(5_000);
+    assertThat(tryReadCounts(first, document)).isEmpty();
+
+    rebootOnImage(host, current);
+    assertThat(tryReadCounts(first, document)).containsExactly(1L, 1L);
+  }
+
+  @Test
+  void onlyReplicaThatRanOnAnotherHostWaitsDespiteItsWitness() {
+    Tally document = startUnreplicatedCluster();
+    Host rowHost = getLeader(first.shard());
+    rowHost.machine().crash(CrashMode.PROCESS_KILL);
+    Host.Image original = rowHost.takeImage();
+    Runnable returnToOriginalHost = rowHost.machine().moveToNewHost();
     rowHost.machine().start();
     world.runFor(5_000);
-    Reply reply = call(createOneShot(ID, 2_000, first.read(), document.read()));
+    commit(first.increment(), document.increment());
+    world.runFor(1_000);
 
-    List<Long> counts = reply.results().stream().map(Tally::parseCount).toList();
-    assertSoftly(softly -> softly.assertThat(counts).isIn(List.of(), List.of(1L, 1L)));
+    rowHost.machine().crash(CrashMode.PROCESS_KILL);
+    returnToOriginalHost.run();
+    rowHost.restoreImage(original);
+    rowHost.machine().start();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
+  }
+
+  @Test
+  void vouchAcceptsTheOlderCopyOfAnOnlyReplicaPermanently() {
+    startUnreplicatedCluster();
+    Host rowHost = getLeader(first.shard());
+    Host.Image image = rowHost.takeImage();
+    restartNodes(Role.ROW);
+    world.runFor(1_000);
+    rebootOnImage(rowHost, image);
+
+    waitFor(
+        getGateway()
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.VouchForDisk(rowHost.toString())));
+    cluster.waitUntilHealthy();
+    commit(first.increment());
+    restartNodes(Role.ROW);
+
+    assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @Test
+  void onlyReplicaOnAnImageFromJustBeforeItsCrashServesNoPartialTransaction() {
+    Tally document = startUnreplicatedCluster();
+    Host rowHost = getLeader(first.shard());
+    Host.Image image = rowHost.takeImage();
+    commit(first.increment(), document.increment());
+
+    rebootOnImage(rowHost, image);
+
+    assertThat(tryReadCounts(first, document)).isEmpty();
   }
 
   @Test
   @ExpectedToFail(
-      value = "the images confirm each other, and no member contacts a removed node",
+      value = "peers store a commit position after the commit is acknowledged",
       withExceptions = MultipleFailuresError.class)
+  void onlyReplicaOnAnImageFromJustBeforeAllNodesCrashedServesNoPartialTransaction() {
+    Tally document = startUnreplicatedCluster();
+    Host rowHost = getLeader(first.shard());
+    world.runFor(1_000);
+    // A node stores the positions when it sends its heartbeat.
+    Interceptor heartbeats =
+        network.record(
+            matchSender(getGateway())
+                .and(envelope -> envelope.address() == Endpoint.FIRST_NODE_ADDRESS));
+    waitUntilCaptured(heartbeats);
+    Host.Image image = rowHost.takeImage();
+    commit(first.increment(), document.increment());
+
+    getGateway().machine().restart(CrashMode.POWER_LOSS);
+    rebootOnImage(rowHost, image);
+
+    List<Long> counts = tryReadCounts(first, document);
+    assertSoftly(softly -> softly.assertThat(counts).isIn(List.of(), List.of(1L, 1L)));
+  }
+
+  @Test
   void removedFoundersOnOldImagesLoseNoCommitWhileTheMembersRun() {
-    List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
-    nodeRoles = Collections.nCopies(3, roles);
+    List<Host> founders = replaceAndRollBackFounders();
+
+    founders.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+
+    Reply reply = callGateway(founders.getFirst(), createOneShot(ID, 2_000, first.increment()));
+    Reply read =
+        callGateway(cluster.hosts().getLast(), createOneShot(createId(), 2_000, first.read()));
+    assertThat(Tally.parseCount(read.results().getFirst())).isEqualTo(reply.isCommitted() ? 1 : 0);
+  }
+
+  @Test
+  void removedFoundersOnOldImagesWaitForTheStoppedNodesOfTheirFile() {
+    List<Host> founders = replaceAndRollBackFounders();
+    cluster.hosts().subList(3, 6).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    founders.forEach(host -> host.setClusterConfig(cluster.config()));
+
+    founders.forEach(host -> host.machine().start());
+    world.runFor(5_000);
+    founders.forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(10_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(getWarnings(founders.getFirst(), ShardId.METADATA))
+        .contains("waiting for node 3, node 4, node 5 to confirm that the shard has not moved");
+  }
+
+  @Test
+  void removedFoundersStopServingOnceAMemberReachesThem() {
+    List<Host> founders = replaceAndRollBackFounders();
+    network.partition(List.of(0, 1, 2), List.of(3, 4, 5));
+    founders.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+    // Their metadata version exceeds the members'.
+    for (int number = 0; number < 60; number++) {
+      waitFor(
+          founders
+              .getFirst()
+              .node()
+              .cluster()
+              .changeCluster(
+                  new ClusterChange.SetSetting("outcome_retention", (40 + number) + "d")));
+    }
+
+    network.heal();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first)).isEmpty();
+    Host member = cluster.hosts().getLast();
+    assertThat(callGateway(member, createOneShot(ID, 2_000, first.increment())).error()).isNull();
+    assertThat(waitFor(member.node().cluster().getStatus()).nodes())
+        .extracting(ClusterStatus.NodeStatus::name)
+        .containsExactly("node-3", "node-4", "node-5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with their old file and no reachable member, the founders observe a plain reboot",
+      withExceptions = MultipleFailuresError.class)
+  void removedFoundersWithTheirOldFileServeNothingWhileTheMembersAreStopped() {
+    List<Host> founders = replaceAndRollBackFounders();
+    cluster.hosts().subList(3, 6).forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+
+    founders.forEach(host -> host.machine().start());
+    world.runFor(10_000);
+
+    List<Long> counts = tryReadCounts(first);
+    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+  }
+
+  @Test
+  void rebootedClusterResumesOnceTheNodesThatWereNeverAddedAnswer() {
+    nodeRoles = Collections.nCopies(3, ROLES);
+    startCluster(StoreKind.ROWS);
+    cluster.startJoiningHost(ROLES);
+    cluster.startJoiningHost(ROLES);
+    cluster.hosts().forEach(host -> host.setClusterConfig(cluster.config()));
+    world.runFor(1_000);
+
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.POWER_LOSS));
+    world.runFor(5_000);
+
+    assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  /** Starts a coordinator and document node and a row node, and returns a document's tally. */
+  private Tally startUnreplicatedCluster() {
+    nodeRoles = List.of(List.of(Role.COORDINATOR, Role.DOCUMENT), List.of(Role.ROW));
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    return createTallyInOtherStore();
+  }
+
+  /** Returns the stopped founders, whose directories predate the addition of their successors. */
+  private List<Host> replaceAndRollBackFounders() {
+    nodeRoles = Collections.nCopies(3, ROLES);
     startCluster(StoreKind.ROWS);
     List<Host> founders = List.copyOf(cluster.hosts());
     List<Host.Image> images = founders.stream().map(Host::takeImage).toList();
-    addNodes(3, roles);
+    addNodes(3, ROLES);
     ClusterService member = cluster.hosts().getLast().node().cluster();
     waitFor(
         member.changeCluster(
             new ClusterChange.RemoveNodes(founders.stream().map(Host::toString).toList())));
     cluster.waitUntil(
         "the founders are removed", 30_000, () -> member.getStatus().join().nodes().size() == 3);
-
     founders.forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
     world.runFor(5_000);
     founders.forEach(host -> host.restoreImage(images.get(host.id())));
-    founders.forEach(host -> host.machine().start());
-    world.runFor(10_000);
-    Reply reply = callGateway(founders.getFirst(), createOneShot(ID, 2_000, first.increment()));
+    return founders;
+  }
 
-    Reply read =
-        callGateway(cluster.hosts().getLast(), createOneShot(createId(), 2_000, first.read()));
-    long count = Tally.parseCount(read.results().getFirst());
-    assertSoftly(softly -> softly.assertThat(count).isEqualTo(reply.isCommitted() ? 1 : 0));
+  private void rebootOnImage(Host host, Host.Image image) {
+    host.machine().crash(CrashMode.POWER_LOSS);
+    host.restoreImage(image);
+    host.machine().start();
+    world.runFor(5_000);
+  }
+
+  /** Returns an empty list if the cluster refuses the read. */
+  private List<Long> tryReadCounts(Tally... tallies) {
+    Operation[] reads = Stream.of(tallies).map(Tally::read).toArray(Operation[]::new);
+    return call(createOneShot(createId(), 2_000, reads)).results().stream()
+        .map(Tally::parseCount)
+        .toList();
+  }
+
+  private String getWarnings(Host host, ShardId shard) {
+    return waitFor(host.node().cluster().getStatus()).shards().stream()
+        .filter(status -> status.shard().equals(shard))
+        .flatMap(status -> status.warnings().stream())
+        .collect(Collectors.joining("; "));
   }
 }

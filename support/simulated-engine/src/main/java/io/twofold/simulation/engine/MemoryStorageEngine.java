@@ -36,6 +36,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   private final Set<String> damagedNames = new HashSet<>();
   private final Set<String> quarantinedNames = new TreeSet<>();
   private boolean diskFull;
+  private boolean openingLacksSpace;
   private boolean nextCommitFails;
 
   /** Returns an independent engine with the committed data of this one, and no faults. */
@@ -48,6 +49,11 @@ public final class MemoryStorageEngine implements StorageEngine {
   /** Makes commits throw {@link DiskFullException}. */
   public void setDiskFull(boolean diskFull) {
     this.diskFull = diskFull;
+  }
+
+  /** Makes {@link #openDatabase} throw {@link DiskFullException}. */
+  public void setOpeningLacksSpace(boolean openingLacksSpace) {
+    this.openingLacksSpace = openingLacksSpace;
   }
 
   /** Returns the size of the committed keys and values. */
@@ -76,7 +82,10 @@ public final class MemoryStorageEngine implements StorageEngine {
   }
 
   @Override
-  public Database openDatabase(String name) {
+  public Database openDatabase(String name) throws IOException {
+    if (openingLacksSpace) {
+      throw new DiskFullException("no space to open database " + name);
+    }
     return new MemoryDatabase(name);
   }
 

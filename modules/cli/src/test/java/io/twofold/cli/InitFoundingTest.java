@@ -1,0 +1,58 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.CommandRun.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.cli.config.ConfigFile;
+import io.twofold.cli.config.DataDirectory;
+import io.twofold.runtime.system.SystemDisk;
+import io.twofold.storage.Directories;
+import io.twofold.topology.FoundingRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The founding request that {@code init} leaves. */
+class InitFoundingTest {
+  @TempDir Path directory;
+
+  @Test
+  void onlyTheOriginalDirectoryMayFoundTheCluster() throws IOException {
+    run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
+    Path configFile = directory.resolve("cluster.yaml");
+    DataDirectory original = DataDirectory.locateFirst(configFile, ConfigFile.read(configFile));
+    Path copy = Files.createDirectory(directory.resolve("copy"));
+    for (Path file : Directories.list(original.path())) {
+      Files.copy(file, copy.resolve(file.getFileName()), StandardCopyOption.COPY_ATTRIBUTES);
+    }
+    // File times are coarse, and no real copy follows within one tick of their clock.
+    while (getChangeTime(copy).equals(getChangeTime(original.path()))) {
+      Files.copy(
+          original.path().resolve("lock"),
+          copy.resolve("lock"),
+          StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    assertThat(activateRequest(new DataDirectory(copy, original.config(), original.node())))
+        .doesNotExist();
+    Path request = activateRequest(original);
+    assertThat(request).exists();
+
+    Files.delete(request);
+    assertThat(activateRequest(original)).doesNotExist();
+  }
+
+  private static Object getChangeTime(Path dataDirectory) throws IOException {
+    return Files.getAttribute(dataDirectory.resolve("lock"), "unix:ctime");
+  }
+
+  private static Path activateRequest(DataDirectory dataDirectory) throws IOException {
+    try (SystemDisk disk = new SystemDisk(dataDirectory.path())) {
+      dataDirectory.activateFoundingRequest(disk);
+    }
+    return dataDirectory.path().resolve(FoundingRequest.FILE_NAME);
+  }
+}

@@ -1,0 +1,21 @@
+package io.twofold.raft;
+
+import org.jspecify.annotations.Nullable;
+
+/** Asks the nodes outside a group whether a starting replica's disk may be outdated (R18). */
+public interface RollbackCheck {
+  /**
+   * What the replica found on its disk.
+   *
+   * @param last the end of its log
+   * @param isOnlyVoter whether it has no peer to probe
+   * @param isProvenIntact whether the witness shows that this host wrote nothing newer
+   */
+  record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
+
+  /** Returns why the replica must keep probing, or null. Called on its loop at each tick. */
+  @Nullable String findWaitReason(StoredReplica replica);
+
+  /** Reports an entry that a group's only voter has committed, before anything depends on it. */
+  default void onUnreplicatedCommit(LogPosition position) {}
+}

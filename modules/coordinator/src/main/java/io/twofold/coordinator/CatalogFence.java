@@ -1,11 +1,14 @@
 package io.twofold.coordinator;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.TableSchema;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * The oldest catalog version under which a coordinator shard starts or decides work (R24).
@@ -21,6 +24,8 @@ final class CatalogFence {
   private final ReplicatedStore store;
   private final Supplier<Catalog> localCatalog;
   private long minVersion;
+  private long indexedVersion = -1;
+  private Map<Integer, TableSchema> schemasById = Map.of();
 
   CatalogFence(ReplicatedStore store, Supplier<Catalog> localCatalog) {
     this.store = store;
@@ -59,18 +64,41 @@ final class CatalogFence {
     return work.catalogVersion() < localCatalog.get().version();
   }
 
-  void raise(long version, Runnable onDurable) {
-    raiseOnceKnown(version, store.loop().nowMs() + CATALOG_TIMEOUT_MS, onDurable);
+  /** Returns whether this node's catalog is older than the fence or than {@code version}. */
+  boolean isCatalogBehind(long version) {
+    return localCatalog.get().version() < Math.max(minVersion, version);
   }
 
-  /** Waits briefly for the node's catalog, so that attempts on other tables are not refused. */
-  private void raiseOnceKnown(long version, long deadlineMs, Runnable onDurable) {
-    if (localCatalog.get().version() < version && store.loop().nowMs() < deadlineMs) {
+  /** Runs {@code callback} once {@link #isCatalogBehind} is false, or at {@code deadlineMs}. */
+  void awaitCatalog(long version, long deadlineMs, Runnable callback) {
+    if (isCatalogBehind(version) && store.loop().nowMs() < deadlineMs) {
       store
           .loop()
-          .schedule(CATALOG_POLL_INTERVAL_MS, () -> raiseOnceKnown(version, deadlineMs, onDurable));
-      return;
+          .schedule(CATALOG_POLL_INTERVAL_MS, () -> awaitCatalog(version, deadlineMs, callback));
+    } else {
+      callback.run();
     }
+  }
+
+  /** Returns the schemas of this node's catalog by table id. */
+  Map<Integer, TableSchema> getSchemasById() {
+    Catalog catalog = localCatalog.get();
+    if (catalog.version() != indexedVersion) {
+      indexedVersion = catalog.version();
+      schemasById =
+          catalog.tables().values().stream()
+              .collect(Collectors.toMap(Catalog.Table::id, Catalog.Table::schema));
+    }
+    return schemasById;
+  }
+
+  /** Waits briefly for the node's catalog, without which interactive transactions must wait. */
+  void raise(long version, Runnable onDurable) {
+    awaitCatalog(
+        version, store.loop().nowMs() + CATALOG_TIMEOUT_MS, () -> storeFence(version, onDurable));
+  }
+
+  private void storeFence(long version, Runnable onDurable) {
     minVersion = Math.max(minVersion, version);
     store.put(KEY, new ByteWriter().writeVarint(minVersion).toByteArray());
     store.whenDurable(onDurable);

@@ -49,6 +49,8 @@ final class InteractiveTransaction extends Transaction {
   /** The tables and collections that steps have named. */
   private final Set<Integer> storeIds = new HashSet<>();
 
+  private final SeenSchemas seenSchemas = new SeenSchemas();
+
   /** A catalog version in which all of {@link #storeIds} are as the steps saw them. */
   private long boundVersion;
 
@@ -146,8 +148,9 @@ final class InteractiveTransaction extends Transaction {
               ErrorCode.LOCK_LOST, "the change feed was enabled after the transaction wrote"));
       return true;
     }
-    long stepVersion = requireNonNull(activeCall).getRequest().work().catalogVersion();
-    if (coordinator.catalogFence.areUnchanged(storeIds, boundVersion, stepVersion)) {
+    CatalogFence fence = coordinator.catalogFence;
+    if (fence.areUnchanged(storeIds, boundVersion, getStepVersion())
+        && seenSchemas.addSchemas(storeIds, fence.getSchemasById())) {
       return false;
     }
     refuse(
@@ -211,7 +214,43 @@ final class InteractiveTransaction extends Transaction {
   }
 
   @Override
+  void onRejected(TransactionError error) {
+    awaitCatalog(() -> super.onRejected(error));
+  }
+
+  @Override
   void onStepSucceeded() {
+    awaitCatalog(this::finishStep);
+  }
+
+  private long getStepVersion() {
+    return requireNonNull(activeCall).getRequest().work().catalogVersion();
+  }
+
+  /**
+   * Continues the active call once the node's catalog can tell whether its schemas have changed.
+   */
+  private void awaitCatalog(Runnable continuation) {
+    long version = getStepVersion();
+    coordinator.catalogFence.awaitCatalog(
+        version,
+        requireNonNull(activeCall).deadlineMs,
+        () -> {
+          if (hasEnded()) {
+            return;
+          }
+          if (coordinator.catalogFence.isCatalogBehind(version)) {
+            refuse(
+                new TransactionError(
+                    ErrorCode.UNAVAILABLE,
+                    "the transaction's coordinator has not received the current schemas within the timeout"));
+          } else {
+            continuation.run();
+          }
+        });
+  }
+
+  private void finishStep() {
     if (isCommitting()) {
       commit();
       return;
@@ -257,11 +296,22 @@ final class InteractiveTransaction extends Transaction {
       call.reply(Coordinator.STALE_CATALOG);
       return;
     }
-    commandBytes += stepBytes;
     activeCall = call;
+    awaitCatalog(() -> startStep(call, stepBytes));
+  }
+
+  private void startStep(Call call, long stepBytes) {
     if (endIfSchemaChanged()) {
       return;
     }
+    Work work = call.getRequest().work();
+    if (!isCommitting() && !work.isEmpty() && coordinator.catalogFence.isNewerCatalogKnown(work)) {
+      // The reply could have column names that seenSchemas lacks.
+      renewLease();
+      finishCall(Coordinator.STALE_CATALOG);
+      return;
+    }
+    commandBytes += stepBytes;
     if (work.feedWrites().length > 0) {
       feedWrites.add(work.feedWrites());
       feedWriteBytes += work.feedWrites().length;
@@ -277,6 +327,7 @@ final class InteractiveTransaction extends Transaction {
       unrecordedVersion = work.catalogVersion();
     }
     storeIds.addAll(work.storeIds());
+    seenSchemas.addSchemas(storeIds, coordinator.catalogFence.getSchemasById());
     boundVersion = Math.max(boundVersion, work.catalogVersion());
     attempt.runStep(work, isCommitting(), call.deadlineMs);
   }

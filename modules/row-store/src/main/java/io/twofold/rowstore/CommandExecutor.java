@@ -166,6 +166,9 @@ final class CommandExecutor {
             : applyCommand(branch, layout, hold);
     if (result != null) {
       branch.changeBytes += hold.measureChange() - earlierChangeBytes;
+      if (hold.isWriting()) {
+        participant.getWrittenCatalogVersion().raise(branch.getCatalogVersion());
+      }
     }
     return result;
   }
@@ -243,7 +246,7 @@ final class CommandExecutor {
   private byte[] applyCommand(RowBranch branch, TableLayout layout, RowHold hold) throws Rejection {
     byte[] row = hold.readOwnRow(editor);
     return switch (command.getType()) {
-      case GET -> finishRead(branch, hold, command.encodeResult(row));
+      case GET -> finishRead(branch, hold, command.encodeResult(row, layout.getColumnCount()));
       case CHECK -> {
         evaluator.evaluateCheck(layout, command, row);
         yield finishRead(branch, hold, NO_RESULT);
@@ -281,7 +284,6 @@ final class CommandExecutor {
     hold.afterImage = afterImage;
     int unloadedBytes = hold.getRow().unloadIfLarger(store.loop().getLimit(MAX_RETAINED_ROW_BYTES));
     branch.loadedBytes = Math.max(0, branch.loadedBytes - unloadedBytes);
-    participant.getWrittenCatalogVersion().raise(layout.getAlteredVersion());
     return NO_RESULT;
   }
 
@@ -323,7 +325,7 @@ final class CommandExecutor {
     if (page == null) {
       return null;
     }
-    int columnCount = branch.runningScan.getColumnCount();
+    int columnCount = Math.max(branch.runningScan.getColumnCount(), layout.getColumnCount());
     branch.runningScan = null;
     return new RowResult(columnCount, page.toBytes()).toBytes();
   }

@@ -116,17 +116,21 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
     if (shardResults.getFirst().length == 0) {
       return Result.NONE;
     }
-    RowResult first = RowResult.decode(shardResults.getFirst());
+    int columnCount = 0;
+    for (byte[] shardResult : shardResults) {
+      columnCount = Math.max(columnCount, RowResult.decodeColumnCount(shardResult));
+    }
     TableLayout layout = getLayout(operation, catalog);
-    if (first.columnCount() > layout.getColumnCount()) {
+    if (columnCount > layout.getColumnCount()) {
       throw new StaleCatalogException("table " + layout.getName() + " has gained a column");
     }
-    layout = layout.limitColumns(first.columnCount());
+    layout = layout.limitColumns(columnCount);
     if (operation.kind() == Kind.SCAN) {
       return ScanBinder.mergePages(operation, layout, shardResults);
     }
     byte[] key = ColumnBinder.bindKey(layout, operation.key(), layout.getKeyColumns().size());
-    return new Result.Row(layout.decodeColumns(key, first.content()));
+    return new Result.Row(
+        layout.decodeColumns(key, RowResult.decode(shardResults.getFirst()).content()));
   }
 
   @Override

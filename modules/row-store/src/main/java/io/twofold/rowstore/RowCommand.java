@@ -153,12 +153,15 @@ final class RowCommand {
     return values;
   }
 
-  /** Returns the result of a get that finds {@code row}. */
-  byte[] encodeResult(byte @Nullable [] row) {
+  /**
+   * Returns the result of a get that finds {@code row}, with at least {@code minColumnCount}
+   * columns.
+   */
+  byte[] encodeResult(byte @Nullable [] row, int minColumnCount) {
     openArguments().readBoolean();
     return row == null
         ? CommandResults.EMPTY
-        : new RowResult(reader.readVarintAsInt(), row).toBytes();
+        : new RowResult(Math.max(reader.readVarintAsInt(), minColumnCount), row).toBytes();
   }
 
   Scan decodeScan() {

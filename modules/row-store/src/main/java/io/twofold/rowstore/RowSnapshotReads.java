@@ -20,7 +20,7 @@ public final class RowSnapshotReads {
     RowCommand view = new RowCommand().wrap(command);
     byte[] key = view.getKey().toByteArray();
     return switch (view.getType()) {
-      case GET -> SnapshotRead.ofKey(key, view::encodeResult);
+      case GET -> SnapshotRead.ofKey(key, row -> view.encodeResult(row, 0));
       case CHECK -> SnapshotRead.ofKey(key, row -> checkRow(layouts.apply(key), view, row));
       case SCAN, REVERSE_SCAN -> createScan(view.decodeScan());
       case WRITE, ADD, DELETE -> throw new IllegalArgumentException("a snapshot is read-only");

@@ -8,9 +8,9 @@ import io.twofold.runtime.ByteWriter;
 import java.util.function.Supplier;
 
 /**
- * The newest version that altered a table which this shard has written since. A new leader serves
- * only once its node has that version, since it would otherwise show a dropped column's erased
- * value as null.
+ * The newest catalog version that a write to this shard was bound to. A new leader serves only once
+ * its node has that version, since it would otherwise omit an added column's value, or show a
+ * dropped column's erased value as null.
  */
 final class WrittenCatalogVersion {
   private static final byte[] KEY = {RowKeys.CATALOG_VERSION_KEYSPACE};

@@ -50,7 +50,7 @@ class RowOperationTest {
         .containsExactlyEntriesOf(
             toColumns("id", 1, "stock", 7, "total", 0, "weight", 1.5, "reserved", 3));
     assertThat(results.get(6)).isEqualTo(Result.NONE);
-    assertThat(shard.durableData).isEmpty();
+    assertThat(shard.listDataKeys()).isEmpty();
   }
 
   @Test
@@ -61,7 +61,7 @@ class RowOperationTest {
                 ErrorCode.BOUND_VIOLATED,
                 "column stock of row (id=2) of table depots would be 101, above its max 100",
                 1));
-    assertThat(shard.durableData).isEmpty();
+    assertThat(shard.listDataKeys()).isEmpty();
   }
 
   @Test
@@ -193,7 +193,7 @@ class RowOperationTest {
     prepared.commit();
     shard.world.runFor(5000);
 
-    assertThat(shard.durableData).hasSize(1);
+    assertThat(shard.listDataKeys()).hasSize(1);
     assertThat(shard.reject(insertEvent("a", 1)).code()).isEqualTo(ErrorCode.ALREADY_EXISTS);
   }
 

@@ -96,6 +96,13 @@ final class RowShardFixture implements ShardRouter {
             .toList());
   }
 
+  /** Returns all durable keys except that of {@link WrittenCatalogVersion}. */
+  List<ByteKey> listDataKeys() {
+    return durableData.keySet().stream()
+        .filter(key -> key.bytes()[0] != RowKeys.CATALOG_VERSION_KEYSPACE)
+        .toList();
+  }
+
   Transaction begin() {
     return new Transaction(new AttemptId(0, coordinatorTerm, ++attemptCount));
   }

@@ -17,7 +17,7 @@ public interface OperationBinder<T extends OperationView> {
   /**
    * Decodes an operation's result from the results of its shards, in the order that bind gave.
    *
-   * @throws StaleCatalogException if they are those of an earlier send that had a newer catalog
+   * @throws StaleCatalogException if a shard, or an earlier send, had a newer catalog
    */
   Result decodeResult(T operation, Catalog catalog, List<byte[]> shardResults);
 

@@ -19,6 +19,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.runtime.EventLoop;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -172,7 +173,8 @@ final class CallRunner {
     List<Catalog> sources = ImportedOutcomeMatcher.listSources(outcome, call.catalog);
     boolean isSourceFound = requireNonNull(outcome.origin()).isCatalogKnown() && !sources.isEmpty();
     if (!isSourceFound && !call.isCatalogFetched) {
-      restartAnsweredCall(call);
+      markAnswered(call);
+      restartWithNewestCatalog(call);
       return;
     }
     ImportedOutcomeMatcher.Match match =
@@ -187,15 +189,34 @@ final class CallRunner {
 
   private void decodeReply(ClientCall call, CoordinatorReply reply) {
     if (!responder.tryDecodeReply(call, reply, call.catalog)) {
-      restartAnsweredCall(call);
+      markAnswered(call);
+      fetchCatalog(
+          call, () -> resultWorker.runDecoder(call, reply, () -> decodeOrRerun(call, reply)));
     }
   }
 
-  /** Runs a call again whose reply cannot be read without a newer catalog. */
-  private void restartAnsweredCall(ClientCall call) {
+  /** A second send would be a duplicate, and would lack results that are too large to store. */
+  private void decodeOrRerun(ClientCall call, CoordinatorReply reply) {
+    if (!hasSameBinding(call) || !responder.tryDecodeReply(call, reply, call.catalog)) {
+      timerLoop.execute(() -> rerun(call, 0));
+    }
+  }
+
+  /** Returns whether the call's operations mean under its catalog what they did when sent. */
+  private boolean hasSameBinding(ClientCall call) {
+    try {
+      return Arrays.equals(
+          binder.bind(call.openRequest(), call.catalog, call).work().fingerprint(),
+          call.getRequest().work().fingerprint());
+    } catch (TwofoldException _) {
+      return false;
+    }
+  }
+
+  /** Notes that a call has a reply which cannot be read without a newer catalog. */
+  private static void markAnswered(ClientCall call) {
     CoordinatorRequest sent = call.getRequest();
     call.isInDoubt |= sent.canDecide() && sent.attempt() == null;
-    restartWithNewestCatalog(call);
   }
 
   /**
@@ -303,13 +324,17 @@ final class CallRunner {
   }
 
   private void restartWithNewestCatalog(ClientCall call) {
+    fetchCatalog(call, () -> rerun(call, 0));
+  }
+
+  private void fetchCatalog(ClientCall call, Runnable onFetched) {
     catalogFetcher
         .get()
         .thenAccept(
             newest -> {
               call.catalog = newest;
               call.isCatalogFetched = true;
-              rerun(call, 0);
+              onFetched.run();
             })
         .exceptionally(
             failure -> {

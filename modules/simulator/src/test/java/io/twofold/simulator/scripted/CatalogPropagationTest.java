@@ -1,13 +1,13 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -16,13 +16,15 @@ import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Requests that arrive while a node's catalog is, or may be, outdated. */
 final class CatalogPropagationTest extends ScriptedCluster {
@@ -45,11 +47,11 @@ final class CatalogPropagationTest extends ScriptedCluster {
     assertThat(fetches.messages()).hasSizeLessThan(replies.size() / 10);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a leader whose catalog is older than a step's refuses the transaction",
-      withExceptions = MultipleFailuresError.class)
-  void openTransactionSurvivesAnAdditionThatReachesItsLeaderLate() {
+  /** After 250 ms the fence rises without the catalog. */
+  @ParameterizedTest
+  @CsvSource({"20, false", "400, false", "400, true"})
+  void openTransactionSurvivesAnAdditionThatReachesItsLeaderLate(
+      int delayMs, boolean isStepRunning) {
     coordinatorShardCount = 3;
     startCluster(StoreKind.DOCUMENTS);
     cluster.waitUntilSettled();
@@ -57,6 +59,11 @@ final class CatalogPropagationTest extends ScriptedCluster {
     Host leader = getLeader(shard);
     assertThat(leader).isNotIn(getGateway(), getLeader(ShardId.METADATA));
     String handle = beginWith(createIdOn(shard), first.read());
+    Interceptor reads =
+        network.hold(Messages.matchRequests(ParticipantRequest.Execute.class, second.shard()));
+    Request request = createStep(handle, 2, second.read());
+    Optional<CompletableFuture<Reply>> runningStep =
+        isStepRunning ? Optional.of(submit(request)) : Optional.empty();
     Interceptor copies =
         network.hold(
             Messages.matchReceiver(leader)
@@ -69,12 +76,14 @@ final class CatalogPropagationTest extends ScriptedCluster {
             .changeSchema(new SchemaChange.AddColumn(StoreKind.TABLE, column));
     waitUntilCaptured(copies);
 
-    CompletableFuture<Reply> step = submit(createStep(handle, 2, second.read()));
+    CompletableFuture<Reply> step = runningStep.orElseGet(() -> submit(request));
+    world.runFor(delayMs);
+    reads.release();
     world.runFor(20);
     copies.release();
     waitFor(addition);
 
-    Reply reply = waitFor(step);
-    assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+    assertThat(waitFor(step).error()).isNull();
+    assertThat(call(createCommit(handle)).isCommitted()).isTrue();
   }
 }

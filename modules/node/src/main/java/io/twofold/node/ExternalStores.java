@@ -64,11 +64,15 @@ record ExternalStores(Map<Role, ExternalStore> storesByRole) {
     return Objects.requireNonNull(storesByRole.get(role)).cancelAttachment(name);
   }
 
-  /** Accepts what others have changed in a table of the catalog. The result is false if nothing. */
-  CompletableFuture<Boolean> reattach(Role role, String name) {
-    return installsGuards(role)
-        ? attach(role, name).thenApply(SchemaChange.AttachTable.class::isInstance)
-        : CompletableFuture.completedFuture(false);
+  CompletableFuture<Boolean> isChanged(Role role, Catalog catalog, String name) {
+    ExternalStore store = storesByRole.get(role);
+    return store == null
+        ? CompletableFuture.completedFuture(false)
+        : store.isChanged(catalog, name);
+  }
+
+  CompletableFuture<?> reattach(Role role, Catalog catalog, String name) {
+    return Objects.requireNonNull(storesByRole.get(role)).reattach(catalog, name);
   }
 
   CompletableFuture<?> probeDatabase(ShardId shard) {

@@ -9,7 +9,6 @@ import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
-import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.topology.Administration;
 import io.twofold.topology.ChangeSubject;
@@ -36,20 +35,22 @@ record SchemaChanger(
           topology
               .fetchMetadata()
               .thenCompose(metadata -> setOrResumeBounds(request, bounds, metadata));
-      case SchemaChange.AttachTable(String name) -> attachTableOnce(request, name);
-      case SchemaChange.AttachCollection(String name) -> attach(request, Role.DOCUMENT, name);
+      case SchemaChange.AttachTable(String name) ->
+          new Attacher(this, request, Role.ROW, name).attach();
+      case SchemaChange.AttachCollection(String name) ->
+          new Attacher(this, request, Role.DOCUMENT, name).attach();
       default -> recordChange(request, change);
     };
   }
 
-  private CompletableFuture<Catalog> recordChange(
+  CompletableFuture<Catalog> recordChange(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
     return externalStores
         .checkChange(this::fetchCatalog, change, followUps)
         .thenCompose(_ -> commitChange(request, change, followUps));
   }
 
-  private CompletableFuture<Catalog> commitChange(
+  CompletableFuture<Catalog> commitChange(
       Administration.Change request, SchemaChange change, SchemaChange... followUps) {
     return publisher
         .checkFeed()
@@ -79,86 +80,13 @@ record SchemaChanger(
     };
   }
 
-  private CompletableFuture<Catalog> activateCatalog(Catalog recorded) {
+  CompletableFuture<Catalog> activateCatalog(Catalog recorded) {
     return publisher
         .publishCatalog(recorded)
         .thenCompose(catalog -> externalStores.applyCatalog(catalog).thenApply(_ -> catalog));
   }
 
-  /** A repeated or stale request must not guard a table that has been released since. */
-  private CompletableFuture<Catalog> attachTableOnce(Administration.Change request, String name) {
-    if (!externalStores.installsGuards(Role.ROW)) {
-      return attach(request, Role.ROW, name);
-    }
-    return request
-        .checkApplicable()
-        .thenCompose(
-            isApplicable ->
-                isApplicable
-                    ? attach(request, Role.ROW, name)
-                    : finishChange(
-                        topology.getMetadata().catalog(),
-                        _ -> fetchCatalog().thenCompose(this::activateCatalog)));
-  }
-
-  /** A table is then checked like a new one. That check would refuse a collection's documents. */
-  private CompletableFuture<Catalog> attach(Administration.Change request, Role role, String name) {
-    return fetchCatalog()
-        .thenCompose(
-            catalog ->
-                (role == Role.ROW ? catalog.tables() : catalog.collections()).containsKey(name)
-                    ? publisher
-                        .publishCatalog(catalog)
-                        .thenCompose(published -> reattach(request, role, name, published))
-                    : externalStores
-                        .attach(role, name)
-                        .thenCompose(
-                            creation ->
-                                role == Role.ROW
-                                    ? recordAttachment(request, creation, name)
-                                    : commitChange(
-                                        request,
-                                        creation,
-                                        new SchemaChange.AttachCollection(name))));
-  }
-
-  /** Keeps the guard after a RETRY or an UNKNOWN, since a resend may be recording the table. */
-  private CompletableFuture<Catalog> recordAttachment(
-      Administration.Change request, SchemaChange creation, String name) {
-    CompletableFuture<Catalog> result =
-        recordChange(request, creation, new SchemaChange.AttachTable(name));
-    return result
-        .handle(
-            (catalog, failure) ->
-                failure == null
-                    ? !catalog.tables().containsKey(name)
-                    : failure.getCause() instanceof TwofoldException cause
-                        && cause.getStatus() == Status.INVALID)
-        .thenCompose(
-            isRefused -> isRefused ? cancelAttachment(name).thenCompose(_ -> result) : result);
-  }
-
-  private CompletableFuture<?> cancelAttachment(String name) {
-    return fetchCatalog()
-        .thenCompose(
-            catalog ->
-                catalog.tables().containsKey(name)
-                    ? CompletableFuture.completedFuture(catalog)
-                    : externalStores.cancelAttachment(Role.ROW, name).thenApply(_ -> catalog));
-  }
-
-  private CompletableFuture<Catalog> reattach(
-      Administration.Change request, Role role, String name, Catalog catalog) {
-    return externalStores
-        .reattach(role, name)
-        .thenCompose(
-            isChanged ->
-                isChanged
-                    ? commitChange(request, new SchemaChange.AttachTable(name))
-                    : request.applyOnce(metadata -> metadata).thenApply(_ -> catalog));
-  }
-
-  private CompletableFuture<Catalog> fetchCatalog() {
+  CompletableFuture<Catalog> fetchCatalog() {
     return topology.fetchMetadata().thenApply(ClusterMetadata::catalog);
   }
 
@@ -243,6 +171,7 @@ record SchemaChanger(
       case SchemaChange.RenameColumn rename -> List.of(rename.column(), rename.newName());
       case SchemaChange.DropColumn drop -> List.of(drop.column());
       case SchemaChange.SetBounds bounds -> List.of(bounds.column());
+      case SchemaChange.AttachTable _ -> List.of(ChangeSubject.ATTACHMENT);
       default -> List.of();
     };
   }

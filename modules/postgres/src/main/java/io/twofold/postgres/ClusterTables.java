@@ -154,8 +154,13 @@ final class ClusterTables {
     }
   }
 
+  boolean isTableChanged(Catalog.Table table) throws SQLException {
+    String name = table.schema().name();
+    return !isOwner(name) || !isUnchanged(table.id(), name);
+  }
+
   /** Implements {@link io.twofold.rowstore.external.RowDatabase#reattachTable}. */
-  boolean reattachTable(Catalog catalog, String name) throws SQLException {
+  void reattachTable(Catalog catalog, String name) throws SQLException {
     RecordedCatalog recorded = requireNoNewerCatalog(catalog);
     Catalog.Table table = catalog.getTable(name);
     if (table.alteredVersion() > recorded.version()
@@ -163,8 +168,8 @@ final class ClusterTables {
       throw createPendingError(name);
     }
     requireOrdinaryTable(name);
-    if (isOwner(name) && isUnchanged(table.id(), name)) {
-      return false;
+    if (!isTableChanged(table)) {
+      return;
     }
     // The guard's lock keeps writers out while the rows are checked.
     TableGuard.install(session, qualifyName(name), foundingId);
@@ -180,7 +185,6 @@ final class ClusterTables {
         TableGuard.PENDING_PREFIX,
         foundingId,
         table.id());
-    return true;
   }
 
   /** Guards an existing table, which the catalog that lists its schema then adopts. */
@@ -277,7 +281,9 @@ final class ClusterTables {
   private void requireNoPendingRows(Catalog.Table table) throws SQLException {
     String name = table.schema().name();
     if (hasRelation(name)
-        && TableGuard.findOwner(session, qualifyName(name)) == null
+        && (TableGuard.findOwner(session, qualifyName(name)) == null
+            || queryRecords().tables().stream()
+                .anyMatch(stored -> stored.id() == table.id() && stored.isReattached()))
         && new TableMonitor()
             .findProblems(session, foundingId, List.of(table)).values().stream()
                 .anyMatch(problem -> !problem.isFlushable())) {
@@ -436,7 +442,9 @@ final class ClusterTables {
   private void dropTable(StoredTable table) throws SQLException {
     if (!isNameOfOtherTable(table)) {
       // An administrator may have dropped it, and someone else have used its name since.
-      if (foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
+      // The guard of an attachment that no catalog records does not undo a release.
+      if (!table.isReattached()
+          && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
         session.execute("DROP TABLE " + qualifyName(table.name()));
       } else {
         TableGuard.dropTriggers(session, qualifyName(table.name()), foundingId);

@@ -243,15 +243,26 @@ public final class PostgresDatabase implements RowDatabase {
   }
 
   @Override
-  public boolean reattachTable(String foundingId, Catalog catalog, String name)
-      throws DatabaseException {
+  public boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException {
     return changeSchema(
+        session -> {
+          boolean isChanged =
+              ClusterTables.open(session, clusterId, foundingId).isTableChanged(table);
+          session.rollBack();
+          return isChanged;
+        });
+  }
+
+  @Override
+  public void reattachTable(String foundingId, Catalog catalog, String name)
+      throws DatabaseException {
+    changeSchema(
         session -> {
           ClusterTables cluster = ClusterTables.open(session, clusterId, foundingId);
           session.replaceTimeoutWithProbes(url);
-          boolean isChanged = cluster.reattachTable(catalog, name);
+          cluster.reattachTable(catalog, name);
           session.commit();
-          return isChanged;
+          return name;
         });
   }
 

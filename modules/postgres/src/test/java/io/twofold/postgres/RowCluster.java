@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
 /** Three simulated nodes with three row shards. Their workers may call real servers. */
@@ -48,6 +49,9 @@ final class RowCluster implements AutoCloseable {
 
   /** Runs once, between a schema change's rehearsal and the commit of its catalog. */
   Runnable afterNextRehearsal = () -> {};
+
+  /** Gets the name of each method of a {@link RowDatabase} that has returned. */
+  Consumer<String> afterCall = _ -> {};
 
   private RowCluster(long seed, int serverCount, List<String> urls) {
     world = new SimulatedWorld(seed);
@@ -73,6 +77,7 @@ final class RowCluster implements AutoCloseable {
         (_, method, arguments) -> {
           try {
             Object result = method.invoke(database, arguments);
+            afterCall.accept(method.getName());
             if (method.getName().equals("checkCatalog")) {
               afterNextRehearsal.run();
               afterNextRehearsal = () -> {};

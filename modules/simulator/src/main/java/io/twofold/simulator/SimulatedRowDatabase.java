@@ -171,7 +171,10 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public void cancelAttachment(String foundingId, String name) {}
 
   @Override
-  public boolean reattachTable(String foundingId, Catalog catalog, String name) {
+  public void reattachTable(String foundingId, Catalog catalog, String name) {}
+
+  @Override
+  public boolean isTableChanged(String foundingId, Catalog.Table table) {
     return false;
   }
 

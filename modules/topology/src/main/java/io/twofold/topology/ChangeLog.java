@@ -50,7 +50,10 @@ public record ChangeLog(long forgottenVersion, List<Entry> entries) implements M
   }
 
   boolean hasChangedSince(long version, ChangeSubject subject) {
-    return streamSubjectsSince(version).anyMatch(subject::conflictsWith);
+    return entries.stream()
+        .anyMatch(
+            entry ->
+                entry.version > version && subject.conflictsWith(entry.subject, entry.isFence()));
   }
 
   Stream<String> streamSubjectsSince(long version) {

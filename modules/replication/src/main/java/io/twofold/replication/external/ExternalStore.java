@@ -22,10 +22,21 @@ public interface ExternalStore extends AutoCloseable {
 
   /**
    * Takes over an existing table or collection, and returns the change that enters it in the
-   * catalog. Can be repeated, and returns a {@link SchemaChange.AttachTable} if it has accepted
-   * changed rows of a table that is in the catalog.
+   * catalog. Can be repeated.
    */
   CompletableFuture<SchemaChange> attach(String name);
+
+  /** Returns whether someone else has changed a table of {@code catalog}. Changes nothing. */
+  default CompletableFuture<Boolean> isChanged(Catalog catalog, String name) {
+    return CompletableFuture.completedFuture(false);
+  }
+
+  /**
+   * Accepts the rows of a table that {@link #isChanged}, once a later catalog alters that table.
+   */
+  default CompletableFuture<?> reattach(Catalog catalog, String name) {
+    return CompletableFuture.allOf();
+  }
 
   /**
    * Undoes an {@link #attach} that no catalog records. The default suits a store in which that

@@ -80,23 +80,24 @@ public final class ExternalRows implements ExternalStore {
   }
 
   @Override
+  public CompletableFuture<Boolean> isChanged(Catalog catalog, String name) {
+    AtomicBoolean isChanged = new AtomicBoolean();
+    return callServers(
+            database -> {
+              if (database.isTableChanged(foundingId.get(), catalog.getTable(name))) {
+                isChanged.set(true);
+              }
+            })
+        .thenApply(_ -> isChanged.get());
+  }
+
+  @Override
+  public CompletableFuture<?> reattach(Catalog catalog, String name) {
+    return callServers(database -> database.reattachTable(foundingId.get(), catalog, name));
+  }
+
+  @Override
   public CompletableFuture<SchemaChange> attach(String name) {
-    Catalog catalog = context.catalog().get();
-    Catalog.Table table = catalog.tables().get(name);
-    if (table != null) {
-      AtomicBoolean isChanged = new AtomicBoolean();
-      return callServers(
-              database -> {
-                if (database.reattachTable(foundingId.get(), catalog, name)) {
-                  isChanged.set(true);
-                }
-              })
-          .thenApply(
-              _ ->
-                  isChanged.get()
-                      ? new SchemaChange.AttachTable(name)
-                      : new SchemaChange.CreateTable(table.schema()));
-    }
     if (servers.size() > 1) {
       return CompletableFuture.failedFuture(
           TwofoldException.invalid(

@@ -124,11 +124,12 @@ public interface RowDatabase extends AutoCloseable {
   /**
    * Accepts the present rows of a table of {@code catalog} that someone else has changed, or throws
    * INVALID if they do not fit its schema. The table keeps its id, and so its unflushed rows. It
-   * stays unreadable until a later catalog alters it.
-   *
-   * @return false if nobody has changed the table
+   * stays unreadable until a later catalog alters it. Does nothing if nobody has changed the table.
    */
-  boolean reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+  void reattachTable(String foundingId, Catalog catalog, String name) throws DatabaseException;
+
+  /** Returns whether a table differs from its record, or has none. Changes nothing. */
+  boolean isTableChanged(String foundingId, Catalog.Table table) throws DatabaseException;
 
   @Override
   void close();

@@ -1,0 +1,162 @@
+package io.twofold.node;
+
+import static io.twofold.node.RecordedChanges.finishChange;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ClusterStatus;
+import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TwofoldException;
+import io.twofold.topology.Administration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Serves one request to attach a table or collection, which may overlap others. Thread-safe. */
+record Attacher(SchemaChanger changer, Administration.Change request, Role role, String name) {
+  /** A copy of an applied request must not guard a table that has been released since. */
+  CompletableFuture<Catalog> attach() {
+    return changer
+        .topology()
+        .fetchMetadata()
+        .thenCompose(
+            metadata ->
+                request
+                    .isRecordedIn(metadata)
+                    .thenCompose(
+                        isRecorded ->
+                            isRecorded
+                                ? finishChange(metadata.catalog(), changer::activateCatalog)
+                                : attachUnrecorded(metadata.catalog())));
+  }
+
+  private CompletableFuture<Catalog> attachUnrecorded(Catalog initial) {
+    return confirmOrElse(initial, this::takeOver)
+        .exceptionallyCompose(
+            failure ->
+                hasStatus(failure, Status.INVALID) || hasStatus(failure, Status.RETRY)
+                    ? confirmIfOvertaken(initial, failure)
+                    : CompletableFuture.failedFuture(failure));
+  }
+
+  /** Another attachment makes this one stale, and its caller's writes fail this one's check. */
+  private CompletableFuture<Catalog> confirmIfOvertaken(Catalog initial, Throwable failure) {
+    return changer
+        .fetchCatalog()
+        .thenCompose(
+            current ->
+                Objects.equals(findEntry(initial), findEntry(current))
+                    ? CompletableFuture.failedFuture(failure)
+                    : confirmOrElse(current, _ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  /**
+   * Alters nothing if the name is attached and its data unchanged, and else runs {@code fallback}.
+   */
+  private CompletableFuture<Catalog> confirmOrElse(
+      Catalog catalog, Function<Catalog, CompletableFuture<Catalog>> fallback) {
+    if (findEntry(catalog) == null) {
+      return fallback.apply(catalog);
+    }
+    return changer
+        .activateCatalog(catalog)
+        .thenCompose(
+            active ->
+                changer
+                    .externalStores()
+                    .isChanged(role, active, name)
+                    .thenCompose(
+                        isChanged ->
+                            isChanged
+                                ? fallback.apply(active)
+                                : request.applyOnce(metadata -> metadata).thenApply(_ -> active)));
+  }
+
+  /**
+   * {@code catalog} predates the check of the token, so a database refuses the reattachment if a
+   * later change has reached it first.
+   */
+  private CompletableFuture<Catalog> takeOver(Catalog catalog) {
+    return request
+        .checkApplicable()
+        .thenCompose(
+            isApplicable -> {
+              if (!isApplicable) {
+                return finishChange(
+                    catalog, _ -> changer.fetchCatalog().thenCompose(changer::activateCatalog));
+              }
+              ExternalStores stores = changer.externalStores();
+              if (stores.installsGuards(role)) {
+                requireIntactFences();
+              }
+              return findEntry(catalog) == null
+                  ? stores.attach(role, name).thenCompose(this::recordAttachment)
+                  : stores
+                      .reattach(role, catalog, name)
+                      .thenCompose(
+                          _ -> changer.commitChange(request, new SchemaChange.AttachTable(name)));
+            });
+  }
+
+  /** Only shard leaders can check fences (R33). Each reports whether its latest check passed. */
+  private void requireIntactFences() {
+    List<ClusterStatus.DatabaseState> reports =
+        changer.topology().getStatus().shards().stream()
+            .filter(shard -> shard.shard().role() == role)
+            .flatMap(shard -> Stream.ofNullable(shard.database()))
+            .toList();
+    if (reports.isEmpty()) {
+      throw TwofoldException.unavailable(
+          "cannot attach table %s: no row shard has checked its database".formatted(name));
+    }
+    for (ClusterStatus.DatabaseState report : reports) {
+      if (!report.isServing()) {
+        throw TwofoldException.unavailable(
+            "cannot attach table %s: a row shard cannot use %s: %s"
+                .formatted(
+                    name,
+                    report.name(),
+                    Objects.requireNonNullElse(report.problem(), "its first check is running")));
+      }
+    }
+  }
+
+  /** Keeps a guard after a RETRY or an UNKNOWN, since a resend may be recording its table. */
+  private CompletableFuture<Catalog> recordAttachment(SchemaChange creation) {
+    if (role == Role.DOCUMENT) {
+      return changer.commitChange(request, creation, new SchemaChange.AttachCollection(name));
+    }
+    CompletableFuture<Catalog> result =
+        changer.recordChange(request, creation, new SchemaChange.AttachTable(name));
+    return result
+        .handle(
+            (catalog, failure) ->
+                failure == null ? findEntry(catalog) == null : hasStatus(failure, Status.INVALID))
+        .thenCompose(isRefused -> isRefused ? cancelAttachment().thenCompose(_ -> result) : result);
+  }
+
+  private CompletableFuture<?> cancelAttachment() {
+    return changer
+        .fetchCatalog()
+        .thenCompose(
+            catalog ->
+                findEntry(catalog) != null
+                    ? CompletableFuture.completedFuture(catalog)
+                    : changer
+                        .externalStores()
+                        .cancelAttachment(role, name)
+                        .thenApply(_ -> catalog));
+  }
+
+  private @Nullable Record findEntry(Catalog catalog) {
+    return role == Role.ROW ? catalog.tables().get(name) : catalog.collections().get(name);
+  }
+
+  private static boolean hasStatus(Throwable failure, Status status) {
+    return failure.getCause() instanceof TwofoldException cause && cause.getStatus() == status;
+  }
+}

@@ -1,0 +1,177 @@
+package io.twofold.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.model.Catalog;
+import io.twofold.model.ChangeToken;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardId;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.replication.Endpoint;
+import io.twofold.simulation.Interceptor;
+import io.twofold.simulator.Host;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Attachments that are repeated, or that overlap other changes of their table. */
+class OverlappingAttachmentTest extends TestServer {
+  private static final SchemaChange ATTACHMENT = new SchemaChange.AttachTable("t");
+  private static final SchemaChange DROP = new SchemaChange.DropTable("t");
+  private static final String RELEASE = "DROP TRIGGER twofold_guard ON t";
+  private static final String UPDATE = "UPDATE t SET id = 2 RETURNING id";
+
+  private String url;
+  private RowCluster cluster;
+  private TableSchema schema;
+
+  @BeforeEach
+  void attachTable() {
+    url = createDatabase();
+    runSql(url, "CREATE TABLE t (id int8 PRIMARY KEY, level int8); INSERT INTO t VALUES (1)");
+    cluster = RowCluster.createOnPostgres(1, url);
+    schema = cluster.changeSchema(ATTACHMENT).getTable("t").schema();
+  }
+
+  @AfterEach
+  void closeCluster() {
+    if (cluster != null) {
+      cluster.close();
+    }
+  }
+
+  @Test
+  void dropDuringAnAttachmentKeepsTheReleasedTable() {
+    runSql(url, RELEASE);
+
+    CompletableFuture<Catalog> reply =
+        attachWithPause("reattachTable", () -> cluster.waitForChange(DROP));
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
+  }
+
+  @Test
+  void attachmentThatAnotherOvertookLeavesAReleasedTableOpen() {
+    runSql(url, RELEASE);
+
+    CompletableFuture<Catalog> reply =
+        attachWithPause(
+            "isTableChanged",
+            () -> {
+              cluster.waitForChange(ATTACHMENT);
+              runSql(url, RELEASE);
+            });
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedDefinitionDoesNotCancelAnAttachment(boolean isCreation) {
+    runSql(url, RELEASE);
+    SchemaChange repeat =
+        isCreation
+            ? new SchemaChange.CreateTable(schema)
+            : new SchemaChange.AddColumn("t", Column.of("level", ColumnType.INT64).withNullable());
+
+    assertThat(attachWithPause("reattachTable", () -> cluster.waitForChange(repeat))).isCompleted();
+
+    assertThat(cluster.scanTable("t")).hasSize(1);
+  }
+
+  @Test
+  void overlappingAttachmentsOfAChangedTableBothSucceed() {
+    runSql(url, RELEASE);
+
+    assertThat(attachWithPause("reattachTable", () -> cluster.waitForChange(ATTACHMENT)))
+        .isCompleted();
+
+    assertThat(cluster.scanTable("t")).hasSize(1);
+  }
+
+  @Test
+  void repeatedAttachmentFencesOnlyDropsAndAttachmentsOfAChangedTable() {
+    ChangeToken token = issueToken();
+    ChangeToken abandonedToken = issueToken();
+    cluster.waitForChange(ATTACHMENT);
+
+    changeSchema(ATTACHMENT, token);
+    assertThatThrownBy(() -> changeSchema(DROP, token)).hasMessageContaining("a later request");
+    runSql(url, RELEASE);
+    assertThatThrownBy(() -> changeSchema(ATTACHMENT, abandonedToken))
+        .hasMessageContaining("a later request");
+
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
+  }
+
+  @Test
+  void repeatedAttachmentDoesNotCancelAChangeOfBounds() {
+    ChangeToken token = issueToken();
+    cluster.waitForChange(ATTACHMENT);
+
+    Catalog catalog =
+        changeSchema(new SchemaChange.SetBounds("t", "level", null, Value.of(9)), token);
+
+    assertThat(catalog.getTable("t").schema().getColumn("level").max()).isEqualTo(Value.of(9));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "other"})
+  void attachmentInstallsNoGuardInADatabaseThatFailsItsFenceCheck(String name) {
+    runSql(url, RELEASE + "; CREATE TABLE other (id int8 PRIMARY KEY)");
+    cluster.world.runFor(1_000);
+    runSql(url, "UPDATE twofold_internal.fences SET batch_number = batch_number + 1000");
+    cluster.world.runFor(1_000);
+
+    assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable(name)))
+        .hasMessageContaining("cannot attach table " + name);
+
+    assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'")).isEmpty();
+  }
+
+  /** Runs an attachment to its end, with {@code action} after its call of {@code methodName}. */
+  private CompletableFuture<Catalog> attachWithPause(String methodName, Runnable action) {
+    Host gateway = cluster.cluster.hosts().getLast();
+    CompletableFuture<Interceptor> pause = new CompletableFuture<>();
+    cluster.afterCall =
+        name -> {
+          if (name.equals(methodName) && !pause.isDone()) {
+            pause.complete(
+                cluster
+                    .world
+                    .network()
+                    .hold(
+                        envelope ->
+                            envelope.senderNodeId() == gateway.id()
+                                && envelope.address()
+                                    == Endpoint.METADATA.getAddress(ShardId.METADATA)));
+          }
+        };
+    CompletableFuture<Catalog> reply =
+        gateway.node().cluster().changeSchema(ATTACHMENT, issueToken());
+    Interceptor requests = cluster.cluster.waitFor("the attachment pauses", pause);
+    action.run();
+    assertThat(reply).isNotDone();
+    requests.release();
+    cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
+    return reply;
+  }
+
+  private ChangeToken issueToken() {
+    return cluster.cluster.waitFor("a token is issued", cluster.getService().issueChangeToken());
+  }
+
+  private Catalog changeSchema(SchemaChange change, ChangeToken token) {
+    return cluster.cluster.waitFor(
+        "the change ends", cluster.getService().changeSchema(change, token));
+  }
+}

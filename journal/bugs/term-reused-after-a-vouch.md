@@ -17,12 +17,16 @@ and 5 and 16 in `recheck-core-1`. In another run two shards stayed unavailable, 
 highest term that the answering peers or the node that took the request know. An acknowledgement names its entry's term, and the leader checks it.
 
 **What failed.** Skipping from the peers' terms alone left shards unavailable after a repeated loss of all their disks, so the vouch carries its sender's terms.
+A step of 2^20 was rejected, because a lock token has 24 bits for the term.
+Raising a term's high bits to the time in seconds made the test of the remainder below pass. It was undone, because a MongoDB fence
+has [25 bits for the term](vouches-exhausted-the-terms.md).
 
 **Tests.** `DivergenceTest.commitsAfterAVouchSurviveTermsThatOnlyTheSilentVoterKnows`,
 `DivergenceTest.commitIndexOfADivergedReplicaAcknowledgesNoEntryOfTheLeader` and `SelfHealingTest.eachVouchContinuesAboveTheTermsThatTheGatewayKnows`.
 
-**An earlier vouch.** The silent voter could be further ahead than the step, after a vouch that no running node remembered. A vouch therefore also raises
-the bits above the low 24 to the time in seconds, which [lock tokens ignore](vouches-exhausted-the-terms.md).
-`DivergenceTest.secondWrongVouchContinuesAboveTheTermOfTheFirst` shows it. Only a clock that shows a time before the earlier vouch still lets that voter undo later commits.
+**What remains.** The silent voter can be further ahead than the step, after an earlier vouch or over 2,048 elections. If the vouched disk has lost
+those terms, and neither the answering peers nor the node that takes the request know them, the returning voter can be elected and undo later commits.
+`DivergenceTest.secondWrongVouchContinuesAboveTheTermOfTheFirst` is expected to fail.
 
-**Cost.** One varint in each acknowledgement. A vouch for a probing replica forces an election, after which the shard's terms take 8 bytes in messages and records. No stored format changed.
+**Cost.** One varint in each acknowledgement. A vouch for a probing replica forces an election. A shard's 2^24 terms suffice for about 4,000 vouches,
+or 250 for empty replicas, at the largest steps. No stored format changed.

@@ -1,11 +1,13 @@
-# Nothing enforced a limit on the number of vouches
+# Nothing enforced the limit on the number of vouches
 
 **Found by** reading the [fix that made vouches skip terms](term-reused-after-a-vouch.md).
 
-**Suspicion.** A lock token keeps 24 bits of a term, which about 4,000 vouches exceed, or 250 for empty replicas. A commit's delivery number keeps only 20.
+**Cause.** Three numbers embed a term. A lock token keeps 24 bits of it, and a commit's delivery number 20. Both are compared only by equality
+or by difference, so they wrap around safely. A MongoDB fence is ordered and has 25 bits, beyond which its computation throws and halts the leader.
 
-**Finding.** The limit does not exist. Both numbers are compared only by equality or by difference, so they wrap around safely. Two leaders share their low bits
-only if they are a multiple of 2^20 terms apart, which takes at least 16 vouches during one message's flight.
+**Fix.** A replica refuses a vouch from term 2^24 on, and the command says why. That leaves about as many terms again for elections.
 
-**Test.** `LargeTermTest` takes a coordinator and a participant across 2^19, 2^20, 2^23, 2^24, 2^31, 2^32 and 2^56 with open transactions.
-It passed without a change to them.
+**Tests.** `LargeTermTest.vouchIsRefusedOnceTheTermsAreExhausted`. `transactionsApplyOnceWhileTermsCrossEachOverflow` takes a coordinator and a
+participant across the wraparounds with open transactions, and needed no fix.
+
+**Cost.** After about 4,000 vouches for one shard, or 250 for empty replicas, it needs its missing node or a restore.

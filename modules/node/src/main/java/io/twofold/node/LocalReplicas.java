@@ -2,6 +2,7 @@ package io.twofold.node;
 
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.raft.VouchResult;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicaHost;
 import io.twofold.runtime.EventLoop;
@@ -19,6 +20,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,19 +86,21 @@ final class LocalReplicas implements Topology.Listener {
   }
 
   @Override
-  public CompletableFuture<Boolean> onDiskVouchedFor(boolean isOriginalDestroyed) {
+  public CompletableFuture<VouchResult> onDiskVouchedFor(boolean isOriginalDestroyed) {
     hasPendingVouch = !hasStartedPlacedReplicas;
     return agents.values().stream()
         .map(agent -> agent.vouchForDisk(isOriginalDestroyed))
         .reduce(
-            CompletableFuture.completedFuture(true),
-            (first, second) -> first.thenCombine(second, Boolean::logicalAnd))
+            CompletableFuture.completedFuture(VouchResult.ACCEPTED),
+            (first, second) ->
+                first.thenCombine(
+                    second, BinaryOperator.maxBy(Comparator.<VouchResult>naturalOrder())))
         .thenApply(
-            isAccepted -> {
-              if (!isAccepted) {
+            result -> {
+              if (result != VouchResult.ACCEPTED) {
                 hasPendingVouch = false;
               }
-              return isAccepted;
+              return result;
             });
   }
 

@@ -6,6 +6,7 @@ import io.twofold.model.ShardId;
 import io.twofold.raft.KnownPlacement;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
+import io.twofold.raft.VouchResult;
 import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.topology.ClusterMetadata;
@@ -70,20 +71,21 @@ final class ReplicaAgent {
   }
 
   /** Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. */
-  CompletableFuture<Boolean> vouchForDisk(boolean isOriginalDestroyed) {
-    CompletableFuture<Boolean> isAccepted = new CompletableFuture<>();
+  CompletableFuture<VouchResult> vouchForDisk(boolean isOriginalDestroyed) {
+    CompletableFuture<VouchResult> result = new CompletableFuture<>();
     // The vouch runs outside the future, which would swallow an exception.
     var _ =
         hasStarted.thenAccept(
             isStarted ->
                 loop.execute(
                     () ->
-                        isAccepted.complete(
+                        result.complete(
                             !isStarted
-                                || getRaft()
+                                ? VouchResult.ACCEPTED
+                                : getRaft()
                                     .vouchForDisk(
                                         isOriginalDestroyed, topology.getKnownTerm(shard)))));
-    return isAccepted;
+    return result;
   }
 
   /** Completes once the replica does not lead, or no other voter can take over. */

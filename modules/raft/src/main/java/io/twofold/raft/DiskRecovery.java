@@ -37,17 +37,8 @@ final class DiskRecovery {
   private static final int INCARNATIONS_PER_MS_LOG2 = 20;
   private static final long MAX_INCARNATION_STEP = 1L << 32;
 
-  /**
-   * Lock tokens and delivery numbers keep only a term's low 24 and 20 bits, and wrap around. The
-   * random steps change those bits by little, so nearby leaders differ in them. The higher bits
-   * take the time of the vouch, which orders it after earlier ones that no running node remembers.
-   */
-  private static final int TERMS_PER_SECOND_LOG2 = 24;
-
-  /** A Unix time before the first release. Counting from it keeps terms short. */
-  private static final long TERM_CLOCK_ORIGIN_SECONDS = 1_700_000_000;
-
-  private static final long MAX_TERM_CLOCK_SECONDS = 1L << 32;
+  /** A MongoDB fence has 25 bits for a term. Half of that range is left to elections. */
+  private static final long MAX_VOUCH_TERM = 1L << 24;
 
   private static final long MIN_VOUCH_TERM_STEP = 1L << 11;
 
@@ -182,13 +173,16 @@ final class DiskRecovery {
    * See {@link RaftGroup#vouchForDisk}. An empty replica must not outvote a survivor, so it takes a
    * floor from those that answer.
    */
-  boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
+  VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
     if (phase == Phase.RECOVERED) {
-      return true;
+      return VouchResult.ACCEPTED;
     }
     // A silent voter does not know this incarnation, and would form a quorum with the original.
     if (isProbing() && state.hasWitnessElsewhere() && !isOriginalDestroyed) {
-      return false;
+      return VouchResult.DIRECTORY_MOVED;
+    }
+    if (Math.max(findHighestTerm(), knownTerm) >= MAX_VOUCH_TERM) {
+      return VouchResult.TERMS_EXHAUSTED;
     }
     state.logWarning("an operator vouched for the disk; it was " + getStallReason());
     vouchedTerm = Math.max(vouchedTerm, knownTerm);
@@ -201,7 +195,7 @@ final class DiskRecovery {
       }
       finish();
     }
-    return true;
+    return VouchResult.ACCEPTED;
   }
 
   /** Describes this replica to a peer that sent {@code peerProbe}. */
@@ -316,23 +310,16 @@ final class DiskRecovery {
 
   /** Forfeits the vote in all terms up to {@code termStep} above the highest one heard. */
   private void endProbing(long termStep) {
-    long highestTerm = Math.max(state.getTerm(), vouchedTerm);
-    for (ProbeReply answer : answers.values()) {
-      highestTerm = Math.max(highestTerm, answer.term());
-    }
-    state.saveVote(
-        termStep == 0 ? highestTerm : raiseToClock(highestTerm + termStep),
-        HardState.VOTE_FORFEITED);
+    state.saveVote(findHighestTerm() + termStep, HardState.VOTE_FORFEITED);
     state.setIncarnation(probe.incarnation());
     phase = Phase.BELOW_FLOOR;
     isAwaitingRollbackCheck = false;
   }
 
-  private long raiseToClock(long term) {
-    long seconds =
-        Math.min(
-            state.loop.wallClockMs() / 1000 - TERM_CLOCK_ORIGIN_SECONDS, MAX_TERM_CLOCK_SECONDS);
-    return term + (Math.max(0, seconds - (term >> TERMS_PER_SECOND_LOG2)) << TERMS_PER_SECOND_LOG2);
+  private long findHighestTerm() {
+    return answers.values().stream()
+        .mapToLong(ProbeReply::term)
+        .reduce(Math.max(state.getTerm(), vouchedTerm), Math::max);
   }
 
   /** The step is random, so that two vouches from the same term continue in different terms. */

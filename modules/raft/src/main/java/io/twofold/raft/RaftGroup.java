@@ -46,10 +46,8 @@ public interface RaftGroup {
    * @param isOriginalDestroyed whether no copy of the data directory on a former host can start
    *     again
    * @param knownTerm a term that the group is known to have reached, or 0
-   * @return false, without any effect, if the data directory has moved and {@code
-   *     isOriginalDestroyed} is false
    */
-  boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm);
+  VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm);
 
   /** Tells a replica the newest placement, which supersedes {@link RaftOptions#initialVoters}. */
   void updatePlacement(KnownPlacement placement);

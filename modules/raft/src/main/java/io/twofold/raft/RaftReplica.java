@@ -158,8 +158,10 @@ public final class RaftReplica implements RaftGroup {
   }
 
   @Override
-  public boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
-    return state.isClosed() || recovery.vouchForDisk(isOriginalDestroyed, knownTerm);
+  public VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
+    return state.isClosed()
+        ? VouchResult.ACCEPTED
+        : recovery.vouchForDisk(isOriginalDestroyed, knownTerm);
   }
 
   @Override

@@ -113,11 +113,11 @@ class IncarnationTest {
     cluster.getNode(2).restart(PROCESS_KILL);
     cluster.world.runFor(1_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isFalse();
+    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isEqualTo(VouchResult.DIRECTORY_MOVED);
     cluster.world.runFor(3_000);
     assertThat(cluster.findLeaders()).isEmpty();
 
-    assertThat(cluster.getGroup(2).vouchForDisk(true, 0)).isTrue();
+    assertThat(cluster.getGroup(2).vouchForDisk(true, 0)).isEqualTo(VouchResult.ACCEPTED);
     cluster.commit(1);
   }
 
@@ -130,7 +130,7 @@ class IncarnationTest {
     cluster.getNode(2).restart(POWER_LOSS);
     cluster.world.runFor(3_000);
 
-    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isTrue();
+    assertThat(cluster.getGroup(2).vouchForDisk(false, 0)).isEqualTo(VouchResult.ACCEPTED);
     cluster.commit(1);
   }
 

@@ -11,6 +11,7 @@ import io.twofold.raft.RaftStatus;
 import io.twofold.raft.StateMachine;
 import io.twofold.raft.StateMachine.SnapshotSink;
 import io.twofold.raft.StateMachine.SnapshotSource;
+import io.twofold.raft.VouchResult;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
@@ -264,8 +265,8 @@ final class ScriptedReplica implements RaftGroup {
   public void addLearners(long version, List<Integer> voters) {}
 
   @Override
-  public boolean vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
-    return true;
+  public VouchResult vouchForDisk(boolean isOriginalDestroyed, long knownTerm) {
+    return VouchResult.ACCEPTED;
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
+import io.twofold.raft.VouchResult;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
@@ -42,8 +43,8 @@ public final class Topology {
     /** {@code current} says that the version is no older than any from before the node's start. */
     void onMetadata(ClusterMetadata metadata, boolean current);
 
-    /** Completes with false if a replica refuses because the data directory has moved. */
-    CompletableFuture<Boolean> onDiskVouchedFor(boolean isOriginalDestroyed);
+    /** Completes with a refusal if any replica refuses. */
+    CompletableFuture<VouchResult> onDiskVouchedFor(boolean isOriginalDestroyed);
 
     boolean hasMetadataReplica();
   }

@@ -4,6 +4,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.raft.VouchResult;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.RpcClient;
@@ -52,11 +53,11 @@ final class VouchChannel {
             listener
                 .onDiskVouchedFor(request.readBoolean())
                 .thenAcceptAsync(
-                    isAccepted -> {
-                      if (isAccepted) {
+                    result -> {
+                      if (result == VouchResult.ACCEPTED) {
                         identity.recordVouch();
                       }
-                      responder.accept(writer -> writer.writeBoolean(isAccepted));
+                      responder.accept(writer -> writer.writeEnum(result));
                     },
                     loop);
           }
@@ -105,10 +106,12 @@ final class VouchChannel {
         response -> {
           if (response == null) {
             result.completeExceptionally(createError(Status.UNKNOWN, node, "did not answer"));
-          } else if (!response.readBoolean()) {
-            result.completeExceptionally(createMovedError(node));
-          } else {
-            result.complete(null);
+            return;
+          }
+          switch (response.readEnum(VouchResult.values())) {
+            case ACCEPTED -> result.complete(null);
+            case DIRECTORY_MOVED -> result.completeExceptionally(createMovedError(node));
+            case TERMS_EXHAUSTED -> result.completeExceptionally(createExhaustedError(node));
           }
         });
   }
@@ -122,6 +125,14 @@ final class VouchChannel {
                 + node.name()
                 + " comes from another host, user or witness_directory, and starting the original after a vouch would lose commits."
                 + " Start the missing nodes, or delete the original and vouch with --original-destroyed"));
+  }
+
+  private static TwofoldException createExhaustedError(NodeConfig node) {
+    return TwofoldException.invalid(
+        ErrorCode.MALFORMED,
+        "a shard of "
+            + node.name()
+            + " has had too many vouches. Start the missing nodes, or restore a backup, which resets the limit");
   }
 
   private static TwofoldException createError(Status status, NodeConfig node, String problem) {

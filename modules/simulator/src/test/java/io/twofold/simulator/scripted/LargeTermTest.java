@@ -3,14 +3,18 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.ClusterChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import java.util.Arrays;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -23,7 +27,7 @@ final class LargeTermTest extends ScriptedCluster {
   void transactionsApplyOnceWhileTermsCrossEachOverflow(StoreKind kind) {
     startCluster(kind);
     long expectedCount = 0;
-    for (int exponent : List.of(19, 20, 23, 24, 31, 32, 56)) {
+    for (int exponent : List.of(19, 20, 23, 24)) {
       for (int offset : List.of(-16, -1)) {
         for (ShardId shard : List.of(first.shard(), COORDINATOR)) {
           String handle = beginWith(createId(), first.increment(), second.increment());
@@ -41,6 +45,28 @@ final class LargeTermTest extends ScriptedCluster {
         }
       }
     }
+  }
+
+  @Test
+  void vouchIsRefusedOnceTheTermsAreExhausted() {
+    startCluster(StoreKind.ROWS);
+    raiseTerm(first.shard(), 1L << 24);
+    world.getNode(3).crash(CrashMode.POWER_LOSS);
+    world.getNode(4).restart(CrashMode.POWER_LOSS);
+    world.runFor(3_000);
+
+    assertThatThrownBy(
+            () ->
+                waitFor(
+                    getGateway()
+                        .node()
+                        .cluster()
+                        .changeCluster(new ClusterChange.VouchForDisk("node-4"))))
+        .hasMessageContaining("too many vouches");
+
+    world.getNode(3).start();
+    cluster.waitUntilSettled();
+    commit(first.increment());
   }
 
   /**

@@ -6,6 +6,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.StoreImport;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import java.util.LinkedHashMap;
@@ -62,6 +63,18 @@ public final class SchemaProtos {
             .setNextId(catalog.nextId())
             .setFeedId(catalog.feedId());
     catalog.importedCatalogs().forEach(imported -> proto.addImportedCatalogs(toProto(imported)));
+    catalog
+        .imports()
+        .forEach(
+            (storeKey, state) ->
+                proto
+                    .addImportsBuilder()
+                    .setStoreKey(storeKey)
+                    .setRunDigest(state.runDigest())
+                    .setRunVersion(state.runVersion())
+                    .setBackupTimeMs(state.backupTimeMs())
+                    .setWriting(state.isWriting())
+                    .setCheckVersion(state.checkVersion()));
     for (Catalog.PendingChange pending : catalog.pendingChanges()) {
       proto
           .addPendingChangesBuilder()
@@ -162,6 +175,17 @@ public final class SchemaProtos {
           collection.getName(),
           new Catalog.DocumentCollection(collection.getId(), collection.getName()));
     }
+    Map<String, StoreImport> imports = new LinkedHashMap<>();
+    for (Proto.Catalog.StoreImport state : proto.getImportsList()) {
+      imports.put(
+          state.getStoreKey(),
+          new StoreImport(
+              state.getRunDigest(),
+              state.getRunVersion(),
+              state.getBackupTimeMs(),
+              state.getWriting(),
+              state.getCheckVersion()));
+    }
     return new Catalog(
         proto.getVersion(),
         proto.getNextId(),
@@ -174,7 +198,8 @@ public final class SchemaProtos {
                 pending ->
                     new Catalog.PendingChange(
                         pending.getVersion(), fromProto(pending.getChange()), pending.getStoreId()))
-            .toList());
+            .toList(),
+        imports);
   }
 
   private static TableSchema fromProto(Proto.TableSchema proto, boolean isStored) {

@@ -106,9 +106,7 @@ class ImportedOutcomeTest {
   void committedIdIsUnknownUntilItsImportHasFinished() throws IOException {
     Path halfExport;
     try (EmbeddedCluster cluster = startCluster(directory.resolve("first"))) {
-      createTable(cluster, "stock", "amount");
-      cluster.commit("obstacle", createPut("stock"));
-      run("import", "--connect", cluster.getGrpcAddress(), export).assertFailure("--replace");
+      runFailingImport(cluster);
       assertAddIsUnknown(cluster);
       halfExport = exportCluster(cluster, directory);
     }
@@ -352,14 +350,11 @@ class ImportedOutcomeTest {
   @Test
   void stoppedImportResumesAfterAColumnIsAdded() throws IOException {
     try (EmbeddedCluster cluster = startCluster(directory)) {
-      createTable(cluster, "stock", "amount");
-      cluster.commit("obstacle", createPut("stock"));
-      runImport(cluster, export).assertFailure("--replace");
-      cluster.commit("cleanup", new Operation.RowDelete("stock", KEY));
+      runFailingImport(cluster);
       Column added = Column.of("added", INT64).withNullable();
       cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
 
-      runImport(cluster, export).assertSuccess();
+      runImport(cluster, export, "--replace").assertSuccess();
       assertResendsAreDuplicates(cluster);
     }
   }
@@ -415,19 +410,30 @@ class ImportedOutcomeTest {
     }
   }
 
-  private static CommandRun runImport(EmbeddedCluster cluster, Object... arguments) {
+  /** Stops an import after it has reserved the ids, by a line that repeats a key. */
+  private void runFailingImport(EmbeddedCluster cluster) throws IOException {
+    Path copy = directory.resolve("damaged");
+    Directories.copyRecursively(export, copy);
+    Path rows = copy.resolve("tables/stock.jsonl");
+    Files.writeString(rows, Files.readString(rows).repeat(2));
+    Path counts = copy.resolve("outcomes/line-counts.txt");
+    Files.writeString(counts, Files.readString(counts).replace("1 tables/stock", "2 tables/stock"));
+    runImport(cluster, copy).assertFailure("stock.jsonl, line 2", "--replace");
+  }
+
+  static CommandRun runImport(EmbeddedCluster cluster, Object... arguments) {
     return run(
         Stream.concat(
                 Stream.of("import", "--connect", cluster.getGrpcAddress()), Stream.of(arguments))
             .toArray());
   }
 
-  private static Value readAmount(EmbeddedCluster cluster) {
+  static Value readAmount(EmbeddedCluster cluster) {
     Reply reply = cluster.commit(null, new Operation.RowGet("stock", KEY, false));
     return ((Result.Row) reply.results().getFirst()).columns().get("amount");
   }
 
-  private static Path exportInFormat3(EmbeddedCluster cluster, Path directory) throws IOException {
+  static Path exportInFormat3(EmbeddedCluster cluster, Path directory) throws IOException {
     Path exported = exportCluster(cluster, directory);
     Path header = exported.resolve("outcomes/source.json");
     Files.writeString(
@@ -450,12 +456,12 @@ class ImportedOutcomeTest {
     assertThat(cluster.commit("own@" + idTimeMs, createPut("stock")).duplicate()).isTrue();
   }
 
-  private static Status getStatus(EmbeddedCluster cluster, String id) {
+  static Status getStatus(EmbeddedCluster cluster, String id) {
     return submit(cluster, new Request.GetOutcome(id)).status();
   }
 
   /** Sends outcomes as the command line of release 0.2.0 does. */
-  private static void sendBatch(TwofoldClient client, OutcomeBatch batch) {
+  static void sendBatch(TwofoldClient client, OutcomeBatch batch) {
     client.await(client.exchangeBackupMessage(new DriverRequest.ImportOutcomes(batch).toBytes()));
   }
 
@@ -481,23 +487,23 @@ class ImportedOutcomeTest {
         .isEqualTo(Status.COMMITTED);
   }
 
-  private static Reply submit(EmbeddedCluster cluster, Request request) {
+  static Reply submit(EmbeddedCluster cluster, Request request) {
     return cluster.submit(request).orTimeout(30, TimeUnit.SECONDS).join();
   }
 
-  private static EmbeddedCluster startCluster(Path directory) throws IOException {
+  static EmbeddedCluster startCluster(Path directory) throws IOException {
     return new EmbeddedCluster(
         EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS), true);
   }
 
-  private static Path exportCluster(EmbeddedCluster cluster, Path directory) {
+  static Path exportCluster(EmbeddedCluster cluster, Path directory) {
     Path backup = directory.resolve("backup");
     run("backup", "--connect", cluster.getGrpcAddress(), "--output", backup).assertSuccess();
     run("export", "--backup", backup, "--output", directory.resolve("export")).assertSuccess();
     return directory.resolve("export");
   }
 
-  private static void createTable(EmbeddedCluster cluster, String name, String... columnNames) {
+  static void createTable(EmbeddedCluster cluster, String name, String... columnNames) {
     List<Column> columns =
         Stream.concat(Stream.of("id"), Stream.of(columnNames))
             .map(columnName -> Column.of(columnName, INT64))

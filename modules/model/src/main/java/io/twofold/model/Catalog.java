@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  * @param importedCatalogs the catalogs of the clusters whose outcomes were imported, newest first
  * @param feedId drawn when the change feed is enabled, or {@link #NO_FEED}
  * @param pendingChanges the changes that the feed may not have yet, oldest first
+ * @param imports the latest import of an export into each store; see {@link StoreImport} for keys
  */
 public record Catalog(
     long version,
@@ -28,7 +29,8 @@ public record Catalog(
     Map<String, DocumentCollection> collections,
     List<Catalog> importedCatalogs,
     long feedId,
-    List<PendingChange> pendingChanges) {
+    List<PendingChange> pendingChanges,
+    Map<String, StoreImport> imports) {
   public static final long NO_FEED = 0;
 
   public static final Catalog EMPTY = new Catalog(0, 1, Map.of(), Map.of());
@@ -129,6 +131,7 @@ public record Catalog(
     tables = Collections.unmodifiableMap(new LinkedHashMap<>(tables));
     collections = Collections.unmodifiableMap(new LinkedHashMap<>(collections));
     importedCatalogs = List.copyOf(importedCatalogs);
+    imports = Collections.unmodifiableMap(new LinkedHashMap<>(imports));
   }
 
   public Catalog(
@@ -136,7 +139,7 @@ public record Catalog(
       int nextId,
       Map<String, Table> tables,
       Map<String, DocumentCollection> collections) {
-    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of());
+    this(version, nextId, tables, collections, List.of(), NO_FEED, List.of(), Map.of());
   }
 
   /** Returns the ids of the tables and collections for which a binding to {@code since} holds. */
@@ -144,9 +147,38 @@ public record Catalog(
     Set<Integer> ids = new HashSet<>();
     tables.values().stream()
         .filter(table -> table.alteredVersion <= since)
+        .filter(table -> !isLockedAfter(StoreImport.getTableKey(table.schema.name()), since))
         .forEach(table -> ids.add(table.id));
-    collections.values().forEach(collection -> ids.add(collection.id));
+    collections.values().stream()
+        .filter(collection -> !isLockedAfter(StoreImport.getCollectionKey(collection.name), since))
+        .forEach(collection -> ids.add(collection.id));
     return ids;
+  }
+
+  private boolean isLockedAfter(String storeKey, long since) {
+    return getImport(storeKey).getLockVersion() > since;
+  }
+
+  public StoreImport getImport(String storeKey) {
+    return imports.getOrDefault(storeKey, StoreImport.NONE);
+  }
+
+  /** Returns the next version, or this one if {@link #imports} has all of {@code changes}. */
+  public Catalog withImports(Map<String, StoreImport> changes) {
+    Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);
+    newImports.putAll(changes);
+    newImports.values().removeIf(StoreImport.NONE::equals);
+    return newImports.equals(imports)
+        ? this
+        : new Catalog(
+            version + 1,
+            nextId,
+            tables,
+            collections,
+            importedCatalogs,
+            feedId,
+            pendingChanges,
+            newImports);
   }
 
   /**
@@ -164,7 +196,8 @@ public record Catalog(
     }
     return importedCatalogs.containsAll(kept)
         ? this
-        : new Catalog(version + 1, nextId, tables, collections, kept, feedId, pendingChanges);
+        : new Catalog(
+            version + 1, nextId, tables, collections, kept, feedId, pendingChanges, imports);
   }
 
   public boolean hasFeed() {
@@ -187,7 +220,14 @@ public record Catalog(
                   table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
     }
     return new Catalog(
-        version + 1, nextId, newTables, collections, importedCatalogs, newFeedId, List.of());
+        version + 1,
+        nextId,
+        newTables,
+        collections,
+        importedCatalogs,
+        newFeedId,
+        List.of(),
+        imports);
   }
 
   /** Returns the next version, or this one if no change up to {@code lastVersion} is pending. */
@@ -197,7 +237,7 @@ public record Catalog(
     return remaining.size() == pendingChanges.size()
         ? this
         : new Catalog(
-            version + 1, nextId, tables, collections, importedCatalogs, feedId, remaining);
+            version + 1, nextId, tables, collections, importedCatalogs, feedId, remaining, imports);
   }
 
   /** Returns the id of an operation's table or collection, or throws like {@link #getTable}. */
@@ -222,7 +262,14 @@ public record Catalog(
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     newTables.put(tableName, table.withCheckedColumns(table.listCheckedColumnsExcept(columnName)));
     return new Catalog(
-        version + 1, nextId, newTables, collections, importedCatalogs, feedId, pendingChanges);
+        version + 1,
+        nextId,
+        newTables,
+        collections,
+        importedCatalogs,
+        feedId,
+        pendingChanges,
+        imports);
   }
 
   /** Returns a table, or throws an INVALID {@link TwofoldException}. */
@@ -249,6 +296,7 @@ public record Catalog(
   public Catalog apply(SchemaChange change) {
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
+    Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);
     int storeId = 0;
     if (change instanceof SchemaChange.CreateTable create) {
       storeId = nextId;
@@ -272,7 +320,9 @@ public record Catalog(
               table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
+      newImports.remove(StoreImport.getTableKey(drop.name()));
     } else if (change instanceof SchemaChange.DropCollection drop) {
+      newImports.remove(StoreImport.getCollectionKey(drop.name()));
       newCollections.remove(getCollection(drop.name()).name);
     }
     // This follows the creation, and only tells the feed's readers that documents exist.
@@ -294,7 +344,8 @@ public record Catalog(
         newCollections,
         importedCatalogs,
         feedId,
-        newPendingChanges);
+        newPendingChanges,
+        newImports);
   }
 
   static void requireSameDefinition(boolean isSame, String subject) {

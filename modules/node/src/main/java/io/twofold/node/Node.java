@@ -196,7 +196,8 @@ public final class Node implements AutoCloseable {
             firstLoop,
             viewClient,
             cutScheduler,
-            new OutcomeImporter(topology, gateway)::importBatch);
+            new OutcomeImporter(topology, gateway)::importBatch,
+            new ImportRecorder(topology, gateway)::setImports);
     clusterService =
         new NodeClusterService(
             new ClusterInspector(runtime.loops().getLast(), context, topology),

@@ -26,16 +26,19 @@ public final class BackupDriver {
   private final ViewClient client;
   private final CutScheduler scheduler;
   private final Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter;
+  private final Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder;
 
   public BackupDriver(
       EventLoop loop,
       ViewClient client,
       CutScheduler scheduler,
-      Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter) {
+      Function<OutcomeBatch, CompletableFuture<List<String>>> outcomeImporter,
+      Function<DriverRequest.SetImports, CompletableFuture<Void>> importRecorder) {
     this.loop = loop;
     this.client = client;
     this.scheduler = scheduler;
     this.outcomeImporter = outcomeImporter;
+    this.importRecorder = importRecorder;
   }
 
   /** Answers an encoded {@link DriverRequest}. May be called from any thread. */
@@ -75,6 +78,8 @@ public final class BackupDriver {
                       new ByteWriter()
                           .writeList(ids, (id, output) -> output.writeString(id))
                           .toByteArray());
+      case DriverRequest.SetImports change ->
+          importRecorder.apply(change).thenApply(_ -> new byte[0]);
       case DriverRequest.Broadcast broadcast -> {
         var _ = client.broadcastRequest(broadcast.views(), broadcast.request());
         yield CompletableFuture.completedFuture(new byte[0]);

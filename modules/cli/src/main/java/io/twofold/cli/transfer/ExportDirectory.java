@@ -9,6 +9,7 @@ import static io.twofold.cli.transfer.ExportLayout.TABLES;
 
 import io.twofold.cli.CommandException;
 import io.twofold.model.Catalog;
+import io.twofold.model.Column;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TwofoldException;
@@ -67,7 +68,7 @@ record ExportDirectory(Path path) {
 
   /**
    * Returns the changes that create what {@code catalog} lacks. Throws {@link CommandException} if
-   * one of its tables differs by more than added columns.
+   * one of its tables differs by more than added columns and bounds.
    */
   List<SchemaChange> listCreations(Catalog catalog) throws IOException {
     List<SchemaChange> creations = new ArrayList<>();
@@ -78,7 +79,7 @@ record ExportDirectory(Path path) {
         creations.add(new SchemaChange.CreateTable(schema));
       } else if (!existing.schema().partitionKey().equals(schema.partitionKey())
           || !existing.schema().clusteringKey().equals(schema.clusteringKey())
-          || !existing.schema().columns().containsAll(schema.columns())) {
+          || !listUnboundedColumns(existing.schema()).containsAll(listUnboundedColumns(schema))) {
         throw new CommandException(
             "%s: table %s already exists with a different definition"
                 .formatted(file, schema.name()));
@@ -88,6 +89,22 @@ record ExportDirectory(Path path) {
       creations.add(new SchemaChange.CreateCollection(name));
     }
     return creations;
+  }
+
+  private static List<Column> listUnboundedColumns(TableSchema schema) {
+    return schema.columns().stream()
+        .map(
+            column ->
+                Column.ofStored(
+                    column.name(),
+                    column.type(),
+                    column.nullable(),
+                    column.defaultValue(),
+                    null,
+                    null,
+                    column.precision(),
+                    column.scale()))
+        .toList();
   }
 
   private static TableSchema readSchema(Path file) throws IOException {
@@ -110,10 +127,7 @@ record ExportDirectory(Path path) {
     return files;
   }
 
-  /**
-   * Returns a digest of all data and outcomes. Batch ids include it, so that a file is not skipped
-   * because another export had the same one.
-   */
+  /** Returns a digest of all data and outcomes. */
   String computeDigest() throws IOException {
     List<Path> files = new ArrayList<>();
     for (String subdirectory : List.of(TABLES, COLLECTIONS, OUTCOMES)) {

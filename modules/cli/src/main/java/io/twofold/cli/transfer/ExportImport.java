@@ -3,120 +3,216 @@ package io.twofold.cli.transfer;
 import static io.twofold.cli.transfer.ExportLayout.COLLECTIONS;
 import static io.twofold.cli.transfer.ExportLayout.DATA_SUFFIX;
 import static io.twofold.cli.transfer.ExportLayout.TABLES;
+import static java.util.Objects.requireNonNull;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.cli.CommandException;
 import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
-import io.twofold.model.Reply;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreImport;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Imports an export: checks it against the cluster, then writes its outcomes, schemas and data. */
+/**
+ * Imports an export. It locks the export's tables and collections, checks what they hold, writes
+ * the outcomes, schemas and data, and only then lets other writers in. So it overwrites no commit
+ * that follows its checks, and a stopped run resumes on stores that nothing else has changed.
+ */
 record ExportImport(
     TwofoldClient client, OutcomeLookup lookup, ExportDirectory export, Options options) {
   record Options(FormatOptions format, boolean replaces, boolean keepsExtraKeys, String runId) {}
 
   private record DataFile(InputFile file, ImportTarget target, String options) {}
 
+  /** {@code commitStatuses} are those that the export's commits had here before this run. */
+  private record Run(
+      String exportDigest, String digest, long backupTimeMs, Set<Status> commitStatuses) {
+    boolean hasBegun(StoreImport state) {
+      return state.runDigest().equals(digest);
+    }
+
+    boolean hasFinished(StoreImport state) {
+      return hasBegun(state) && !state.isLocked() && !commitStatuses.contains(Status.UNKNOWN);
+    }
+
+    /** Returns whether the store was filled from a later export of the same history. */
+    boolean isOlderThan(StoreImport state) {
+      if (state.runDigest().isEmpty()
+          || state.runDigest().startsWith(exportDigest)
+          || Collections.disjoint(commitStatuses, Set.of(Status.COMMITTED, Status.EXPIRED))) {
+        return false;
+      }
+      return (backupTimeMs == 0 || state.backupTimeMs() == 0)
+          ? Collections.disjoint(commitStatuses, Set.of(Status.UNDECIDED, Status.UNKNOWN))
+          : backupTimeMs < state.backupTimeMs();
+    }
+  }
+
   FileImport.Counts importAll() throws IOException {
     export.validate();
-    Optional<OutcomeFiles> outcomes = export.findOutcomes();
     Catalog catalog = client.await(client.getCatalog());
-    List<SchemaChange> creations = export.listCreations(catalog);
     Catalog plannedCatalog = catalog;
-    for (SchemaChange creation : creations) {
+    for (SchemaChange creation : export.listCreations(catalog)) {
       plannedCatalog = plannedCatalog.apply(creation);
     }
+    Map<String, FileImport> imports = new LinkedHashMap<>();
     List<DataFile> files = openFiles(plannedCatalog);
-    List<FileImport> imports = new ArrayList<>();
     for (DataFile data : files) {
-      imports.add(FileImport.prepare(client, data.file(), data.target(), data.options()));
+      imports.put(
+          data.target().getStoreKey(),
+          FileImport.prepare(client, data.file(), data.target(), data.options()));
     }
-    String idSuffix = beginRun(catalog, files, imports);
+    Run run = describeRun();
+    catalog = client.await(client.getCatalog());
+    if (isRunOfEarlierRelease(run, catalog, imports)) {
+      prepareCluster(catalog);
+      FileImport.Counts counts = writeFiles(imports.values());
+      importOutcomes(true);
+      return counts;
+    }
 
-    // No id may run before its data arrives, so the reservation precedes the tables.
-    outcomes.ifPresent(present -> present.importInto(client, lookup, false));
-    creations.forEach(creation -> client.await(client.changeSchema(creation)));
-    files = openFiles(client.await(client.getCatalog()));
-    FileImport.Counts counts = new FileImport.Counts(0, 0);
-    for (int index = 0; index < files.size(); index++) {
-      DataFile data = files.get(index);
-      FileImport bound = imports.get(index).withTarget(data.target(), data.options() + idSuffix);
-      counts = counts.addCounts(bound.writeRecords());
+    long finishedCount = 0;
+    for (String storeKey : List.copyOf(imports.keySet())) {
+      if (run.hasFinished(catalog.getImport(storeKey))) {
+        finishedCount += requireNonNull(imports.remove(storeKey)).getRecordCount();
+      }
     }
-    outcomes.ifPresent(present -> present.importInto(client, lookup, true));
+    ImportLock lock = new ImportLock(client, catalog, List.copyOf(imports.keySet()));
+    checkAndPrepare(run, lock, files);
+    return writeUnderLock(run, lock, imports).addCounts(new FileImport.Counts(0, finishedCount));
+  }
+
+  private Run describeRun() throws IOException {
+    String exportDigest = export.computeDigest();
+    long optionsHash = Hashing.xxh3_64().hashCharsToLong(options.replaces() + options.runId());
+    Optional<OutcomeFiles> outcomes = export.findOutcomes();
+    return new Run(
+        exportDigest,
+        exportDigest + Long.toHexString(optionsHash),
+        outcomes.map(present -> present.readSource().backupTimeMs()).orElse(0L),
+        outcomes.map(present -> present.checkCommits(client, lookup)).orElse(Set.of()));
+  }
+
+  /**
+   * Releases up to 0.3.0 stored all outcomes first, took no lock, and gave an export's files the
+   * batch ids of single files. Such a run must resume under those ids.
+   */
+  private boolean isRunOfEarlierRelease(Run run, Catalog catalog, Map<String, FileImport> imports)
+      throws IOException {
+    boolean isLegacyFormat =
+        export.findOutcomes().map(present -> present.readSource().isLegacyFormat()).orElse(true);
+    if (isLegacyFormat
+        && !run.commitStatuses().contains(Status.UNDECIDED)
+        && Collections.disjoint(catalog.imports().keySet(), imports.keySet())) {
+      for (FileImport fileImport : imports.values()) {
+        if (fileImport.hasCommittedBatch(lookup)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Locks the stores, and unlocks them again if the export is refused. */
+  private void checkAndPrepare(Run run, ImportLock lock, List<DataFile> files) throws IOException {
+    Catalog catalog = lock.beginCheck();
+    try {
+      for (DataFile data : files) {
+        StoreImport state = catalog.getImport(data.target().getStoreKey());
+        if (data.target().isListedIn(catalog) && !run.hasBegun(state)) {
+          checkStore(run, data, state);
+        }
+      }
+      prepareCluster(catalog);
+    } catch (IOException | RuntimeException e) {
+      try {
+        lock.cancelCheck();
+      } catch (CommandException | TwofoldException _) {
+        reportLock();
+      }
+      throw e;
+    }
+  }
+
+  private void checkStore(Run run, DataFile data, StoreImport state) {
+    String storeKey = data.target().getStoreKey();
+    if (state.isWriting() && !options.replaces()) {
+      throw new CommandException(
+          StoreImport.describeLock(storeKey) + ", or use --replace to take over from it");
+    }
+    if (options.replaces() && run.isOlderThan(state)) {
+      throw new CommandException(
+          "%s was imported from a later export, whose ids would stay COMMITTED without their writes. Nothing was imported. To return to this export, import it into a new cluster"
+              .formatted(storeKey));
+    }
+    // An extra key may be one half of a commit that this run adds or overwrites.
+    boolean allowsExtraKeys =
+        options.keepsExtraKeys() || (export.findOutcomes().isEmpty() && !options.replaces());
+    if (!options.replaces() || !allowsExtraKeys) {
+      ExistingKeyCheck check = new ExistingKeyCheck(data.file(), data.target());
+      try (Snapshot snapshot = client.openSnapshot()) {
+        check.checkKeys(snapshot, options.replaces(), allowsExtraKeys);
+      }
+    }
+  }
+
+  /** No id may run before its data arrives, so the reservation precedes the tables. */
+  private void prepareCluster(Catalog catalog) throws IOException {
+    List<SchemaChange> creations = export.listCreations(catalog);
+    importOutcomes(false);
+    creations.forEach(creation -> client.await(client.changeSchema(creation)));
+  }
+
+  private FileImport.Counts writeUnderLock(
+      Run run, ImportLock lock, Map<String, FileImport> imports) throws IOException {
+    try {
+      lock.beginWrites(run.digest(), run.backupTimeMs());
+      List<FileImport> boundImports = new ArrayList<>();
+      for (DataFile data : openFiles(client.await(client.getCatalog()))) {
+        String storeKey = data.target().getStoreKey();
+        if (imports.containsKey(storeKey)) {
+          boundImports.add(
+              imports.get(storeKey).withTarget(data.target(), lock.getBatchIdPrefix(storeKey)));
+        }
+      }
+      FileImport.Counts counts = writeFiles(boundImports);
+      lock.requireHeld();
+      importOutcomes(true);
+      lock.finishWrites();
+      return counts;
+    } catch (IOException | RuntimeException e) {
+      reportLock();
+      throw e;
+    }
+  }
+
+  private static FileImport.Counts writeFiles(Collection<FileImport> imports) throws IOException {
+    FileImport.Counts counts = new FileImport.Counts(0, 0);
+    for (FileImport fileImport : imports) {
+      counts = counts.addCounts(fileImport.writeRecords());
+    }
     return counts;
   }
 
-  /**
-   * Checks a new import against the cluster, and returns what its batch ids include besides each
-   * file's options. The reservation changes what the checks read, so an aborted marker id records
-   * that they passed.
-   */
-  private String beginRun(Catalog catalog, List<DataFile> files, List<FileImport> imports)
-      throws IOException {
-    String digest = export.computeDigest();
-    String markerId = FileImport.createMarkerId(digest + options.replaces() + options.runId());
-    if (hasMarker(markerId)) {
-      return digest;
-    }
-    Optional<OutcomeFiles> outcomes = export.findOutcomes();
-    Set<Status> statuses =
-        outcomes.map(present -> present.checkCommits(client, lookup)).orElse(Set.of());
-    // Releases up to 0.3.0 stored all outcomes first, and omitted the digest from batch ids.
-    // An UNDECIDED commit proves that none of them wrote this export's data, under any options.
-    boolean isLegacyFormat =
-        outcomes.map(present -> present.readSource().isLegacyFormat()).orElse(true);
-    String exportMarkerId = FileImport.createMarkerId(digest);
-    if (isLegacyFormat && statuses.contains(Status.UNDECIDED)) {
-      storeMarker(exportMarkerId);
-    } else if (isLegacyFormat && !hasMarker(exportMarkerId)) {
-      for (FileImport fileImport : imports) {
-        if (fileImport.hasCommittedBatch(lookup)) {
-          return "";
-        }
-      }
-    }
-    boolean hasNewCommits =
-        statuses.contains(Status.UNDECIDED) || statuses.contains(Status.UNKNOWN);
-    if (hasNewCommits && !options.keepsExtraKeys()) {
-      requireNoExtraKeys(catalog, files, statuses.contains(Status.COMMITTED));
-    }
-    storeMarker(markerId);
-    return digest;
+  private void importOutcomes(boolean isDataImported) {
+    export.findOutcomes().ifPresent(present -> present.importInto(client, lookup, isDataImported));
   }
 
-  private boolean hasMarker(String markerId) {
-    return client.await(lookup.getStatus(markerId)) == Status.ABORTED;
-  }
-
-  private void storeMarker(String markerId) {
-    Reply marker = client.resolve(markerId);
-    if (marker.status() != Status.ABORTED && marker.error() != null) {
-      throw new TwofoldException(marker.status(), marker.error());
-    }
-  }
-
-  /**
-   * An import deletes nothing, so it checks what an earlier export of its source may have filled.
-   */
-  private void requireNoExtraKeys(Catalog catalog, List<DataFile> files, boolean sharesCommits) {
-    for (DataFile data : files) {
-      if (data.target().isListedIn(catalog) && (sharesCommits || options.replaces())) {
-        ExtraKeyCheck check = new ExtraKeyCheck(data.file(), data.target());
-        try (Snapshot snapshot = client.openSnapshot()) {
-          check.requireNoExtraKeys(snapshot);
-        }
-      }
-    }
+  private static void reportLock() {
+    System.err.println(
+        "The export's tables and collections may refuse other writers until this import has been run to its end.");
   }
 
   private List<DataFile> openFiles(Catalog catalog) throws IOException {

@@ -1,6 +1,5 @@
 package io.twofold.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.CommandException;
@@ -9,6 +8,7 @@ import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
+import io.twofold.model.StoreImport;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TransactionService;
 import java.io.IOException;
@@ -19,7 +19,6 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
@@ -34,13 +33,20 @@ final class FileImport {
   private static final int MAX_BATCHES_IN_FLIGHT = 16;
   private static final int BATCH_TIMEOUT_MS = 60_000;
   private static final int ID_DIGEST_BYTES = 16;
+  private static final String FILE_ID_PREFIX = "import/";
   private static final Pattern BATCH_ID =
-      Pattern.compile("import/[0-9a-f]{32}/[0-9]+(\\.[0-9]+)?#[0-9]+");
+      Pattern.compile(
+          "("
+              + FILE_ID_PREFIX
+              + "|"
+              + StoreImport.BATCH_ID_PREFIX
+              + "[0-9]+/)[0-9a-f]{32}/[0-9]+(\\.[0-9]+)?#[0-9]+");
 
   private final TransactionService transactions;
   private final InputFile file;
   private final ImportTarget target;
   private final String options;
+  private final String idPrefix;
   private final ProgressLog progress = new ProgressLog();
   private final ArrayDeque<SentBatch> sentBatches = new ArrayDeque<>();
   private final Set<Object> sentKeys = new HashSet<>();
@@ -60,11 +66,16 @@ final class FileImport {
   private record BatchOutcome(Reply reply, boolean isFromEarlierRun) {}
 
   private FileImport(
-      TransactionService transactions, InputFile file, ImportTarget target, String options) {
+      TransactionService transactions,
+      InputFile file,
+      ImportTarget target,
+      String options,
+      String idPrefix) {
     this.transactions = transactions;
     this.file = file;
     this.target = target;
     this.options = options;
+    this.idPrefix = idPrefix;
   }
 
   /**
@@ -75,7 +86,7 @@ final class FileImport {
   static FileImport prepare(
       TransactionService transactions, InputFile file, ImportTarget target, String options)
       throws IOException {
-    FileImport fileImport = new FileImport(transactions, file, target, options);
+    FileImport fileImport = new FileImport(transactions, file, target, options, FILE_ID_PREFIX);
     KeyTypeCheck keyTypeCheck = new KeyTypeCheck();
     file.readRecords(
         input -> {
@@ -93,18 +104,15 @@ final class FileImport {
     return BATCH_ID.matcher(id).matches();
   }
 
-  /** Returns an id that derives from {@code text}, and has the form of a batch id with line 0. */
-  static String createMarkerId(String text) {
-    return "import/"
-        + UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).toString().replace("-", "")
-        + "/0#0";
-  }
-
   /** Returns the import of the same validated file under other batch ids. */
-  FileImport withTarget(ImportTarget newTarget, String newOptions) {
-    FileImport copy = new FileImport(transactions, file, newTarget, newOptions);
+  FileImport withTarget(ImportTarget newTarget, String newIdPrefix) {
+    FileImport copy = new FileImport(transactions, file, newTarget, options, newIdPrefix);
     copy.recordCount = recordCount;
     return copy;
+  }
+
+  long getRecordCount() {
+    return recordCount;
   }
 
   /** Returns whether an earlier run of this import has written any record. */
@@ -133,8 +141,8 @@ final class FileImport {
 
   private void readBatches(BiConsumer<String, List<InputRecord>> consumer) throws IOException {
     byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
-    String idPrefix = "import/" + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
-    RecordBatcher batcher = new RecordBatcher(idPrefix, consumer);
+    String filePrefix = idPrefix + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
+    RecordBatcher batcher = new RecordBatcher(filePrefix, consumer);
     file.readRecords(batcher::addRecord);
     batcher.flushBatch();
   }

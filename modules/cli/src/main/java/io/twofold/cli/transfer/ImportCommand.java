@@ -54,7 +54,7 @@ public final class ImportCommand implements Callable<Integer> {
 
   @Option(
       names = "--keep-extra-keys",
-      description = "Import a later export although this cluster has keys that it lacks.")
+      description = "Import an export although this cluster has keys that it lacks.")
   private boolean keepsExtraKeys;
 
   @Option(

@@ -11,6 +11,7 @@ import io.twofold.model.Column;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.ShardCounts;
+import io.twofold.model.StoreImport;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
@@ -48,6 +49,9 @@ sealed interface ImportTarget {
 
   /** Returns whether {@code other} has a target of this kind and name. */
   boolean isListedIn(Catalog other);
+
+  /** Returns the target's key in {@link Catalog#imports}. */
+  String getStoreKey();
 
   /** Returns an operation's key as text that is equal for all its spellings. */
   String formatKey(Operation operation);
@@ -95,6 +99,11 @@ sealed interface ImportTarget {
     @Override
     public boolean isListedIn(Catalog other) {
       return other.tables().containsKey(table.schema().name());
+    }
+
+    @Override
+    public String getStoreKey() {
+      return StoreImport.getTableKey(table.schema().name());
     }
 
     @Override
@@ -217,6 +226,11 @@ sealed interface ImportTarget {
     @Override
     public boolean isListedIn(Catalog other) {
       return other.collections().containsKey(name);
+    }
+
+    @Override
+    public String getStoreKey() {
+      return StoreImport.getCollectionKey(name);
     }
 
     @Override

@@ -43,11 +43,20 @@ record OutcomeFiles(Path directory) {
   private static final int FORMAT_VERSION = 4;
   private static final int LINE_COUNTS_FORMAT_VERSION = 3;
   private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
+  private static final int BACKUP_TIME_FORMAT_VERSION = 4;
   private static final int MAX_BATCH_ENTRIES = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
-  record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
+  /**
+   * The contents of {@code source.json}. The watermarks are those of the export's cluster. {@code
+   * backupTimeMs} is 0 if the export does not say.
+   */
+  record Header(
+      long formatVersion,
+      Catalog catalog,
+      long watermarkMs,
+      long importedWatermarkMs,
+      long backupTimeMs) {
     /** Returns whether release 0.3.0 or an earlier one can have imported the export. */
     boolean isLegacyFormat() {
       return formatVersion < IMPORTED_WATERMARK_FORMAT_VERSION;
@@ -68,6 +77,7 @@ record OutcomeFiles(Path directory) {
                 json -> {
                   json.writeNumberField("format_version", FORMAT_VERSION);
                   json.writeStringField("backup_id", manifest.computeId());
+                  json.writeNumberField("backup_time_ms", manifest.timeMs());
                   json.writeNumberField("expired_before_ms", manifest.retention().watermarkMs());
                   json.writeNumberField(
                       "imported_expired_before_ms", manifest.retention().importedWatermarkMs());
@@ -206,7 +216,10 @@ record OutcomeFiles(Path directory) {
               Long.parseLong(fields.get("expired_before_ms").getSourceText()),
               version < IMPORTED_WATERMARK_FORMAT_VERSION
                   ? 0
-                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()));
+                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()),
+              version < BACKUP_TIME_FORMAT_VERSION
+                  ? 0
+                  : Long.parseLong(fields.get("backup_time_ms").getSourceText()));
         },
         sources::add);
     if (sources.size() != 1) {

@@ -9,6 +9,7 @@ import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
 import io.twofold.coordinator.CoordinatorRequest;
 import io.twofold.coordinator.Outcome;
+import io.twofold.coordinator.OutcomeImport;
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
@@ -46,6 +47,7 @@ final class CallRunner {
   private final RequestBinder binder;
   private final CallResponder responder;
   private final ResultWorker resultWorker;
+  private final ImportFence importFence = new ImportFence();
 
   /** Starts at a random value, so that nodes and their restarts use different ids. */
   private final AtomicInteger nextCallId;
@@ -124,7 +126,10 @@ final class CallRunner {
     call.id = isUnloggedId ? request.id().toString() : bound.id();
     call.operationCount = request.getOperationCount();
     call.setRequest(bound);
-    if (hasPendingChange(request, call.catalog)) {
+    String importRefusal = importFence.findRefusal(request, bound, call.catalog);
+    if (importRefusal != null) {
+      refuseUnlessDecided(call, importRefusal);
+    } else if (hasPendingChange(request, call.catalog)) {
       timerLoop.execute(() -> restartWithNextCatalog(call, waitedMs));
     } else if (isUnloggedId) {
       // A read-only transaction logs nothing, but must not contradict its id's outcome (R15).
@@ -136,6 +141,25 @@ final class CallRunner {
     } else {
       router.deliver(call);
     }
+  }
+
+  /** A request whose id has an outcome, even a pending one, gets that outcome and does not run. */
+  private void refuseUnlessDecided(ClientCall call, String message) {
+    if (call.id == null) {
+      refuseAsUnavailable(call, message);
+      return;
+    }
+    Consumer<CoordinatorReply> onOutcome =
+        reply -> {
+          if (reply.status() == Status.COMMITTED
+              || reply.status() == Status.ABORTED
+              || (reply.error() != null && OutcomeImport.isPendingError(reply.error()))) {
+            timerLoop.execute(() -> router.deliver(call));
+          } else {
+            refuseAsUnavailable(call, message);
+          }
+        };
+    router.deliver(RoutedCall.of(new CoordinatorRequest.GetOutcome(call.id), onOutcome));
   }
 
   /** Delivers a read with the timeout that the check of its id has left. */

@@ -1,0 +1,45 @@
+package io.twofold.cli.transfer;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.twofold.cli.CommandException;
+import io.twofold.client.Snapshot;
+import java.util.Arrays;
+import java.util.stream.LongStream;
+
+/** Compares a store's keys with those of an export's file. Keeps a 64-bit hash of each key. */
+final class ExistingKeyCheck {
+  private final InputFile file;
+  private final ImportTarget target;
+  private final long[] keyHashes;
+
+  ExistingKeyCheck(InputFile file, ImportTarget target) {
+    this.file = file;
+    this.target = target;
+    LongStream.Builder hashes = LongStream.builder();
+    file.readRecords(input -> hashes.add(hashKey(target.formatKey(input.operation()))));
+    keyHashes = hashes.build().sorted().toArray();
+  }
+
+  /** A <em>shared</em> key is in the store and the file, and an <em>extra</em> key in the store. */
+  void checkKeys(Snapshot snapshot, boolean allowsSharedKeys, boolean allowsExtraKeys) {
+    target
+        .streamKeys(snapshot)
+        .forEach(
+            key -> {
+              boolean isShared = Arrays.binarySearch(keyHashes, hashKey(key)) >= 0;
+              if (isShared && !allowsSharedKeys) {
+                throw new CommandException(
+                    "the key %s of %s already exists. Nothing was imported. Use --replace to overwrite what exists"
+                        .formatted(key, file.path()));
+              } else if (!isShared && !allowsExtraKeys) {
+                throw new CommandException(
+                    "this cluster has the key %s, which %s lacks. An import deletes nothing, so it could leave half of a transaction. Nothing was imported. Delete such keys or drop their table or collection, or give --keep-extra-keys if they are independent of the export"
+                        .formatted(key, file.path()));
+              }
+            });
+  }
+
+  private static long hashKey(String key) {
+    return Hashing.xxh3_64().hashCharsToLong(key);
+  }
+}

@@ -1,0 +1,239 @@
+package io.twofold.cli;
+
+import static io.twofold.cli.ImportedOutcomeTest.createTable;
+import static io.twofold.cli.ImportedOutcomeTest.exportCluster;
+import static io.twofold.cli.ImportedOutcomeTest.exportInFormat3;
+import static io.twofold.cli.ImportedOutcomeTest.getStatus;
+import static io.twofold.cli.ImportedOutcomeTest.readAmount;
+import static io.twofold.cli.ImportedOutcomeTest.runImport;
+import static io.twofold.cli.ImportedOutcomeTest.sendBatch;
+import static io.twofold.cli.ImportedOutcomeTest.startCluster;
+import static io.twofold.cli.ImportedOutcomeTest.submit;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.twofold.backup.cut.OutcomeBatch;
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.Value;
+import io.twofold.runtime.process.Waiting;
+import io.twofold.storage.Directories;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An export's import locks its tables and collections, and checks what they hold. */
+@Timeout(120)
+class ImportLockTest {
+  private static final Map<String, Value> KEY = Map.of("id", Value.of(1));
+  private static final Operation ADD =
+      new Operation.RowAdd("stock", KEY, Map.of("amount", Value.of(1)));
+  private static final Operation PUT_DOCUMENT = new Operation.DocumentPut("trips", "a", "1");
+
+  @TempDir Path directory;
+  private EmbeddedCluster source;
+  private EmbeddedCluster target;
+  private Path export;
+
+  @BeforeEach
+  void startClusters() throws IOException {
+    source = startCluster(directory.resolve("source"));
+    target = startCluster(directory.resolve("target"));
+    createTable(source, "stock", "amount");
+    changeSchema(source, new SchemaChange.CreateCollection("trips"));
+    source.commit("setup", createPut(1), PUT_DOCUMENT);
+    export = exportSource("first");
+  }
+
+  @AfterEach
+  void stopClusters() throws IOException {
+    source.close();
+    target.close();
+  }
+
+  @Test
+  void writeDuringAnImportIsRefusedAndAppliesAfterIt() {
+    String handle = lockDocument();
+    CompletableFuture<CommandRun> importRun = startImport(export, "--replace");
+
+    Reply reply = target.submit("deposit", ADD).join();
+    assertThat(reply.status()).isEqualTo(Status.RETRY);
+    assertThat(reply.error().message()).contains("table stock", "import");
+    String stepHandle = submit(target, new Request.Begin("step", 60_000, null)).handle();
+    assertThat(submit(target, new Request.Commit(stepHandle, 1, List.of(ADD), 0)).status())
+        .isEqualTo(Status.UNKNOWN);
+    changeSchema(target, new SchemaChange.CreateCollection("other"));
+    target.commit("unrelated", new Operation.DocumentPut("other", "a", "1"));
+    // The import would overwrite this commit at once.
+    assertThat(submit(target, new Request.Commit(handle, 0, List.of(), 0)).status())
+        .isEqualTo(Status.RETRY);
+    importRun.join().assertSuccess();
+
+    assertThat(target.commit("deposit", ADD).duplicate()).isFalse();
+    runImport(target, export, "--replace").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void unfinishedImportResumesAfterEachColumnChangeThatItAllows() {
+    String handle = lockDocument();
+    CompletableFuture<CommandRun> blockedRun = startImport(export);
+
+    changeSchema(target, new SchemaChange.SetBounds("stock", "amount", Value.of(0), null));
+    changeSchema(
+        target,
+        new SchemaChange.AddColumn("stock", Column.of("added", ColumnType.INT64).withNullable()));
+    for (SchemaChange change :
+        List.of(
+            new SchemaChange.DropColumn("stock", "amount"),
+            new SchemaChange.RenameColumn("stock", "amount", "count"))) {
+      assertThatThrownBy(() -> changeSchema(target, change)).hasMessageContaining("import");
+    }
+    long version = getCatalogVersion();
+    CompletableFuture<CommandRun> rerun = startImport(export);
+    assertThat(
+            Waiting.waitUntil(
+                Duration.ofMinutes(1), () -> rerun.isDone() || getCatalogVersion() >= version + 2))
+        .as("the rerun has locked the stores and begun to write")
+        .isTrue();
+    submit(target, new Request.Rollback(handle));
+
+    // The run that finishes first interrupts the other one.
+    assertThat(List.of(blockedRun.join(), rerun.join()))
+        .anyMatch(run -> run.exitStatus() == 0)
+        .allMatch(run -> run.exitStatus() == 0 || run.errorOutput().contains("another import"));
+    assertThat(getStatus(target, "setup")).isEqualTo(Status.COMMITTED);
+    target.commit("deposit", ADD);
+  }
+
+  @Test
+  void refusedImportWritesNothingAndLeavesNoLock() {
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+    target.commit("own", PUT_DOCUMENT);
+
+    runImport(target, export).assertFailure("--replace");
+
+    assertThat(getStatus(target, "setup")).isEqualTo(Status.UNDECIDED);
+    assertThat(target.getService().getCatalog().join().tables()).isEmpty();
+    target.commit("later", PUT_DOCUMENT);
+  }
+
+  @Test
+  void failedImportHoldsItsLockUntilAnotherTakesOverAndIsThenCheckedAgain() throws IOException {
+    Directories.deleteRecursively(export.resolve("outcomes"));
+    Path documents = export.resolve("collections/trips.jsonl");
+    Files.writeString(documents, Files.readString(documents).repeat(2));
+    runImport(target, export).assertFailure("trips.jsonl, line 2");
+    assertThat(target.submit("deposit", ADD).join().status()).isEqualTo(Status.RETRY);
+
+    Path intact = exportSource("intact");
+    runImport(target, intact).assertFailure("unfinished import", "--replace");
+    runImport(target, intact, "--replace").assertSuccess();
+
+    runImport(target, export).assertFailure("Nothing was imported");
+    target.commit("deposit", ADD);
+    assertThat(target.submit("twofold-import/1/late-batch", createPut(1)).join().status())
+        .isEqualTo(Status.RETRY);
+  }
+
+  @Test
+  void laterExportWhoseDeleteHasExpiredHereIsRefused() {
+    long idTimeMs = System.currentTimeMillis() - Duration.ofDays(2).toMillis();
+    source.commit("delete@" + idTimeMs, new Operation.RowDelete("stock", KEY));
+    runImport(target, export).assertSuccess();
+    try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+      sendBatch(client, new OutcomeBatch(null, idTimeMs + 1, List.of()));
+    }
+
+    runImport(target, exportSource("second"), "--replace").assertFailure("--keep-extra-keys");
+  }
+
+  @Test
+  void laterExportThatSharesNoKeyWithADataOnlyImportIsRefused() throws IOException {
+    Directories.deleteRecursively(export.resolve("outcomes"));
+    runImport(target, export).assertSuccess();
+    source.commit(
+        "move",
+        new Operation.RowDelete("stock", KEY),
+        new Operation.DocumentDelete("trips", "a"),
+        createPut(2));
+    Path second = exportSource("second");
+
+    runImport(target, second).assertFailure("--keep-extra-keys");
+    runImport(target, second, "--keep-extra-keys").assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void earlierExportDoesNotUndoTheUpdatesOfALaterOne(boolean hasBackupTime) throws IOException {
+    Path earlier = hasBackupTime ? export : exportInFormat3(source, directory.resolve("legacy"));
+    source.commit("deposit", ADD);
+    Path later = exportSource("second");
+    runImport(target, later).assertSuccess();
+
+    runImport(target, earlier, "--replace").assertFailure("later export");
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    runImport(target, later, "--replace", "--run-id", "again").assertSuccess();
+    runImport(target, exportSource("unchanged"), "--replace").assertSuccess();
+  }
+
+  /** Returns the handle of a transaction that blocks the import after its table. */
+  private String lockDocument() {
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+    String handle = submit(target, new Request.Begin("holder", 60_000, null)).handle();
+    assertThat(submit(target, new Request.Execute(handle, 1, List.of(PUT_DOCUMENT), 0)).error())
+        .isNull();
+    return handle;
+  }
+
+  /** Returns once the target has the export's row. */
+  private CompletableFuture<CommandRun> startImport(Object... arguments) {
+    CompletableFuture<CommandRun> run =
+        CompletableFuture.supplyAsync(
+            () -> runImport(target, arguments), Thread.ofPlatform().daemon()::start);
+    Operation get = new Operation.RowGet("stock", KEY, false);
+    assertThat(
+            Waiting.waitUntil(
+                Duration.ofMinutes(1),
+                () ->
+                    target.submit(null, get).join().results().stream()
+                        .anyMatch(Result.Row.class::isInstance)))
+        .isTrue();
+    return run;
+  }
+
+  private long getCatalogVersion() {
+    return target.getService().getCatalog().join().version();
+  }
+
+  private Path exportSource(String name) {
+    return exportCluster(source, directory.resolve(name));
+  }
+
+  private static void changeSchema(EmbeddedCluster cluster, SchemaChange change) {
+    cluster.getService().changeSchema(change).join();
+  }
+
+  private static Operation createPut(int id) {
+    return new Operation.RowPut("stock", Map.of("id", Value.of(id)), Map.of("amount", Value.of(5)));
+  }
+}

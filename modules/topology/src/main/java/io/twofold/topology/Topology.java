@@ -80,6 +80,7 @@ public final class Topology {
   private final RollbackDetector rollbackDetector;
   private final SharedSettings sharedSettings;
   private final NodeIdentity identity;
+  private final AddressCheck addressCheck;
   private final Administration administration;
   private @Nullable Listener listener;
   private long incarnation;
@@ -135,6 +136,8 @@ public final class Topology {
                 storedMetadata, () -> ClusterMetadata.createInitial(config)),
             this::notifyListener);
     maintenance = new MetadataMaintenance(loop, config, peers, directory, client, identity);
+    addressCheck = new AddressCheck(config, runtime.nodeId());
+    addressCheck.requireSameAddresses(storedMetadata);
     administration = new Administration(loop, this, peers, vouchChannel, sharedSettings);
   }
 
@@ -537,7 +540,8 @@ public final class Topology {
   }
 
   private void adoptIfNewer(ClusterMetadata candidate) {
-    if (candidate.version() > getMetadata().version()) {
+    if (candidate.version() > getMetadata().version()
+        && !addressCheck.haltIfOwnAddressDiffers(candidate, loop)) {
       hasRequestedMetadata = false;
       identity.advanceLineage(candidate.state());
       copy.adoptMetadata(candidate);

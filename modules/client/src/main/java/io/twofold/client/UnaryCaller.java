@@ -2,7 +2,9 @@ package io.twofold.client;
 
 import static java.util.function.Predicate.not;
 
+import com.google.protobuf.MessageLite;
 import io.grpc.CallOptions;
+import io.grpc.ClientCall;
 import io.grpc.ManagedChannel;
 import io.grpc.MethodDescriptor;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +39,14 @@ final class UnaryCaller {
   private static final Duration TRANSFER_FIRST_TRY_TIMEOUT = Duration.ofSeconds(30);
 
   private static final int TRANSFER_TRY_COUNT = 5;
+  private static final int SILENT_TRY_COUNT = 3;
 
   private static final Set<MethodDescriptor<?, ?>> CHANGE_METHODS =
       Set.of(TwofoldGrpc.getChangeSchemaMethod(), TwofoldGrpc.getChangeClusterMethod());
 
   private final EventLoop loop;
   private final ClientOptions options;
+  private final SilenceDetector silenceDetector;
   private final Set<UnaryCall<?, ?>> pendingCalls = ConcurrentHashMap.newKeySet();
   private final Map<String, ManagedChannel> channels = new HashMap<>();
   private List<String> advertisedAddresses;
@@ -52,6 +57,7 @@ final class UnaryCaller {
   UnaryCaller(EventLoop loop, ClientOptions options) {
     this.loop = loop;
     this.options = options;
+    silenceDetector = new SilenceDetector(loop, options.timeout().multipliedBy(2));
     advertisedAddresses = options.addresses();
     currentAddress = advertisedAddresses.get(0);
   }
@@ -74,12 +80,15 @@ final class UnaryCaller {
 
   /**
    * Like {@link #call}, for a request or response that may take minutes on a slow link. The
-   * client's timeout bounds only the retries after failures other than a try's timeout.
+   * client's timeout bounds only the retries after failures other than a try's timeout. A try also
+   * ends once its node has been silent for twice the client's timeout.
    */
-  <Q, R> CompletableFuture<R> callWithLargeMessage(MethodDescriptor<Q, R> method, Q request) {
+  <Q extends MessageLite, R> CompletableFuture<R> callWithLargeMessage(
+      MethodDescriptor<Q, R> method, Q request) {
     UnaryCall<Q, R> call =
         new UnaryCall<>(method, request, TRANSFER_FIRST_TRY_TIMEOUT, options.timeout());
     call.remainingTransferTryCount = TRANSFER_TRY_COUNT;
+    call.requestBytes = request.getSerializedSize();
     return start(call);
   }
 
@@ -150,6 +159,9 @@ final class UnaryCaller {
     /** The number of tries that may still run to their own timeout, past {@link #deadlineNanos}. */
     private int remainingTransferTryCount;
 
+    private int requestBytes;
+    private int silentTryCount;
+
     /** The sends that are in flight, or that failed without a refusal. */
     private final AtomicInteger inDoubtCount = new AtomicInteger();
 
@@ -183,8 +195,14 @@ final class UnaryCaller {
       CallOptions callOptions =
           CallOptions.DEFAULT.withDeadlineAfter(timeoutNanos, TimeUnit.NANOSECONDS);
       inDoubtCount.incrementAndGet();
+      ClientCall<Q, R> grpcCall =
+          target.channel.newCall(method, silenceDetector.addTracer(callOptions, target.address));
+      Future<?> watch =
+          remainingTransferTryCount > 0
+              ? silenceDetector.watchCall(grpcCall, requestBytes, target.channel, target.address)
+              : CompletableFuture.allOf();
       ClientCalls.asyncUnaryCall(
-          target.channel.newCall(method, callOptions),
+          grpcCall,
           request,
           new StreamObserver<R>() {
             @Override
@@ -194,11 +212,14 @@ final class UnaryCaller {
 
             @Override
             public void onError(Throwable failure) {
+              watch.cancel(false);
               retryOrFail(target, failure);
             }
 
             @Override
-            public void onCompleted() {}
+            public void onCompleted() {
+              watch.cancel(false);
+            }
           });
     }
 
@@ -235,6 +256,12 @@ final class UnaryCaller {
         tryTimeoutNanos *= 2;
       } else {
         lastRefusal = cause;
+        boolean isSilent =
+            remainingTransferTryCount > 0
+                && io.grpc.Status.fromThrowable(failure).getCode() == io.grpc.Status.Code.CANCELLED;
+        if (isSilent && ++silentTryCount < SILENT_TRY_COUNT) {
+          deadlineNanos = System.nanoTime() + options.timeout().toNanos();
+        }
       }
       long backoffNanos = Backoff.computeNanos(failureCount++, cause.getError());
       if (System.nanoTime() + 2 * backoffNanos - deadlineNanos >= 0) {

@@ -2,6 +2,7 @@ package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.grpc.Context;
 import io.grpc.Metadata;
 import io.grpc.Server;
@@ -57,6 +58,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
   /** The shards that each new stream does not claim. */
   volatile int leaderlessShardCount;
+
+  /** If positive, the size of an immediate reply to each backup message. */
+  volatile int backupReplyBytes;
 
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
@@ -210,6 +214,14 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   @Override
   public void exchangeBackupMessage(
       Proto.BackupMessage request, StreamObserver<Proto.BackupMessage> observer) {
+    if (backupReplyBytes > 0) {
+      observer.onNext(
+          Proto.BackupMessage.newBuilder()
+              .setPayload(ByteString.copyFrom(new byte[backupReplyBytes]))
+              .build());
+      observer.onCompleted();
+      return;
+    }
     CompletableFuture.delayedExecutor(BACKUP_REPLY_DELAY.toMillis(), TimeUnit.MILLISECONDS)
         .execute(
             () -> {

@@ -3,16 +3,21 @@ package io.twofold.cli.security;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.cli.CommandException;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.server.access.Right;
 import io.twofold.server.access.TokenAuthenticator;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +32,7 @@ import java.util.regex.Pattern;
  * <ul>
  *   <li>{@code ca.pem}: the authority's certificate, for every node and client
  *   <li>{@code token-hashes}: a right, a hash and a name on each line, for every node
+ *   <li>{@code token-hashes.lock}: empty, and locked while a token is issued
  *   <li>{@code nodes/NAME.pem}: a certificate and its key, for that node alone
  *   <li>{@code secrets/}: the authority's key and the tokens, for the operator alone
  * </ul>
@@ -36,6 +42,7 @@ public record CredentialDirectory(Path directory) {
   private static final Pattern TOKEN_LINE =
       Pattern.compile("(read|write|admin) ([0-9a-f]{64}) \\S+");
   private static final int TOKEN_BYTES = 32;
+  private static final Duration LOCK_TIMEOUT = Duration.ofMinutes(1);
   private static final SecureRandom RANDOM = new SecureRandom();
 
   public static CredentialDirectory locateBeside(Path configFile) {
@@ -99,6 +106,31 @@ public record CredentialDirectory(Path directory) {
       throw new CommandException(
           "a token's name must match " + TOKEN_NAME + ", got '" + name + "'");
     }
+    Path lockFile =
+        SecretFiles.requirePresent(getTokenHashFile()).resolveSibling("token-hashes.lock");
+    // A file lock excludes only other processes.
+    synchronized (CredentialDirectory.class) {
+      try (FileChannel channel =
+          FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        if (!Waiting.waitUntil(LOCK_TIMEOUT, () -> tryLockFile(channel))) {
+          throw new CommandException(
+              "another command has locked %s for %d s"
+                  .formatted(lockFile, LOCK_TIMEOUT.toSeconds()));
+        }
+        return writeToken(name, right);
+      }
+    }
+  }
+
+  private static boolean tryLockFile(FileChannel channel) {
+    try {
+      return channel.tryLock() != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot lock token-hashes.lock", e);
+    }
+  }
+
+  private Path writeToken(String name, Right right) throws IOException {
     Path file = getTokenFile(name);
     if (Files.exists(file)) {
       throw new CommandException(file + " already exists");

@@ -3,6 +3,7 @@ package io.twofold.coordinator;
 import static io.twofold.coordinator.Enlistments.AWAITED;
 import static io.twofold.coordinator.Enlistments.NOT_FOUND;
 import static io.twofold.coordinator.Enlistments.NO_PART;
+import static io.twofold.coordinator.Enlistments.POSTPONED;
 import static io.twofold.coordinator.Enlistments.READ;
 import static io.twofold.coordinator.Enlistments.WITHHOLDING;
 import static io.twofold.coordinator.Enlistments.WRITTEN;
@@ -10,6 +11,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.ByteSlice;
@@ -26,9 +29,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Phase one: one execution of a transaction on its participants, in one or more steps.
  *
- * <p>A step goes to all of its participants in parallel. Once all have answered, every participant
- * that the attempt has read from confirms its locks (R12, R13), and only then does the step end.
- * Each of these two exchanges is a round.
+ * <p>A step goes to all of its participants in parallel, unless {@link Transaction#locksRowsFirst}.
+ * Once all have answered, every participant that the attempt has read from confirms its locks (R12,
+ * R13), and only then does the step end. Each of these two exchanges is a round.
  */
 final class Attempt implements AttemptRef {
   private static final byte[] NO_COMMANDS = {0};
@@ -61,6 +64,9 @@ final class Attempt implements AttemptRef {
   private boolean isLastStep;
   private boolean isStepConfirmed;
   private boolean isPreparing;
+
+  /** The Unix time at which the latest step was first sent. */
+  private long stepStartTimeMs;
 
   /** When the attempt was created, or its latest round or its decision began. */
   private long stageStartMs;
@@ -262,6 +268,7 @@ final class Attempt implements AttemptRef {
     if (areAllAvailable) {
       enlistParticipants(partCount);
       isStepConfirmed = false;
+      stepStartTimeMs = Math.max(transaction.startTimeMs, coordinator.getWallClockMs());
       startRound(Phase.EXECUTING);
     }
   }
@@ -286,15 +293,34 @@ final class Attempt implements AttemptRef {
     requestNumber++;
     stageStartMs = coordinator.loop.nowMs();
     roundMonitor = null;
+    boolean locksRowsFirst = requestNumber == 1 && transaction.locksRowsFirst();
     for (int index = 0; index < participants.count(); index++) {
-      if (takesPartInRound(index)) {
-        participants.setFlag(index, AWAITED, true);
-        awaitedCount++;
-        coordinator.participantLoad.addAwaited(participants.getShardCode(index));
-        send(index, createRequest(index));
+      if (locksRowsFirst
+          && ShardId.fromCode(participants.getShardCode(index)).role() == Role.DOCUMENT) {
+        participants.setFlag(index, POSTPONED, true);
+      } else if (takesPartInRound(index)) {
+        sendRequest(index);
       }
     }
     advanceIfAnswered();
+  }
+
+  private void sendPostponedRequests() {
+    stageStartMs = coordinator.loop.nowMs();
+    roundMonitor = null;
+    for (int index = 0; index < participants.count(); index++) {
+      if (participants.hasFlag(index, POSTPONED)) {
+        participants.setFlag(index, POSTPONED, false);
+        sendRequest(index);
+      }
+    }
+  }
+
+  private void sendRequest(int index) {
+    participants.setFlag(index, AWAITED, true);
+    awaitedCount++;
+    coordinator.participantLoad.addAwaited(participants.getShardCode(index));
+    send(index, createRequest(index));
   }
 
   private boolean takesPartInRound(int index) {
@@ -318,6 +344,7 @@ final class Attempt implements AttemptRef {
         lockToken,
         getMode(index),
         transaction.startTimeMs,
+        stepStartTimeMs,
         catalogVersion,
         (int) Math.max(1, deadlineMs - coordinator.loop.nowMs()),
         transaction.isPreemptible(),
@@ -369,6 +396,10 @@ final class Attempt implements AttemptRef {
 
   private void advanceIfAnswered() {
     if (awaitedCount > 0) {
+      return;
+    }
+    if (participants.hasFlagOnAny(POSTPONED)) {
+      sendPostponedRequests();
       return;
     }
     if (phase == Phase.CONFIRMING || (rejection != null && transaction.isGroupRunning())) {

@@ -61,6 +61,7 @@ public final class Coordinator {
   final RunningReads reads = new RunningReads();
   final Admission admission;
   final WriteGroups writeGroups;
+  final DeadlockHistory deadlockHistory;
   final ByteBudget.Account resultMemory;
   final AttemptMemory attemptMemory;
   final CatalogFence catalogFence;
@@ -102,6 +103,7 @@ public final class Coordinator {
     seenIds = new SeenIds(loop::getLimit);
     decisionLog = new DecisionLog(store, retentionPolicy);
     writeGroups = new WriteGroups(loop, context.meters());
+    deadlockHistory = new DeadlockHistory(loop);
     catalogFence = new CatalogFence(store, context.catalog());
     feed = new FeedLog(store, context.catalog(), feedPolicy);
     links = new ParticipantLinks(loop, context);

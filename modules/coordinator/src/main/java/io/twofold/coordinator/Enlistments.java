@@ -27,7 +27,10 @@ final class Enlistments {
   /** The flag of a participant that holds results until they are fetched. */
   static final int WITHHOLDING = 8;
 
-  private static final int VOTED = 16;
+  /** The flag of a participant that gets its request once the others have answered. */
+  static final int POSTPONED = 16;
+
+  private static final int VOTED = 32;
 
   private static final int LOCK_TOKEN = 0;
   private static final int SHARD_CODE_AND_FLAGS = 8;

@@ -177,6 +177,11 @@ final class OneShotTransaction extends Transaction {
   }
 
   @Override
+  boolean locksRowsFirst() {
+    return coordinator.deadlockHistory.hasRecentVictim(work);
+  }
+
+  @Override
   boolean isPreemptible() {
     return request.isPreemptible();
   }
@@ -242,6 +247,9 @@ final class OneShotTransaction extends Transaction {
   @Override
   void onRefused(TransactionError error) {
     coordinator.inspector.onRefused(this, error);
+    if (error.code() == ErrorCode.DEADLOCK) {
+      coordinator.deadlockHistory.recordVictim(work);
+    }
     if (!members.isEmpty()) {
       if (error.code() == ErrorCode.DEADLOCK) {
         coordinator.writeGroups.rerunTogether(replaceAttempt(), getRetryDelayMs());
@@ -268,8 +276,13 @@ final class OneShotTransaction extends Transaction {
     List<OneShotTransaction> group = new ArrayList<>(takeMembers());
     group.addFirst(this);
     coordinator.retryCounter.increment();
-    discardAttempt();
-    attempt = coordinator.table.addAttempt(this);
+    // Attempt sequences break ties in lock queues, so all are renewed in arrival order.
+    for (OneShotTransaction member : group) {
+      if (!member.hasEnded()) {
+        member.discardAttempt();
+        member.attempt = coordinator.table.addAttempt(member);
+      }
+    }
     return group;
   }
 

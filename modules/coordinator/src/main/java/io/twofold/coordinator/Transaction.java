@@ -91,6 +91,13 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     return false;
   }
 
+  /**
+   * Returns whether the first step reaches its document shards only after its row shards answer.
+   */
+  boolean locksRowsFirst() {
+    return false;
+  }
+
   /** Returns whether the attempt loses its locks once it keeps a writer waiting. */
   abstract boolean isPreemptible();
 

@@ -19,7 +19,8 @@ import java.util.TreeMap;
  *     its list of {@link Command}s in request order
  * @param storeIds the ids of the tables and collections that a step of an interactive transaction
  *     names
- * @param groupKey equal for the requests that {@link WriteGroups} may join, or {@link #NO_GROUP}
+ * @param groupKey equal for the requests that {@link WriteGroups} may join, if they {@link
+ *     #canJoinGroup}
  * @param feedWrites the writes as the change feed stores them; empty unless the catalog has a feed
  */
 public record Work(
@@ -36,6 +37,12 @@ public record Work(
 
   /** The bit of a {@link #groupKey} whose requests write other documents after their shared one. */
   public static final int MULTIPLE_DOCUMENTS_FLAG = 1;
+
+  /** The bit of a {@link #groupKey} whose requests read, and so join no group. */
+  public static final int READS_FLAG = 2;
+
+  /** The other bits of a {@link #groupKey}. */
+  public static final int DOCUMENT_HASH_MASK = ~(MULTIPLE_DOCUMENTS_FLAG | READS_FLAG);
 
   public static final Work NONE = createEmpty(0, new byte[0]);
 
@@ -86,6 +93,15 @@ public record Work(
 
   public Work withStoreIds(List<Integer> newStoreIds) {
     return new Work(catalogVersion, fingerprint, writes, parts, newStoreIds, groupKey, feedWrites);
+  }
+
+  boolean canJoinGroup() {
+    return groupKey != NO_GROUP && (groupKey & READS_FLAG) == 0;
+  }
+
+  /** Returns a hash of the first document that the request names, or {@link #NO_GROUP}. */
+  int getDocumentHash() {
+    return groupKey & DOCUMENT_HASH_MASK;
   }
 
   boolean hasUnrecordedWrites() {

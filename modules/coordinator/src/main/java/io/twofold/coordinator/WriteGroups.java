@@ -56,7 +56,7 @@ final class WriteGroups {
   /** Runs a new transaction now, or later in a group. */
   void start(OneShotTransaction transaction) {
     int key = transaction.getWork().groupKey();
-    if (key == Work.NO_GROUP
+    if (!transaction.getWork().canJoinGroup()
         || transaction.getWork().parts().length > loop.getLimit(MAX_MEMBER_BYTES)) {
       transaction.run();
     } else if (leaderCountsByKey.putIfAbsent(key, 1) == 0) {

@@ -226,6 +226,7 @@ class ParticipantProtocolTest {
                 LockToken.NONE,
                 ParticipantRequest.Mode.LOCK,
                 0,
+                0,
                 newCatalog.version(),
                 1000,
                 false,

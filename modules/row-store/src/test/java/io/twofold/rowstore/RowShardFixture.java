@@ -239,6 +239,7 @@ final class RowShardFixture implements ShardRouter {
                   getLockToken(),
                   mode,
                   id.sequence(),
+                  id.sequence(),
                   catalog.version(),
                   60_000,
                   false,

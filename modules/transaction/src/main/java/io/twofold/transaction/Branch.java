@@ -54,6 +54,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean needsConfirmation;
 
   long startTimeMs;
+  long stepStartTimeMs;
   long arrivalTimeMs;
   long lockDeadlineMs;
   long nextInquiryTimeMs;
@@ -166,6 +167,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   public final Contender getContender() {
     return new Contender(attempt(), startTimeMs);
+  }
+
+  @Override
+  protected final long getStepStartTimeMs() {
+    return stepStartTimeMs;
   }
 
   @Override

@@ -28,6 +28,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private long lockToken;
     private Mode mode = Mode.LOCK;
     private long startTimeMs;
+    private long stepStartTimeMs;
     private long catalogVersion;
     private int timeoutMs;
     private boolean isPreemptible;
@@ -43,6 +44,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      *     repeated number repeats the reply and runs nothing, and a lower one is ignored
      * @param lockToken the token of this participant's previous reply (R11)
      * @param startTimeMs the transaction's age for deadlock resolution, kept across its retries
+     * @param stepStartTimeMs orders the request in lock queues; at least {@code startTimeMs}
      * @param catalogVersion a participant with an older catalog ignores the request, which is
      *     resent
      * @param timeoutMs the longest wait for locks
@@ -57,6 +59,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
         long lockToken,
         Mode mode,
         long startTimeMs,
+        long stepStartTimeMs,
         long catalogVersion,
         int timeoutMs,
         boolean isPreemptible,
@@ -67,6 +70,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       this.lockToken = lockToken;
       this.mode = mode;
       this.startTimeMs = startTimeMs;
+      this.stepStartTimeMs = stepStartTimeMs;
       this.catalogVersion = catalogVersion;
       this.timeoutMs = timeoutMs;
       this.isPreemptible = isPreemptible;
@@ -89,6 +93,10 @@ public sealed interface ParticipantRequest extends AttemptMessage {
 
     public long startTimeMs() {
       return startTimeMs;
+    }
+
+    public long stepStartTimeMs() {
+      return stepStartTimeMs;
     }
 
     public long catalogVersion() {
@@ -117,6 +125,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       LockToken.encode(lockToken, encodeAttempt(writer).writeVarint(requestNumber))
           .writeEnum(mode)
           .writeLong(startTimeMs)
+          .writeVarint(stepStartTimeMs - startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
           .writeBoolean(isPreemptible)
@@ -140,6 +149,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       lockToken = LockToken.decode(reader);
       mode = reader.readEnum(Mode.VALUES);
       startTimeMs = reader.readLong();
+      stepStartTimeMs = startTimeMs + reader.readVarint();
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();

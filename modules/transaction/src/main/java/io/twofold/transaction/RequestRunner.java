@@ -99,6 +99,7 @@ final class RequestRunner<A extends Branch> {
     branch.isCommitting = request.isCommitting();
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
+    branch.stepStartTimeMs = request.stepStartTimeMs();
     branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
     memory.releaseResults(branch);
     branch.content = null;

@@ -21,6 +21,7 @@ class CommandCursorTest {
               Mode.PREPARE,
               0,
               0,
+              0,
               100,
               false,
               false,

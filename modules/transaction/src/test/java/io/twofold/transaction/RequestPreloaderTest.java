@@ -60,6 +60,7 @@ class RequestPreloaderTest {
                 Mode.LOCK,
                 0,
                 0,
+                0,
                 1,
                 false,
                 false,

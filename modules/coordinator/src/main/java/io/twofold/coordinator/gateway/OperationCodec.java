@@ -87,7 +87,7 @@ public final class OperationCodec {
     Work work =
         builder.build(
             catalog.version(),
-            onlyWrites ? groupKey : Work.NO_GROUP,
+            onlyWrites ? groupKey : groupKey | Work.READS_FLAG,
             feedWrites == null ? Work.NO_FEED_WRITES : feedWrites.toByteArray());
     return isStep ? work.withStoreIds(List.copyOf(storeIds)) : work;
   }
@@ -141,6 +141,6 @@ public final class OperationCodec {
   private static int computeGroupKey(DocumentOperationView operation) {
     TextView key = operation.key();
     int keyHash = Hashing.xxh3_64().hashBytesToInt(key.array(), key.offset(), key.length());
-    return (keyHash + 2 * operation.collection().hashCode()) & ~Work.MULTIPLE_DOCUMENTS_FLAG;
+    return (keyHash + 4 * operation.collection().hashCode()) & Work.DOCUMENT_HASH_MASK;
   }
 }

@@ -124,6 +124,7 @@ abstract class ParticipantFixture {
             lockToken,
             mode,
             0,
+            0,
             catalog.version(),
             5_000,
             false,

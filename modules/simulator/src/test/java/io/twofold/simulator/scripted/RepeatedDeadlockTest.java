@@ -8,9 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** One-shot readers and writers of one row and one document, at 1,000 transactions a second. */
+/** Readers and writers of one row and one document, at about 1,000 transactions a second. */
 final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int STALL_MS = 1_000;
   private static final int DURATION_MS = 4_000;
@@ -19,8 +19,8 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
   private static final int MAX_PENDING_COUNT = 200;
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 16})
-  void backlogDrainsAfterAStall(int shardCount) {
+  @CsvSource({"3, false", "16, false", "3, true"})
+  void backlogDrainsAfterAStall(int shardCount, boolean hasInteractiveWriters) {
     coordinatorShardCount = shardCount;
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();
@@ -33,6 +33,9 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
           elapsedMs % 3 == 0
               ? submit(createId(), first.read(), document.read())
               : submit(createId(), first.increment(), document.increment()));
+      if (hasInteractiveWriters && elapsedMs % 25 == 0) {
+        replies.add(submitInteractiveWrite(document));
+      }
       world.runFor(1);
       if (elapsedMs == STALL_MS) {
         replies.add(submit(new Request.Rollback(holder)));
@@ -41,5 +44,17 @@ final class RepeatedDeadlockTest extends ScriptedCluster {
 
     long pendingCount = replies.stream().filter(reply -> !reply.isDone()).count();
     assertThat(pendingCount).isLessThan(MAX_PENDING_COUNT);
+  }
+
+  /** Locks the row in a first step, and writes the row and {@code document} in a second. */
+  private CompletableFuture<Reply> submitInteractiveWrite(Tally document) {
+    return submit(new Request.Begin(createId(), LONG_TIMEOUT_MS, null))
+        .thenApply(Reply::handle)
+        .thenCompose(
+            handle ->
+                submit(createStep(handle, 1, first.readForUpdate()))
+                    .thenCompose(
+                        _ ->
+                            submit(createCommit(handle, first.increment(), document.increment()))));
   }
 }

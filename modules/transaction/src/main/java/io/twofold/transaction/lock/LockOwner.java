@@ -29,6 +29,9 @@ public abstract class LockOwner {
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
   public abstract Contender getContender();
 
+  /** Returns the Unix time at which the coordinator began the running step on all of its shards. */
+  protected abstract long getStepStartTimeMs();
+
   /** Returns the {@link EventLoop#nowMs} at which a wait fails. */
   protected abstract long getLockDeadlineMs();
 

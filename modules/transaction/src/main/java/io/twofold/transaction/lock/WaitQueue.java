@@ -1,5 +1,7 @@
 package io.twofold.transaction.lock;
 
+import static io.twofold.transaction.lock.Waiter.GRANT_ORDER;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
@@ -9,14 +11,15 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The waiters of one key, and the order in which they are granted.
  *
- * <p>Each mode has its own FIFO queue. A free lock goes to the mode with the oldest waiter, and
- * shared or escrow waiters are granted all together, so readers and adders alternate in groups. An
- * upgrade precedes them all.
+ * <p>Each mode has its own queue, in {@link Waiter#GRANT_ORDER}. A free lock goes to the mode with
+ * the oldest waiter, and shared or escrow waiters are granted all together, so readers and adders
+ * alternate in groups. An upgrade precedes them all.
  */
 final class WaitQueue {
   /** Why a request for the key fails. */
@@ -51,6 +54,9 @@ final class WaitQueue {
    */
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
+  /** Bounds the time by which a coordinator's wrong clock moves its requests in a queue. */
+  private static final long MAX_CLOCK_SKEW_MS = 1_000;
+
   final ByteKey key;
   private final Lock lock;
 
@@ -71,8 +77,11 @@ final class WaitQueue {
   boolean isStallCheckScheduled;
 
   private final List<SequencedSet<Waiter>> waitersByMode =
-      List.of(new LinkedHashSet<>(), new LinkedHashSet<>(), new LinkedHashSet<>());
+      List.of(new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER));
   private final LockStore store;
+
+  /** Unix time minus the loop's time. It is read once, so that a clock jump reorders nothing. */
+  private final long wallClockOffsetMs;
 
   /** Made on demand, since most queues end without a report or a refusal. */
   private @Nullable String keyDescription;
@@ -81,11 +90,21 @@ final class WaitQueue {
   private long lastGrantTimeMs;
   private double meanHoldTimeMs;
 
-  WaitQueue(Lock lock, LockStore store, long nowMs) {
+  WaitQueue(Lock lock, LockStore store, long nowMs, long wallClockMs) {
     this.key = new ByteKey(lock.key);
     this.lock = lock;
     this.store = store;
     this.lastGrantTimeMs = nowMs;
+    this.wallClockOffsetMs = wallClockMs - nowMs;
+  }
+
+  /** Returns the Unix time by which a request that {@code owner} makes now is ordered. */
+  long computeOrderTimeMs(LockOwner owner, long nowMs) {
+    long arrivalTimeMs = nowMs + wallClockOffsetMs;
+    return Math.clamp(
+        owner.getStepStartTimeMs(),
+        arrivalTimeMs - MAX_CLOCK_SKEW_MS,
+        arrivalTimeMs + MAX_CLOCK_SKEW_MS);
   }
 
   /** Returns an error that is built once, since a saturated key refuses most of its requests. */
@@ -249,7 +268,7 @@ final class WaitQueue {
       Waiter first = waiters.isEmpty() ? null : waiters.getFirst();
       if (first != null
           && first.mode != excludedMode
-          && (oldest == null || first.sequence < oldest.sequence)) {
+          && (oldest == null || GRANT_ORDER.compare(first, oldest) < 0)) {
         oldest = first;
       }
     }

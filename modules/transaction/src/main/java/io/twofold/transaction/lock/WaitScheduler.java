@@ -154,7 +154,15 @@ final class WaitScheduler {
     waiterCount++;
     awaitedKeys.add(requireNonNull(lock.queue).key, loop.nowMs());
     Waiter waiter =
-        new Waiter(lock, owner, mode, condition, continuation, nextWaiterSequence++, loop.nowMs());
+        new Waiter(
+            lock,
+            owner,
+            mode,
+            condition,
+            continuation,
+            nextWaiterSequence++,
+            loop.nowMs(),
+            lock.queue.computeOrderTimeMs(owner, loop.nowMs()));
     waiter.timeout =
         loop.schedule(
             Math.max(1, owner.getLockDeadlineMs() - loop.nowMs()), () -> expireWaiter(waiter));
@@ -168,7 +176,7 @@ final class WaitScheduler {
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(lock, store, loop.nowMs());
+      lock.queue = new WaitQueue(lock, store, loop.nowMs(), loop.wallClockMs());
       contendedLocks.add(lock);
       scheduleSweep();
     }

@@ -1,11 +1,21 @@
 package io.twofold.transaction.lock;
 
 import io.twofold.runtime.Cancellable;
+import java.util.Comparator;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A request in a {@link WaitQueue}. */
 final class Waiter {
+  /**
+   * The same in all queues. Requests reach two shards in different orders, and in arrival order
+   * each pair of them would then deadlock.
+   */
+  static final Comparator<Waiter> GRANT_ORDER =
+      Comparator.<Waiter>comparingLong(waiter -> waiter.orderTimeMs)
+          .thenComparing(waiter -> waiter.contender)
+          .thenComparingLong(waiter -> waiter.sequence);
+
   final Lock lock;
   final LockOwner owner;
   final LockMode mode;
@@ -16,6 +26,8 @@ final class Waiter {
   final Runnable continuation;
   final long sequence;
   final long startTimeMs;
+  private final long orderTimeMs;
+  private final Contender contender;
 
   /** Refuses the request at its deadline. */
   @Nullable Cancellable timeout;
@@ -32,7 +44,8 @@ final class Waiter {
       @Nullable BooleanSupplier condition,
       Runnable continuation,
       long sequence,
-      long startTimeMs) {
+      long startTimeMs,
+      long orderTimeMs) {
     this.lock = lock;
     this.owner = owner;
     this.mode = mode;
@@ -40,5 +53,7 @@ final class Waiter {
     this.continuation = continuation;
     this.sequence = sequence;
     this.startTimeMs = startTimeMs;
+    this.orderTimeMs = orderTimeMs;
+    this.contender = owner.getContender();
   }
 }

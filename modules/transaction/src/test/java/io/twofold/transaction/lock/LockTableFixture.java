@@ -58,6 +58,10 @@ final class LockTableFixture {
     long timeoutMs = 10_000;
     boolean isDistributed = true;
     boolean isCommitting;
+
+    /** How long before its arrival a request was sent, by the coordinator's clock. */
+    long stepAgeMs;
+
     boolean isGranted;
     @Nullable TransactionError error;
     private final Contender contender;
@@ -82,6 +86,11 @@ final class LockTableFixture {
     @Override
     public Contender getContender() {
       return contender;
+    }
+
+    @Override
+    protected long getStepStartTimeMs() {
+      return loop.wallClockMs() - stepAgeMs;
     }
 
     @Override

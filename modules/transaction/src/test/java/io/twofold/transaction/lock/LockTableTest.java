@@ -277,6 +277,30 @@ class LockTableTest {
     return holders;
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "0, 50, 100, true",
+    "0, 50, 10, false",
+    "0, 1100, 3600000, false",
+    "-3600000, 1100, 0, false"
+  })
+  void earlierStepOvertakesAWaiterWithinTheClockSkewLimit(
+      long firstAgeMs, int intervalMs, long secondAgeMs, boolean overtakes) {
+    Owner holder = locks.request("depot", EXCLUSIVE);
+    Owner first = locks.createOwner();
+    Owner second = locks.createOwner();
+    first.stepAgeMs = firstAgeMs;
+    second.stepAgeMs = secondAgeMs;
+    first.request("depot", EXCLUSIVE);
+    locks.world.runFor(intervalMs);
+    second.request("depot", EXCLUSIVE);
+
+    holder.release();
+
+    assertThat(second.isGranted).isEqualTo(overtakes);
+    assertThat(first.isGranted).isEqualTo(!overtakes);
+  }
+
   @Test
   void cancelledWaiterUnblocksCompatibleWaiters() {
     locks.request("depot", SHARED);

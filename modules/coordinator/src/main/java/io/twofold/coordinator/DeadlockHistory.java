@@ -1,0 +1,45 @@
+package io.twofold.coordinator;
+
+import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.InternalLimit;
+import it.unimi.dsi.fastutil.ints.Int2LongLinkedOpenHashMap;
+
+/**
+ * The documents whose one-shot transactions have recently been deadlock victims.
+ *
+ * <p>Once a row and a document both have a queue, nearly every request that locks them in parallel
+ * stops both until the detector aborts it. So new requests need an order too, not only the victims.
+ */
+final class DeadlockHistory {
+  private static final InternalLimit MAX_DOCUMENT_COUNT =
+      new InternalLimit("deadlocked_document_count", 10_000, 1);
+  private static final int RETENTION_MS = 10_000;
+
+  private final EventLoop loop;
+
+  /** By {@link Work#getDocumentHash}, earliest first. */
+  private final Int2LongLinkedOpenHashMap deadlockTimesMs = new Int2LongLinkedOpenHashMap();
+
+  DeadlockHistory(EventLoop loop) {
+    this.loop = loop;
+  }
+
+  void recordVictim(Work work) {
+    if (work.getDocumentHash() != Work.NO_GROUP) {
+      deadlockTimesMs.putAndMoveToLast(work.getDocumentHash(), loop.nowMs());
+      if (deadlockTimesMs.size() > loop.getLimit(MAX_DOCUMENT_COUNT)) {
+        deadlockTimesMs.removeFirstLong();
+      }
+    }
+  }
+
+  boolean hasRecentVictim(Work work) {
+    while (!deadlockTimesMs.isEmpty()) {
+      if (loop.nowMs() - deadlockTimesMs.get(deadlockTimesMs.firstIntKey()) < RETENTION_MS) {
+        return deadlockTimesMs.containsKey(work.getDocumentHash());
+      }
+      deadlockTimesMs.removeFirstLong();
+    }
+    return false;
+  }
+}

@@ -201,6 +201,23 @@ class WriteGroupTest extends ScriptedCluster {
   }
 
   @Test
+  void groupThatTimesOutOnItsDocumentContinuesWithoutAResolvedMember() {
+    startCluster(StoreKind.ROWS);
+    String blocker = beginWith(ID, createAppend("busy", -1));
+    List<CompletableFuture<Reply>> replies = submitBurst(_ -> first);
+    CompletableFuture<Reply> expired =
+        submit(createOneShot(createId(), SHORT_TIMEOUT_MS, createAppend("busy", -1)));
+    world.runFor(60);
+
+    assertThat(call(new Request.Resolve("id-5")).status()).isEqualTo(Status.ABORTED);
+    assertThat(waitFor(expired).status()).isEqualTo(Status.RETRY);
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnlyOnce(Status.ABORTED);
+    assertAllAppliedExcept(5);
+  }
+
+  @Test
   void groupThatIsADeadlockVictimRunsAgainAsOneAttempt() {
     startCluster(StoreKind.ROWS);
     String reader = beginWith(ID, second.read());

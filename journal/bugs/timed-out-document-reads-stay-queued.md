@@ -10,4 +10,4 @@ Entry: `transactions-7`. Found by a tester of transactions.
 
 **Test.** `BodyRewriteTest.queuedReadsEndWithTheirRequests`.
 
-**Cost.** One check for each large read. With the participant on a coordinator, which is not the default, the store cannot see that an attempt has ended, so the queue there is as before.
+**Cost.** One check for each large read. [Another fix](database-reads-outlived-their-requests.md) covers external databases and a participant on a coordinator.

@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.bson.BsonDocument;
 import org.jspecify.annotations.Nullable;
@@ -89,7 +90,8 @@ record MongoShard(
       @Nullable ByteKey toKey,
       KeyFilter filter,
       int limit,
-      long snapshotTime) {
+      long snapshotTime,
+      BooleanSupplier isCancelled) {
     return call(
         () -> {
           Map<Integer, ManagedCollection> collections = getCollections(catalog, snapshotTime);
@@ -101,7 +103,8 @@ record MongoShard(
                       throw TwofoldException.unavailable(problem);
                     }
                   });
-          return createReader(collections, snapshotTime).scanKeys(fromKey, toKey, filter, limit);
+          return createReader(collections, snapshotTime)
+              .scanKeys(fromKey, toKey, filter, limit, isCancelled);
         });
   }
 

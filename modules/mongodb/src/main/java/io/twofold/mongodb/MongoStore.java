@@ -60,7 +60,7 @@ public final class MongoStore implements DocumentDatabases {
    * Throws {@link TwofoldException} unless a new cluster can use the database of {@code url}.
    *
    * @param isDisposable whether to drop the collections of the cluster with a given id, if that has
-   *     used the database
+   *     used the database and has no {@link MongoLease}
    */
   public static void prepareDatabase(String url, Predicate<String> isDisposable) {
     try (MongoConnection connection = MongoConnection.open(url)) {
@@ -74,6 +74,12 @@ public final class MongoStore implements DocumentDatabases {
             }
             if (!isDisposable.test(previous.clusterId())) {
               throw ManagedDatabase.createOwnershipError(previous);
+            }
+            if (MongoLease.isHeld(connection, previous.clusterId())) {
+              throw TwofoldException.invalid(
+                  ErrorCode.ALREADY_EXISTS,
+                  "it belongs to a trial that still runs (id %s); wait for its end, or name another database"
+                      .formatted(previous.clusterId()));
             }
             previous
                 .collections()

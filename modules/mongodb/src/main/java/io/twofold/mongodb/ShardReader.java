@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
@@ -191,7 +193,12 @@ record ShardReader(
     return toKey == null || key.compareTo(toKey) < 0;
   }
 
-  List<ByteKey> scanKeys(ByteKey fromKey, @Nullable ByteKey toKey, KeyFilter filter, int limit) {
+  List<ByteKey> scanKeys(
+      ByteKey fromKey,
+      @Nullable ByteKey toKey,
+      KeyFilter filter,
+      int limit,
+      BooleanSupplier isCancelled) {
     List<ByteKey> firstKeys =
         collections.values().stream()
             .filter(each -> filter == KeyFilter.WITH_BODY || each.hasIntentIndex())
@@ -202,7 +209,12 @@ record ShardReader(
     for (ByteKey firstKey : firstKeys) {
       if (overlapsRange(DocumentKeys.getCollectionId(firstKey), fromKey, toKey)) {
         scanCollection(
-            fromKey.compareTo(firstKey) > 0 ? fromKey : firstKey, toKey, filter, limit, keys);
+            fromKey.compareTo(firstKey) > 0 ? fromKey : firstKey,
+            toKey,
+            filter,
+            limit,
+            isCancelled,
+            keys);
       }
     }
     return keys;
@@ -210,10 +222,18 @@ record ShardReader(
 
   /** Only an intent names its shard. Other keys are read from the _id index, for all shards. */
   private void scanCollection(
-      ByteKey fromKey, @Nullable ByteKey toKey, KeyFilter filter, int limit, List<ByteKey> keys) {
+      ByteKey fromKey,
+      @Nullable ByteKey toKey,
+      KeyFilter filter,
+      int limit,
+      BooleanSupplier isCancelled,
+      List<ByteKey> keys) {
     int collectionId = DocumentKeys.getCollectionId(fromKey);
     int pageSize = Math.min(MAX_SCANNED_KEYS, limit * shardCounts.document());
     while (keys.size() < limit && isBelow(fromKey, toKey)) {
+      if (isCancelled.getAsBoolean()) {
+        throw new CancellationException();
+      }
       BsonDocument query = createIdQuery("$gte", new BsonString(DocumentKeys.getName(fromKey)));
       List<ByteKey> page =
           filter == KeyFilter.WITH_BODY

@@ -12,18 +12,23 @@ import com.mongodb.client.model.ReplaceOptions;
 import com.mongodb.client.model.UpdateOptions;
 import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
+import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.json.Edit;
+import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.Catalog;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
+import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -123,6 +128,54 @@ final class DeferredWritesTest extends MongoStoreContract {
     executor = Runnable::run;
     tasks.forEach(Runnable::run);
     world.runUntil("each get is answered", 1_000, () -> answers.size() == keys.size());
+  }
+
+  @Test
+  void newLeaderReportsNeitherServiceNorARestoreBeforeItsDatabaseAnswers() {
+    DocumentDatabase silent =
+        (DocumentDatabase)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DocumentDatabase.class},
+                (_, method, _) ->
+                    method.getName().equals("getName") ? "silent" : new CompletableFuture<>());
+    List<ClusterStatus.DatabaseState> states = new ArrayList<>();
+
+    new ExternalDocumentStore(
+            records,
+            silent,
+            () -> catalog,
+            new BodyWorker(records.loop(), Runnable::run, 0),
+            _ -> {})
+        .start((_, reported) -> states.add(reported), () -> {});
+    world.runFor(1_000);
+
+    assertThat(states)
+        .isNotEmpty()
+        .noneMatch(ClusterStatus.DatabaseState::isServing)
+        .noneMatch(reported -> reported.problem().contains("restored"));
+  }
+
+  @Test
+  void viewOutlastsAScanWhoseRequestHasEnded() {
+    writeAndFlushArray();
+    ShardView view = external.openView();
+    ShardView.Query query =
+        new ShardView.Query(
+            DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, KEY),
+            new byte[] {DocumentFormat.BODY_KEYSPACE + 1},
+            false,
+            10,
+            1 << 20);
+    List<Object> outcomes = new ArrayList<>();
+
+    for (boolean isNeeded : List.of(false, true)) {
+      view.scanIfNeeded(
+          query, () -> isNeeded, page -> outcomes.add(page.entries().size()), outcomes::add);
+      world.runFor(100);
+    }
+
+    assertThat(outcomes).containsExactly(ReadCancellation.CAUSE, 1);
   }
 
   @Test

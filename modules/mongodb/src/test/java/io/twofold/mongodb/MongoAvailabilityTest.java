@@ -163,7 +163,8 @@ final class MongoAvailabilityTest {
                 null,
                 DocumentStore.KeyFilter.WITH_ATTACHMENT,
                 1,
-                DocumentDatabase.LATEST));
+                DocumentDatabase.LATEST,
+                () -> false));
 
     assertThat(outcome).isEqualTo(List.of());
     assertThat(database.getCollection("c").listIndexes().map(index -> index.getString("name")))

@@ -22,6 +22,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.bson.BsonBinary;
 import org.bson.BsonDocument;
 import org.bson.BsonTimestamp;
@@ -120,7 +123,8 @@ final class MongoStoreTest {
                       null,
                       DocumentStore.KeyFilter.WITH_BODY,
                       1,
-                      DocumentDatabase.LATEST)
+                      DocumentDatabase.LATEST,
+                      () -> false)
                   ::join)
           .hasMessageContaining("UTF-8");
     } else {
@@ -231,6 +235,23 @@ final class MongoStoreTest {
     assertThat(database.listCollectionNames()).containsExactly("other");
   }
 
+  @Test
+  void newClusterDropsNothingWhileADisposableClusterRenewsItsLease() {
+    raiseFence(store, 0, CATALOG, 1);
+    try (MongoLease lease = new MongoLease(url, "cluster");
+        ScheduledExecutorService executor = Executors.newSingleThreadScheduledExecutor()) {
+      assertThat(lease.tryRenew()).isTrue();
+      var _ = executor.scheduleWithFixedDelay(lease::tryRenew, 0, 50, TimeUnit.MILLISECONDS);
+
+      assertThatThrownBy(() -> MongoStore.prepareDatabase(url, "cluster"::equals))
+          .hasMessageContaining("still runs");
+      assertThat(database.listCollectionNames()).contains("c");
+    }
+    MongoStore.prepareDatabase(url, "cluster"::equals);
+
+    assertThat(database.listCollectionNames()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -279,7 +300,8 @@ final class MongoStoreTest {
                   keys.get(7),
                   DocumentStore.KeyFilter.WITH_BODY,
                   100,
-                  DocumentDatabase.LATEST)
+                  DocumentDatabase.LATEST,
+                  () -> false)
               .join());
     }
     assertThat(found).containsExactlyInAnyOrderElementsOf(keys.subList(3, 7));
@@ -327,7 +349,8 @@ final class MongoStoreTest {
                     null,
                     DocumentStore.KeyFilter.WITH_BODY,
                     1,
-                    DocumentDatabase.LATEST)
+                    DocumentDatabase.LATEST,
+                    () -> false)
                 ::join)
         .hasMessageContaining("CollectionUUIDMismatch");
   }

@@ -53,7 +53,9 @@ final class ClusterTables {
     return cluster;
   }
 
-  /** Begins the transaction, and drops all that clusters with such an id have stored. */
+  /**
+   * Begins the transaction, and drops all that clusters with such an id and no lease have stored.
+   */
   static void dropClusters(SqlSession session, Predicate<String> clusterIdFilter)
       throws SQLException {
     InternalSchema.beginTransaction(session);
@@ -61,7 +63,7 @@ final class ClusterTables {
         session.query(
             "SELECT cluster_id, founding_id FROM twofold_internal.clusters",
             row -> Map.entry(row.getString(1), row.getString(2)))) {
-      if (!clusterIdFilter.test(ids.getKey())) {
+      if (!clusterIdFilter.test(ids.getKey()) || PostgresLease.isHeld(session, ids.getKey())) {
         continue;
       }
       ClusterTables cluster = new ClusterTables(session, ids.getValue());

@@ -266,7 +266,10 @@ public final class PostgresDatabase implements RowDatabase {
         });
   }
 
-  /** Drops the tables of every cluster whose id {@code clusterIdFilter} accepts. */
+  /**
+   * Drops the tables of every cluster whose id {@code clusterIdFilter} accepts, unless it has a
+   * {@link PostgresLease}.
+   */
   public void dropClusters(Predicate<String> clusterIdFilter) throws DatabaseException {
     changeSchema(
         session -> {

@@ -9,6 +9,7 @@ import io.twofold.rowstore.external.RowRange;
 import io.twofold.rowstore.format.RowKeys;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** A read-only REPEATABLE READ transaction. */
@@ -26,11 +27,15 @@ record SqlSnapshot(
 
   @Override
   public void scan(
-      RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
+      RowRange range,
+      int expectedCount,
+      Predicate<byte[]> keyFilter,
+      BooleanSupplier isCancelled,
+      Predicate<Entry> consumer)
       throws DatabaseException {
     SqlTable table = requireNonNull(tablesById.get(RowKeys.decodeTableId(range.fromKey())));
     try {
-      table.scanRows(session, caller, range, expectedCount, keyFilter, consumer);
+      table.scanRows(session, caller, range, expectedCount, keyFilter, isCancelled, consumer);
     } catch (SQLException e) {
       throw PostgresDatabase.convertFailure(e);
     }

@@ -20,6 +20,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -128,7 +129,8 @@ final class SqlTable {
 
   /**
    * Implements {@link RowDatabase.Snapshot#scan}. It reads pages of keys from the index, and then
-   * the rows of those that the shard owns.
+   * the rows of those that the shard owns. A page that ends in another shard's partition skips the
+   * rest of it.
    */
   void scanRows(
       SqlSession session,
@@ -136,26 +138,39 @@ final class SqlTable {
       RowRange range,
       int expectedCount,
       Predicate<byte[]> keyFilter,
+      BooleanSupplier isCancelled,
       Predicate<Entry> consumer)
       throws SQLException {
     KeyBound lower = KeyBound.createLower(layout, range.fromKey());
     KeyBound upper = KeyBound.createUpper(layout, range.toKey());
     int limit = Math.min(expectedCount, FIRST_PAGE_KEY_COUNT) + 1;
-    while (true) {
+    while (!isCancelled.getAsBoolean()) {
       List<byte[]> keys = readKeys(session, List.of(lower, upper), range.isReversed(), limit);
       List<byte[]> ownKeys = keys.stream().filter(range::contains).filter(keyFilter).toList();
-      if (!passRows(session, caller, ownKeys, consumer)
+      if (!passRows(session, caller, ownKeys, consumer.and(_ -> !isCancelled.getAsBoolean()))
           || keys.size() < limit
           || range.endsBefore(keys.getLast())) {
         return;
       }
+      List<Value> last =
+          keyFilter.test(keys.getLast())
+              ? decodeKey(keys.getLast())
+              : decodePartitionKey(keys.getLast());
       if (range.isReversed()) {
-        upper = new KeyBound("<", decodeKey(keys.getLast()));
+        upper = new KeyBound("<", last);
       } else {
-        lower = new KeyBound(">", decodeKey(keys.getLast()));
+        lower = new KeyBound(">", last);
       }
-      limit = Math.min(4 * limit, MAX_PAGE_KEY_COUNT);
+      // If a skipped partition has filled half of the page, a larger one would only read more of
+      // the next.
+      if (!decodePartitionKey(keys.get((keys.size() - 1) / 2)).equals(last)) {
+        limit = Math.min(4 * limit, MAX_PAGE_KEY_COUNT);
+      }
     }
+  }
+
+  private List<Value> decodePartitionKey(byte[] key) {
+    return decodeKey(key).subList(0, layout.getPartitionColumnCount());
   }
 
   /** Returns whether {@code consumer} accepts more. */

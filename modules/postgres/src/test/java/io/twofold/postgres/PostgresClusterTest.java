@@ -68,6 +68,24 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
+  void readsAndScansEndWithTheirRequests() {
+    cluster.areReadsDeferred = true;
+    for (Operation operation :
+        List.of(
+            new Operation.RowGet("depots", Map.of("name", Value.of("south")), false),
+            new Operation.RowScan("depots", Map.of(), Map.of(), Map.of(), 10, null, false))) {
+      assertThat(cluster.execute(List.of(operation)).status()).isEqualTo(Status.RETRY);
+      cluster.world.runFor(2_000);
+      assertThat(cluster.deferredReadCount).isPositive();
+      cluster.deferredReadCount = 0;
+
+      cluster.world.runFor(2_000);
+
+      assertThat(cluster.deferredReadCount).as("%s", operation).isZero();
+    }
+  }
+
+  @Test
   void otherProgramsReadCommittedRowsAndCannotWrite() {
     cluster.commit(ADD_ONE);
     assertThat(

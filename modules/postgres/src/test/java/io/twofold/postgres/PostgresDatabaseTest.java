@@ -113,6 +113,27 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
+  void clusterIsNotDroppedWhileItHasALease() throws DatabaseException {
+    String url = createDatabase();
+    String tableQuery = "SELECT tablename FROM pg_tables WHERE schemaname = 'public'";
+    try (PostgresDatabase database = new PostgresDatabase(url, "trial")) {
+      try (PostgresLease lease = new PostgresLease(url, "trial")) {
+        assertThat(lease.tryRenew()).isTrue();
+        runSql(
+            url,
+            "SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE locktype = 'advisory'");
+        assertThat(List.of(lease.tryRenew(), lease.tryRenew())).containsExactly(false, true);
+        applyCatalog(database, "founding", CATALOG);
+
+        database.dropClusters("trial"::equals);
+        assertThat(runSql(url, tableQuery)).containsExactly("t");
+      }
+      database.dropClusters("trial"::equals);
+      assertThat(runSql(url, tableQuery)).isEmpty();
+    }
+  }
+
+  @Test
   void urlKeepsItsSecretsOutOfNamesAndErrors() throws DatabaseException {
     String url = createDatabase();
     runSql(
@@ -145,9 +166,6 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a scan reads every key of another shard's partition",
-      withExceptions = AssertionError.class)
   void scanSkipsALargePartitionOfAnotherShard() throws DatabaseException {
     String url = createDatabase();
     int rowCount = 20_000;
@@ -167,11 +185,35 @@ class PostgresDatabaseTest extends TestServer {
               examinedKeyCount.incrementAndGet();
               return false;
             },
+            () -> false,
             _ -> true);
       }
     }
 
     assertThat(examinedKeyCount).hasValueLessThan(rowCount / 2);
+  }
+
+  @Test
+  void cancelledScanReadsNoFurtherPage() throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id int8 PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 20000)");
+    AtomicInteger examinedKeyCount = new AtomicInteger();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      Catalog catalog =
+          Catalog.EMPTY.apply(new SchemaChange.CreateTable(database.attachTable("founding", "t")));
+      try (RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
+        snapshot.scan(
+            new RowRange(RowKeys.encodeTablePrefix(1), RowKeys.encodeTablePrefix(2), false),
+            10,
+            _ -> examinedKeyCount.incrementAndGet() < 0,
+            () -> examinedKeyCount.get() > 0,
+            _ -> true);
+      }
+    }
+
+    assertThat(examinedKeyCount).hasValueBetween(1, 20);
   }
 
   @Test

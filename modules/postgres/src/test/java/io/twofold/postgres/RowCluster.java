@@ -20,6 +20,7 @@ import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
+import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.CrashMode;
@@ -53,6 +54,14 @@ final class RowCluster implements AutoCloseable {
   /** Gets the name of each method of a {@link RowDatabase} that has returned. */
   Consumer<String> afterCall = _ -> {};
 
+  /**
+   * Whether each call that reads rows fails as it does during a schema change, so that it is
+   * retried.
+   */
+  boolean areReadsDeferred;
+
+  int deferredReadCount;
+
   private RowCluster(long seed, int serverCount, List<String> urls) {
     world = new SimulatedWorld(seed);
     databases = urls.stream().map(this::openDatabase).toList();
@@ -75,6 +84,13 @@ final class RowCluster implements AutoCloseable {
     RowDatabase database = new PostgresDatabase(url, "test");
     InvocationHandler handler =
         (_, method, arguments) -> {
+          if (areReadsDeferred
+              && List.of("read", "openSnapshot").contains(method.getName())
+              && !((List<?>) arguments[1]).isEmpty()) {
+            deferredReadCount++;
+            throw DatabaseException.ofPendingChange(
+                "t", database.read((RowDatabase.Caller) arguments[0], List.of()).fence());
+          }
           try {
             Object result = method.invoke(database, arguments);
             afterCall.accept(method.getName());

@@ -137,6 +137,12 @@ public interface ReplicatedStore {
   void scanReverse(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback);
 
+  /** A {@link #get} that may be dropped, without a callback, once it is not needed. */
+  default void getIfNeeded(
+      byte[] key, BooleanSupplier isNeeded, Consumer<byte @Nullable []> callback) {
+    get(key, callback);
+  }
+
   /** Scans in either order. A scan that has waited may be dropped once it is not needed. */
   default void scanIfNeeded(
       ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {

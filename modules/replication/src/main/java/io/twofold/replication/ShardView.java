@@ -2,6 +2,7 @@ package io.twofold.replication;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A shard's committed data at one moment. Used on the shard's loop, while writes go on. */
@@ -41,6 +42,12 @@ public interface ShardView {
    *     external database cannot be read
    */
   void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure);
+
+  /** A scan that may fail once {@code isNeeded} returns false. The view stays usable. */
+  default void scanIfNeeded(
+      Query query, BooleanSupplier isNeeded, Consumer<Page> onPage, Consumer<String> onFailure) {
+    scan(query, onPage, onFailure);
+  }
 
   /** Reads a page in ascending order, with any number of entries. */
   default void scan(

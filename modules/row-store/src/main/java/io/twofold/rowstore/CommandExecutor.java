@@ -225,8 +225,9 @@ final class CommandExecutor {
   }
 
   private void readRow(RowBranch branch, LockedRow row) {
-    store.get(
+    store.getIfNeeded(
         row.getKey(),
+        branch::isActive,
         storedRow -> {
           acceptRow(branch, row, storedRow);
           if (branch.isWaitingForRow) {

@@ -23,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -207,7 +208,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
         @Nullable ByteKey toKey,
         KeyFilter filter,
         int limit,
-        long snapshotTime) {
+        long snapshotTime,
+        BooleanSupplier isCancelled) {
       CollectionDirectory collections = new CollectionDirectory(() -> catalog);
       return call(
           () ->

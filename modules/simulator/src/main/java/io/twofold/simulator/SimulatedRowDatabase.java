@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -107,11 +108,18 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
       @Override
       public void scan(
-          RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
+          RowRange range,
+          int expectedCount,
+          Predicate<byte[]> keyFilter,
+          BooleanSupplier isCancelled,
+          Predicate<Entry> consumer)
           throws DatabaseException {
         failAtRandom(() -> {});
         for (Map.Entry<ByteKey, byte[]> row :
             (range.isReversed() ? state.rows().descendingMap() : state.rows()).entrySet()) {
+          if (isCancelled.getAsBoolean()) {
+            return;
+          }
           byte[] key = row.getKey().bytes();
           if (range.contains(key)
               && !consumer.test(

@@ -82,9 +82,10 @@ final class DatabaseReachability {
     isCutOff = nowMs < retryTimeMs;
   }
 
-  /** A load is no failure, and a new leader would begin it again. */
+  /** A start or a load is no failure, and a new leader would begin it again. */
   private static boolean isFailing(ClusterStatus.DatabaseState state) {
     return !state.isServing()
+        && !DatabaseMonitor.STARTING.equals(state.problem())
         && !DatabaseMonitor.LOADING_ROWS.equals(state.problem())
         && !DatabaseMonitor.LOADING_DOCUMENTS.equals(state.problem());
   }

@@ -25,6 +25,7 @@ final class DatabaseReachabilityTest {
   void nodeThatLoadsRestoredDataKeepsItsLeaderships() {
     assertThat(isCutOffWith(REFUSED, SERVING)).isTrue();
     assertThat(isCutOffWith(DatabaseMonitor.LOADING_ROWS, SERVING)).isFalse();
+    assertThat(isCutOffWith(DatabaseMonitor.STARTING, SERVING)).isFalse();
     assertThat(isCutOffWith(DatabaseMonitor.LOADING_DOCUMENTS, SERVING)).isFalse();
   }
 

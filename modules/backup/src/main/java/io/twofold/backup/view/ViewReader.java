@@ -18,6 +18,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
+import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
@@ -52,6 +53,8 @@ final class ViewReader {
 
   private static final InternalLimit MAX_WAITING_COUNT =
       new InternalLimit("waiting_view_read_count", 1_024, 1);
+
+  private static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private final EventLoop loop;
   private final ShardId shard;
@@ -126,6 +129,7 @@ final class ViewReader {
         new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES));
     return processPage(
         query,
+        NO_DEADLINE,
         page ->
             settlement == null
                 ? new ScanPage(page.entries(), ShardSettlement.findResumeKey(query, page))
@@ -191,7 +195,7 @@ final class ViewReader {
       } else {
         var _ =
             CompletableFuture.completedFuture(reads.commands().get(completedCount))
-                .thenCompose(ViewReader.this::runCommand)
+                .thenCompose(command -> runCommand(command, deadlineMs))
                 .thenAccept(this::addResult)
                 .whenComplete(
                     (_, failure) -> {
@@ -213,11 +217,12 @@ final class ViewReader {
     }
   }
 
-  private CompletableFuture<byte[]> runCommand(Command command) {
+  private CompletableFuture<byte[]> runCommand(Command command, long deadlineMs) {
     ShardSettlement store = requireNonNull(settlement);
     SnapshotRead read = store.decodeRead(command.bytes());
     return processPage(
         read.query(),
+        deadlineMs,
         stored -> {
           ScanPage page = store.settlePage(read.query(), stored);
           try {
@@ -233,12 +238,12 @@ final class ViewReader {
 
   /** Reads a page and has the worker process it, once the node has memory for the largest one. */
   private <T> CompletableFuture<T> processPage(
-      ShardView.Query query, Function<ShardView.Page, T> processor) {
+      ShardView.Query query, long deadlineMs, Function<ShardView.Page, T> processor) {
     long byteCount =
         (long) (shard.role() == Role.DOCUMENT ? Limits.MAX_DOCUMENT_BYTES : Limits.MAX_ROW_BYTES)
             + (query.maxCount() == 1 ? 0 : Math.min(query.maxBytes(), ScanPage.MAX_BYTES));
     return reserveReadMemory(byteCount)
-        .thenCompose(_ -> scanView(query))
+        .thenCompose(_ -> scanView(query, deadlineMs))
         .thenApplyAsync(processor, worker)
         .whenCompleteAsync((_, _) -> readShare.releaseBytes(byteCount), loop);
   }
@@ -259,7 +264,8 @@ final class ViewReader {
       KeyRange range, List<ReplicatedStore.Entry> records) {
     return scanView(
             new ShardView.Query(
-                range.from(), range.to(), false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES)))
+                range.from(), range.to(), false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES)),
+            NO_DEADLINE)
         .thenCompose(
             page -> {
               records.addAll(page.entries());
@@ -269,14 +275,21 @@ final class ViewReader {
             });
   }
 
-  private CompletableFuture<ShardView.Page> scanView(ShardView.Query query) {
+  private CompletableFuture<ShardView.Page> scanView(ShardView.Query query, long deadlineMs) {
     CompletableFuture<ShardView.Page> page = new CompletableFuture<>();
     Consumer<String> onFailure =
-        cause -> page.completeExceptionally(createError(ErrorCode.SNAPSHOT_LOST, cause));
+        cause ->
+            page.completeExceptionally(
+                createError(
+                    !isClosed && cause.equals(ReadCancellation.CAUSE)
+                        ? ErrorCode.OVERLOADED
+                        : ErrorCode.SNAPSHOT_LOST,
+                    cause));
     if (isClosed) {
       onFailure.accept("its view has ended");
     } else {
-      view.scan(query, page::complete, onFailure);
+      view.scanIfNeeded(
+          query, () -> !isClosed && loop.nowMs() <= deadlineMs, page::complete, onFailure);
     }
     return page;
   }

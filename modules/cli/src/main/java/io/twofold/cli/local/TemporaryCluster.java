@@ -14,12 +14,14 @@ import java.nio.file.Path;
 public final class TemporaryCluster implements AutoCloseable {
   private final Path directory;
   private final LocalCluster cluster;
+  private final TrialLeases leases;
   private boolean keepsLogs = true;
   private boolean isClosed;
 
-  private TemporaryCluster(Path directory, ClusterConfig config) {
+  private TemporaryCluster(Path directory, ClusterConfig config, DatabaseUrls urls) {
     this.directory = directory;
     cluster = LocalCluster.create(directory, config).bindToThisProcess();
+    leases = new TrialLeases(urls, config.clusterId());
   }
 
   /** Returns once every shard serves. */
@@ -28,7 +30,7 @@ public final class TemporaryCluster implements AutoCloseable {
     DatabaseSetup.prepareDatabases(urls);
     TemporaryCluster temporary;
     try {
-      temporary = new TemporaryCluster(Files.createTempDirectory("twofold-"), config);
+      temporary = new TemporaryCluster(Files.createTempDirectory("twofold-"), config, urls);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a temporary directory", e);
     }
@@ -61,6 +63,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     isClosed = true;
     cluster.killAll();
+    leases.close();
     try {
       SystemRuntime.deleteWitnesses(
           cluster.getConfig().clusterId(), cluster.getConfig().settings());

@@ -120,7 +120,7 @@ final class ChangeFlusher {
 
   private void finish(ByteKey key, long version, Outcome outcome) {
     if (outcome == Outcome.REJECTED) {
-      session.rereadLater(key, false, state -> flush(key, state, false));
+      session.rereadLater(key, false, () -> true, state -> flush(key, state, false));
       return;
     }
     flushingKeys.remove(key);

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -67,7 +68,8 @@ final class DatabaseSession {
     REJECTED
   }
 
-  private record QueuedRead(boolean needsBody, Consumer<RecordState> callback) {}
+  private record QueuedRead(
+      boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {}
 
   private record QueuedWrite(Write write, RecordState result, Consumer<Outcome> callback) {
     int countBytes() {
@@ -154,26 +156,38 @@ final class DatabaseSession {
 
   /** Reads a record's state, which may be outdated, from the cache or else from the database. */
   void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+    readIfNeeded(key, needsBody, () -> true, callback);
+  }
+
+  /** A {@link #read} that is dropped, without a callback, once it is not needed. */
+  void readIfNeeded(
+      ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
+    if (!isNeeded.getAsBoolean()) {
+      return;
+    }
     RecordState state = needsBody ? cache.findWithBody(key) : cache.find(key);
     if (problems.hasForeignWrite(key)) {
-      rereadLater(key, needsBody, callback);
+      rereadLater(key, needsBody, isNeeded, callback);
     } else if (state != null) {
       callback.accept(state);
     } else if (DocumentKeys.getCollectionId(key) >= collections.getCatalog().nextId()) {
-      loop.schedule(RETRY_DELAY_MS, () -> read(key, needsBody, callback));
+      loop.schedule(RETRY_DELAY_MS, () -> readIfNeeded(key, needsBody, isNeeded, callback));
     } else {
-      reads.computeIfAbsent(key, _ -> new ArrayList<>(1)).add(new QueuedRead(needsBody, callback));
+      reads
+          .computeIfAbsent(key, _ -> new ArrayList<>(1))
+          .add(new QueuedRead(needsBody, isNeeded, callback));
       scheduleCalls();
     }
   }
 
   /** Reads a record from the database again, after a delay in which it may be repaired. */
-  void rereadLater(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+  void rereadLater(
+      ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
     loop.schedule(
         DataProblems.RETRY_DELAY_MS,
         () -> {
           cache.invalidate(key);
-          read(key, needsBody, callback);
+          readIfNeeded(key, needsBody, isNeeded, callback);
         });
   }
 
@@ -279,7 +293,7 @@ final class DatabaseSession {
     }
     lastRoundMs = loop.nowMs();
     hasConcurrentCallers = reads.size() + writes.size() + confirmations.size() > 1;
-    List<ByteKey> keys = reads.keySet().stream().limit(loop.getLimit(MAX_BATCH_COUNT)).toList();
+    List<ByteKey> keys = selectReadKeys();
     if (!canSendReads() || hasNewCatalog()) {
       sendWrites();
     } else {
@@ -288,6 +302,22 @@ final class DatabaseSession {
           read -> onRead(keys, read),
           problem -> keys.forEach(key -> problems.recordReadFailure(key, problem)));
     }
+  }
+
+  /** Also drops the reads that it passes and that no request needs. */
+  private List<ByteKey> selectReadKeys() {
+    List<ByteKey> keys = new ArrayList<>();
+    var entries = reads.entrySet().iterator();
+    while (entries.hasNext() && keys.size() < loop.getLimit(MAX_BATCH_COUNT)) {
+      Map.Entry<ByteKey, List<QueuedRead>> entry = entries.next();
+      entry.getValue().removeIf(read -> !read.isNeeded.getAsBoolean());
+      if (entry.getValue().isEmpty()) {
+        entries.remove();
+      } else {
+        keys.add(entry.getKey());
+      }
+    }
+    return keys;
   }
 
   private void onRead(List<ByteKey> keys, ReadResult result) {
@@ -307,7 +337,7 @@ final class DatabaseSession {
       }
       if (defect != null || problems.hasForeignWrite(key)) {
         requireNonNull(reads.remove(key))
-            .forEach(read -> rereadLater(key, read.needsBody, read.callback));
+            .forEach(read -> rereadLater(key, read.needsBody, read.isNeeded, read.callback));
       } else if (document != null) {
         problems.recordReadSuccess(key);
         List<QueuedRead> waiting = requireNonNull(reads.remove(key));

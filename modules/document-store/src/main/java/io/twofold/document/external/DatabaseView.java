@@ -13,6 +13,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -22,7 +23,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,15 +53,31 @@ record DatabaseView(
   /** The range must lie within one keyspace. */
   @Override
   public void scan(Query query, Consumer<Page> onPage, Consumer<String> onFailure) {
+    scanIfNeeded(query, () -> true, onPage, onFailure);
+  }
+
+  @Override
+  public void scanIfNeeded(
+      Query query, BooleanSupplier isNeeded, Consumer<Page> onPage, Consumer<String> onFailure) {
     if (snapshotTime == NOT_READY) {
       onFailure.accept("its leader is still connecting or restoring to " + database.getName());
       return;
     }
+    ReadCancellation cancellation = new ReadCancellation(loop, isNeeded);
     DatabaseCalls.await(
         loop,
-        readPage(query, DocumentFormat.toDocumentKey(query.fromKey())),
-        onPage,
-        problem -> onFailure.accept(database.getName() + ": " + problem));
+        readPage(query, DocumentFormat.toDocumentKey(query.fromKey()), cancellation::isCancelled),
+        page -> {
+          cancellation.stopPolling();
+          onPage.accept(page);
+        },
+        problem -> {
+          cancellation.stopPolling();
+          onFailure.accept(
+              cancellation.isCancelled()
+                  ? ReadCancellation.CAUSE
+                  : database.getName() + ": " + problem);
+        });
   }
 
   @Override
@@ -84,7 +103,11 @@ record DatabaseView(
         });
   }
 
-  private CompletableFuture<Page> readPage(Query query, ByteKey fromKey) {
+  private CompletableFuture<Page> readPage(
+      Query query, ByteKey fromKey, BooleanSupplier isCancelled) {
+    if (isCancelled.getAsBoolean()) {
+      return CompletableFuture.failedFuture(new CancellationException());
+    }
     byte keyspace = query.fromKey()[0];
     byte[] toKey = query.toKey();
     byte[] secondKey = DocumentFormat.toRecordKey(keyspace, DocumentKeys.getSuccessor(fromKey));
@@ -95,7 +118,8 @@ record DatabaseView(
                 keyspace,
                 fromKey,
                 toKey[0] == keyspace ? DocumentFormat.toDocumentKey(toKey) : null,
-                getPageKeyCount(query)))
+                getPageKeyCount(query),
+                isCancelled))
         .thenCompose(
             keys ->
                 database
@@ -108,7 +132,7 @@ record DatabaseView(
                             return CompletableFuture.completedFuture(
                                 new Page(entries, nextKey != null && !isSingleKey));
                           }
-                          return readPage(query, nextKey);
+                          return readPage(query, nextKey, isCancelled);
                         }));
   }
 
@@ -117,10 +141,14 @@ record DatabaseView(
    * end.
    */
   private CompletableFuture<List<ByteKey>> listKeys(
-      byte keyspace, ByteKey fromKey, @Nullable ByteKey toKey, int limit) {
+      byte keyspace,
+      ByteKey fromKey,
+      @Nullable ByteKey toKey,
+      int limit,
+      BooleanSupplier isCancelled) {
     KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
     return database
-        .scanKeys(catalog, fromKey, toKey, filter, limit, snapshotTime)
+        .scanKeys(catalog, fromKey, toKey, filter, limit, snapshotTime, isCancelled)
         .thenApply(
             stored ->
                 Stream.concat(stored.stream(), unflushed.tailMap(fromKey).keySet().stream())

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +141,7 @@ public interface DocumentDatabase {
 
   /**
    * Lists up to {@code limit} keys from {@code fromKey} on and below {@code toKey}, in order; fewer
-   * only at the end.
+   * only at the end. May fail once {@code isCancelled}, which any thread calls, returns true.
    */
   CompletableFuture<List<ByteKey>> scanKeys(
       Catalog catalog,
@@ -148,5 +149,6 @@ public interface DocumentDatabase {
       @Nullable ByteKey toKey,
       KeyFilter filter,
       int limit,
-      long snapshotTime);
+      long snapshotTime,
+      BooleanSupplier isCancelled);
 }

@@ -28,6 +28,7 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -55,7 +56,9 @@ public final class ExternalDocumentStore
   final AbsentVersions absentVersions;
   private final UnflushedChanges changes;
   private final ChangeFlusher flusher;
+  private final ProjectionQueue projections;
   private boolean mayHaveStoredAttachments = true;
+  private @Nullable RestoreLoader loader;
   private @Nullable String restoreFailure;
   private boolean isReady;
 
@@ -79,6 +82,7 @@ public final class ExternalDocumentStore
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
     this.changes = new UnflushedChanges(log);
     this.flusher = new ChangeFlusher(this, changes);
+    this.projections = new ProjectionQueue(worker, session);
   }
 
   /** Runs {@code onReady} once any restored documents are in the database. */
@@ -87,6 +91,7 @@ public final class ExternalDocumentStore
     Runnable reportState = () -> monitor.report(log.shard(), getState());
     reportState.run();
     loop.scheduleRepeating(REPORT_INTERVAL_MS, reportState);
+    session.confirmReads(_ -> reportState.run());
     log.onClose(() -> monitor.report(log.shard(), null));
     Runnable onLoaded =
         () -> {
@@ -97,7 +102,8 @@ public final class ExternalDocumentStore
     changes.recover(
         () -> {
           changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
-          new RestoreLoader(log, this, onLoaded, failure -> restoreFailure = failure).start();
+          loader = new RestoreLoader(log, this, onLoaded, failure -> restoreFailure = failure);
+          loader.start();
         });
   }
 
@@ -107,8 +113,20 @@ public final class ExternalDocumentStore
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> callback) {
-    Consumer<Document> deliver = consistency.wrapCallback(log, callback);
-    read(key, projection != null, state -> project(key, state, projection, deliver));
+    getIfNeeded(key, projection, () -> true, consistency.wrapCallback(log, callback));
+  }
+
+  @Override
+  public void getIfNeeded(
+      ByteKey key,
+      @Nullable String projection,
+      BooleanSupplier isNeeded,
+      Consumer<Document> callback) {
+    read(
+        key,
+        projection != null,
+        isNeeded,
+        state -> project(key, state, projection, isNeeded, callback));
   }
 
   @Override
@@ -129,6 +147,7 @@ public final class ExternalDocumentStore
             read(
                 key,
                 false,
+                () -> true,
                 state -> {
                   Document current = describe(key, state);
                   if (current.version() == expectedVersion) {
@@ -160,7 +179,10 @@ public final class ExternalDocumentStore
             // record.
             problems.recordWriteFailure(key, String.valueOf(cause.getMessage()));
             session.rereadLater(
-                key, false, _ -> compareAndSet(key, expectedVersion, patch, attachment, callback));
+                key,
+                false,
+                () -> true,
+                _ -> compareAndSet(key, expectedVersion, patch, attachment, callback));
           } else {
             callback.accept(INVALID_PATCH);
           }
@@ -200,7 +222,11 @@ public final class ExternalDocumentStore
 
   /** Completes a get of the document whose record has {@code state}. */
   private void project(
-      ByteKey key, RecordState state, @Nullable String projection, Consumer<Document> callback) {
+      ByteKey key,
+      RecordState state,
+      @Nullable String projection,
+      BooleanSupplier isNeeded,
+      Consumer<Document> callback) {
     Document document = describe(key, state);
     if (isDropped(key)) {
       // The name may belong to another collection by now. No read of this version is confirmed.
@@ -209,9 +235,10 @@ public final class ExternalDocumentStore
       callback.accept(document);
     } else {
       List<Edit> edits = listEdits(key, state);
-      this.<Runnable>runOnWorker(
+      projections.submitTask(
           Edit.estimateSize(edits),
           state.outline().size(),
+          isNeeded,
           () -> {
             try {
               byte[] value = requireNonNull(state.document()).editBody(edits).read(projection);
@@ -222,10 +249,13 @@ public final class ExternalDocumentStore
             } catch (EditException _) {
               // Another program has changed the record, which the flush of these edits reports.
               return () ->
-                  session.rereadLater(key, true, read -> project(key, read, projection, callback));
+                  session.rereadLater(
+                      key,
+                      true,
+                      isNeeded,
+                      read -> project(key, read, projection, isNeeded, callback));
             }
-          },
-          Runnable::run);
+          });
     }
   }
 
@@ -335,7 +365,13 @@ public final class ExternalDocumentStore
     DatabaseCalls.await(
         loop,
         database.scanKeys(
-            collections.getCatalog(), fromKey, null, filter, limit, DocumentDatabase.LATEST),
+            collections.getCatalog(),
+            fromKey,
+            null,
+            filter,
+            limit,
+            DocumentDatabase.LATEST,
+            () -> false),
         callback,
         _ -> retryLater.run());
   }
@@ -390,7 +426,7 @@ public final class ExternalDocumentStore
   private ClusterStatus.DatabaseState getState() {
     String problem = restoreFailure != null ? restoreFailure : health.findProblem();
     problem = problem != null ? problem : problems.findAny();
-    problem = problem != null || isReady ? problem : DatabaseMonitor.LOADING_DOCUMENTS;
+    problem = problem != null ? problem : findStartProblem();
     LongSummaryStatistics queueTimes = changes.summarizeTimes();
     return new ClusterStatus.DatabaseState(
         database.getName(),
@@ -398,6 +434,13 @@ public final class ExternalDocumentStore
         problem == null,
         queueTimes.getCount(),
         queueTimes.getCount() == 0 ? 0 : loop.nowMs() - queueTimes.getMin());
+  }
+
+  private @Nullable String findStartProblem() {
+    if (!isReady && loader != null && loader.hasLoadedAny()) {
+      return DatabaseMonitor.LOADING_DOCUMENTS;
+    }
+    return isReady && session.hasRaisedFence() ? null : DatabaseMonitor.STARTING;
   }
 
   /** Returns a record's state without a value. */
@@ -416,12 +459,13 @@ public final class ExternalDocumentStore
   }
 
   /** Reads a document's record, unless its last change tells all that is needed. */
-  private void read(ByteKey key, boolean needsBody, Consumer<RecordState> callback) {
+  private void read(
+      ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
     if (needsBody || changes.get(key).isEmpty()) {
-      session.read(key, needsBody, callback);
+      session.readIfNeeded(key, needsBody, isNeeded, callback);
     } else if (!session.hasRaisedFence() && health.findProblem() == null) {
       // The log may be older than the database, which findOutage does not report yet (R33).
-      loop.schedule(FENCE_POLL_INTERVAL_MS, () -> read(key, false, callback));
+      loop.schedule(FENCE_POLL_INTERVAL_MS, () -> read(key, false, isNeeded, callback));
     } else {
       callback.accept(UNREAD);
     }

@@ -49,6 +49,10 @@ final class RestoreLoader {
     loadPage(DocumentKeys.MIN_KEY);
   }
 
+  boolean hasLoadedAny() {
+    return hasLoadedAny;
+  }
+
   private void loadPage(ByteKey fromKey) {
     if (hasLoadedAny && store.isCongested()) {
       log.loop().schedule(DatabaseSession.RETRY_DELAY_MS, () -> loadPage(fromKey));

@@ -9,6 +9,8 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +26,14 @@ public final class DocumentStoreServer implements MessageHandler {
   private final EventLoop loop;
   private final DocumentStore store;
   private final int responseAddress;
+
+  /** The possibly stale gets of a body that are neither answered nor cancelled. */
+  private final Map<CallId, Response> pendingGets = new HashMap<>();
+
   private long congestionCheckTimeMs = Long.MIN_VALUE;
   private boolean isCongested;
+
+  private record CallId(int nodeId, long callNumber) {}
 
   /** The callback of one call, and then its response. */
   private final class Response implements LongConsumer, Message {
@@ -88,6 +96,12 @@ public final class DocumentStoreServer implements MessageHandler {
   public void onMessage(int senderNodeId, ByteReader reader) {
     Response response = new Response(senderNodeId, reader.readLong());
     switch (StoreRequest.decode(reader)) {
+      case StoreRequest.Get get
+          when get.projection() != null
+              && get.consistency() == DocumentStore.Consistency.POSSIBLY_STALE ->
+          startCancellableGet(get, response);
+      case StoreRequest.CancelGet _ ->
+          pendingGets.remove(new CallId(senderNodeId, response.callNumber));
       case StoreRequest.Get get ->
           store.get(get.key(), get.projection(), get.consistency(), response::send);
       case StoreRequest.CompareAndSet update ->
@@ -110,6 +124,22 @@ public final class DocumentStoreServer implements MessageHandler {
                   response.send(
                       writer ->
                           writer.writeList(keys, (key, output) -> output.writeBytes(key.bytes()))));
+    }
+  }
+
+  /** Ignores the resend of a get that is still pending. */
+  private void startCancellableGet(StoreRequest.Get get, Response response) {
+    CallId id = new CallId(response.nodeId, response.callNumber);
+    if (pendingGets.putIfAbsent(id, response) == null) {
+      store.getIfNeeded(
+          get.key(),
+          get.projection(),
+          () -> response.equals(pendingGets.get(id)),
+          document -> {
+            if (pendingGets.remove(id, response)) {
+              response.send(document);
+            }
+          });
     }
   }
 

@@ -17,6 +17,7 @@ import io.twofold.runtime.MessageGroup;
 import io.twofold.runtime.MessageHandler;
 import io.twofold.runtime.SequenceRing;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,10 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
 
     abstract void complete(ByteReader result);
 
+    boolean isNeeded() {
+      return true;
+    }
+
     @Override
     public void encode(ByteWriter writer) {
       request.encode(writer.writeLong(number));
@@ -124,8 +129,26 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
       @Nullable String projection,
       Consistency consistency,
       Consumer<Document> onRead) {
+    startGet(new StoreRequest.Get(key, projection, consistency), () -> true, onRead);
+  }
+
+  @Override
+  public void getIfNeeded(
+      ByteKey key,
+      @Nullable String projection,
+      BooleanSupplier isNeeded,
+      Consumer<Document> onRead) {
+    startGet(new StoreRequest.Get(key, projection, Consistency.POSSIBLY_STALE), isNeeded, onRead);
+  }
+
+  private void startGet(StoreRequest.Get get, BooleanSupplier isNeeded, Consumer<Document> onRead) {
     startCall(
-        new Call(new StoreRequest.Get(key, projection, consistency), onRead) {
+        new Call(get, onRead) {
+          @Override
+          boolean isNeeded() {
+            return isNeeded.getAsBoolean();
+          }
+
           @Override
           void complete(ByteReader result) {
             onRead.accept(Document.decode(result, paths));
@@ -233,11 +256,27 @@ public final class RemoteDocumentStore implements DocumentStore, RangeLister {
 
   private void poll() {
     isPollScheduled = false;
+    pendingCalls.asCollection().stream()
+        .filter(call -> !call.isNeeded())
+        .toList()
+        .forEach(this::cancelCall);
     if (hasLeader()) {
       long term = router.getLeaderTerm(Endpoint.DOCUMENT_STORE, shard);
       pendingCalls.forEach((call, _) -> resendIfDue(call, term));
     }
     schedulePoll();
+  }
+
+  /** If the message is lost, the leader runs the get once more than needed. */
+  private void cancelCall(Call call) {
+    pendingCalls.remove(call.number);
+    if (hasLeader()) {
+      loop.send(
+          router.getLeaderNodeId(Endpoint.DOCUMENT_STORE, shard),
+          requestAddress,
+          writer ->
+              new StoreRequest.CancelGet(call.request.key()).encode(writer.writeLong(call.number)));
+    }
   }
 
   private void resendIfDue(Call call, long term) {

@@ -50,6 +50,14 @@ sealed interface StoreRequest extends Message {
     }
   }
 
+  /** Ends the possibly stale {@link Get} that has the same call number. It has no response. */
+  record CancelGet(ByteKey key) implements StoreRequest {
+    @Override
+    public void encode(ByteWriter writer) {
+      writer.writeByte(4).writeBytes(key.bytes());
+    }
+  }
+
   /** Moves {@code view} to the key of an encoded request. */
   static ByteSlice readKey(ByteReader reader, ByteSlice view) {
     reader.skip(1);
@@ -77,6 +85,7 @@ sealed interface StoreRequest extends Message {
               new ByteKey(reader.readBytes()),
               reader.readVarintAsInt(),
               Versions.decode(reader));
+      case 4 -> new CancelGet(key);
       default -> throw new DecodingException("unknown document store request type " + type);
     };
   }

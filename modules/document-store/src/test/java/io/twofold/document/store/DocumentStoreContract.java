@@ -24,6 +24,7 @@ import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +71,31 @@ public abstract class DocumentStoreContract {
     assertThat(read("/a/b~1c/01")).isNull();
     assertThat(read("/a/x")).isNull();
     assertThat(get(KEY, null).value()).isNull();
+  }
+
+  @Test
+  void queuedReadsOfALargeBodyEndWithTheirRequests() {
+    write(KEY, replace("{\"a\":1,\"b\":\"" + "x".repeat(2 * MAX_INLINE_BYTES) + "\"}"));
+    world.runFor(3_000);
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    AtomicBoolean isNeeded = new AtomicBoolean(true);
+    for (int index = 0; index < 100; index++) {
+      store.getIfNeeded(KEY, "/a", isNeeded::get, _ -> {});
+    }
+    world.runFor(1_000);
+
+    isNeeded.set(false);
+    for (int index = 0; index < tasks.size(); index++) {
+      world.runFor(100);
+      tasks.get(index).run();
+      world.runFor(100);
+      assertThat(tasks).hasSizeLessThan(10);
+    }
+
+    assertThat(tasks).isNotEmpty();
+    executor = Runnable::run;
+    assertThat(read("/a")).isEqualTo("1");
   }
 
   @Test

@@ -6,10 +6,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Publishes what shard leaders know of their external databases. Thread-safe. */
 public interface DatabaseMonitor {
-  /** The problems of a shard that does not serve yet although its database works. */
+  /** The problems of a shard that does not serve yet although its database has not failed. */
   String LOADING_ROWS = "restored rows are being loaded";
 
   String LOADING_DOCUMENTS = "restored documents are being loaded";
+
+  String STARTING = "a new shard leader is starting";
 
   long SLOW_CALL_MS = 2_000;
 

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.ShardView;
+import io.twofold.replication.external.ReadCancellation;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +52,7 @@ final class DatabaseReads {
   private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
   private SchemaState schemaState = new SchemaState(0, 0, Set.of());
   private boolean isInspectionScheduled;
+  private volatile boolean areScansCancelled;
 
   /** Whether a call has met a schema change. No key is read until an inspection has followed. */
   private boolean isCatalogSuspect;
@@ -59,11 +63,18 @@ final class DatabaseReads {
   private record SchemaState(
       long callerVersion, long storedVersion, Set<Integer> pendingTableIds) {}
 
+  private record Waiter(BooleanSupplier isNeeded, Consumer<byte @Nullable []> callback) {}
+
   private static final class PendingRead {
-    final List<Consumer<byte @Nullable []>> callbacks = new ArrayList<>(1);
+    final List<Waiter> waiters = new ArrayList<>(1);
 
     /** The value written during the read, which the database's answer may be older than. */
     byte @Nullable [] writtenValue;
+
+    boolean isNeeded() {
+      waiters.removeIf(waiter -> !waiter.isNeeded().getAsBoolean());
+      return !waiters.isEmpty();
+    }
   }
 
   DatabaseReads(
@@ -124,8 +135,11 @@ final class DatabaseReads {
   }
 
   /** Reads a row that is neither dirty nor cached. */
-  void get(ByteKey key, Consumer<byte @Nullable []> callback) {
-    pendingReads.computeIfAbsent(key, _ -> new PendingRead()).callbacks.add(callback);
+  void get(ByteKey key, BooleanSupplier isNeeded, Consumer<byte @Nullable []> callback) {
+    pendingReads
+        .computeIfAbsent(key, _ -> new PendingRead())
+        .waiters
+        .add(new Waiter(isNeeded, callback));
     scheduleBatch();
   }
 
@@ -136,36 +150,54 @@ final class DatabaseReads {
     }
   }
 
-  void scan(RowRange range, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
+  /** Ends the queued and running scans, at the end of the leadership. */
+  void cancelScans() {
+    areScansCancelled = true;
+  }
+
+  void scan(ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+    if (!isNeeded.getAsBoolean()) {
+      return;
+    }
+    RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
     RowDatabase.Caller caller = link.createCaller();
     List<Catalog.Table> tables = range.listTables(caller.catalog());
     if (tables.isEmpty()) {
       loop.execute(() -> callback.accept(List.of()));
       return;
     }
-    Runnable retry = () -> scan(range, maxCount, maxBytes, callback);
+    Runnable retry = () -> scan(query, isNeeded, callback);
     if (tables.stream().anyMatch(table -> pendingTables.isPending(table.id()))) {
       loop.schedule(RETRY_DELAY_MS, retry);
       return;
     }
     List<Entry> dirtyRows = dirtySet.listRows(range);
     RowDatabase.FenceCheck fenceCheck = flusher.createFenceCheck();
+    ReadCancellation cancellation = new ReadCancellation(loop, isNeeded);
+    BooleanSupplier isCancelled = () -> areScansCancelled || cancellation.isCancelled();
     pendingScanCount++;
     link.submit(
         link.workers().scanners(),
         () -> {
+          if (isCancelled.getAsBoolean()) {
+            return new ShardView.Page(List.of(), true);
+          }
           try (RowDatabase.Snapshot snapshot = link.getDatabase().openSnapshot(caller, tables)) {
             fenceCheck.requireIntact(snapshot.getFence());
-            return new MergedScan(range, maxCount, maxBytes)
+            return new MergedScan(range, query.maxCount(), query.maxBytes(), isCancelled)
                 .readPage(link, snapshot, tables, dirtyRows);
           }
         },
         page -> {
           pendingScanCount--;
-          callback.accept(page.entries());
+          cancellation.stopPolling();
+          if (!isCancelled.getAsBoolean()) {
+            callback.accept(page.entries());
+          }
         },
         failure -> {
           pendingScanCount--;
+          cancellation.stopPolling();
           onFailure(failure, fenceCheck, retry);
         });
   }
@@ -185,12 +217,24 @@ final class DatabaseReads {
     }
   }
 
-  private void sendBatch() {
+  /** Also drops the reads that it passes and that no request needs. */
+  private Map<ByteKey, PendingRead> selectBatch() {
     Map<ByteKey, PendingRead> batch = new LinkedHashMap<>();
-    pendingReads.entrySet().stream()
-        .filter(read -> isReadable(read.getKey()))
-        .limit(MAX_BATCH_KEY_COUNT)
-        .forEach(read -> batch.put(read.getKey(), read.getValue()));
+    var reads = pendingReads.entrySet().iterator();
+    while (reads.hasNext() && batch.size() < MAX_BATCH_KEY_COUNT) {
+      Map.Entry<ByteKey, PendingRead> read = reads.next();
+      if (!read.getValue().isNeeded()) {
+        reads.remove();
+      } else if (isReadable(read.getKey())) {
+        batch.put(read.getKey(), read.getValue());
+      }
+    }
+    return batch;
+  }
+
+  private void sendBatch() {
+    Map<ByteKey, PendingRead> batch = selectBatch();
+
     List<byte[]> keys = batch.keySet().stream().map(ByteKey::bytes).toList();
     int invalidationCount = cache.getInvalidationCount();
     RowDatabase.Caller caller = link.createCaller();
@@ -298,10 +342,10 @@ final class DatabaseReads {
       ByteKey key, PendingRead read, byte[] storedValue, int invalidationCount) {
     byte[] value = Objects.requireNonNullElse(read.writtenValue, storedValue);
     cache.putRead(key.bytes(), value, invalidationCount);
-    for (Consumer<byte @Nullable []> callback : read.callbacks) {
+    for (Waiter waiter : read.waiters) {
       // An earlier callback may have written the row.
       byte[] current = Objects.requireNonNullElse(dirtySet.find(key), value);
-      callback.accept(current.length == 0 ? null : current);
+      waiter.callback().accept(current.length == 0 ? null : current);
     }
   }
 

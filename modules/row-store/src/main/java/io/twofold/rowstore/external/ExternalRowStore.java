@@ -40,7 +40,10 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   private final Flusher flusher;
   private final DatabaseReads reads;
   private BooleanSupplier outdatedAddCheck = () -> false;
-  private boolean isLoading = true;
+
+  /** Why the store is not ready yet, or null once it is. */
+  private @Nullable String startProblem = DatabaseMonitor.STARTING;
+
   private @Nullable String loggedProblem;
 
   ExternalRowStore(
@@ -64,6 +67,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   /** Starts to flush, and runs {@code onReady} once the store may be used. */
   void start(Runnable onReady) {
     onClose(() -> monitor.report(shard(), null));
+    onClose(reads::cancelScans);
     loop().scheduleRepeating(FLUSH_INTERVAL_MS, this::onFlushInterval);
     onFlushInterval();
     RestoredRowLoader loader =
@@ -71,7 +75,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
             delegate,
             this,
             () -> {
-              isLoading = false;
+              startProblem = null;
               onReady.run();
             });
     pinnedRows.recover(loader::start);
@@ -103,6 +107,12 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
 
   @Override
   public void get(byte[] key, Consumer<byte @Nullable []> callback) {
+    getIfNeeded(key, () -> true, callback);
+  }
+
+  @Override
+  public void getIfNeeded(
+      byte[] key, BooleanSupplier isNeeded, Consumer<byte @Nullable []> callback) {
     if (!RowKeys.isRowKey(key)) {
       delegate.get(key, callback);
       return;
@@ -110,7 +120,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     byte[] cached = cache.find(key);
     byte[] value = cached != null ? cached : dirtySet.find(new ByteKey(key));
     if (value == null) {
-      reads.get(new ByteKey(key), callback);
+      reads.get(new ByteKey(key), isNeeded, callback);
     } else {
       callback.accept(value.length == 0 ? null : value);
     }
@@ -119,25 +129,27 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   @Override
   public void scan(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
-    if (RowKeys.isRowKey(fromKey)) {
-      // Once a scan has checked narrower bounds, no successor may find an earlier add prepared.
-      reads.scan(
-          new RowRange(fromKey, toKey, false),
-          maxCount,
-          maxBytes,
-          rows -> whenDurable(() -> callback.accept(rows)));
-    } else {
-      delegate.scan(fromKey, toKey, maxCount, maxBytes, callback);
-    }
+    scanIfNeeded(
+        new ShardView.Query(fromKey, toKey, false, maxCount, maxBytes), () -> true, callback);
   }
 
   @Override
   public void scanReverse(
       byte[] fromKey, byte[] toKey, int maxCount, int maxBytes, Consumer<List<Entry>> callback) {
-    if (RowKeys.isRowKey(fromKey)) {
-      reads.scan(new RowRange(fromKey, toKey, true), maxCount, maxBytes, callback);
+    scanIfNeeded(
+        new ShardView.Query(fromKey, toKey, true, maxCount, maxBytes), () -> true, callback);
+  }
+
+  @Override
+  public void scanIfNeeded(
+      ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
+    if (!RowKeys.isRowKey(query.fromKey())) {
+      delegate.scanIfNeeded(query, isNeeded, callback);
+    } else if (query.isReversed()) {
+      reads.scan(query, isNeeded, callback);
     } else {
-      delegate.scanReverse(fromKey, toKey, maxCount, maxBytes, callback);
+      // Once a scan has checked narrower bounds, no successor may find an earlier add prepared.
+      reads.scan(query, isNeeded, rows -> whenDurable(() -> callback.accept(rows)));
     }
   }
 
@@ -233,6 +245,11 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     return null;
   }
 
+  void putRestoredRow(Entry row) {
+    startProblem = DatabaseMonitor.LOADING_ROWS;
+    put(row.key(), row.value());
+  }
+
   boolean hasDirtyRows() {
     return dirtySet.getRowCount() > 0;
   }
@@ -258,10 +275,8 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
         shard(),
         new ClusterStatus.DatabaseState(
             link.getDatabase().getName(),
-            problem == null && isLoading && reads.isAvailable()
-                ? DatabaseMonitor.LOADING_ROWS
-                : problem,
-            reads.isAvailable() && !isLoading,
+            problem == null && reads.isAvailable() ? startProblem : problem,
+            reads.isAvailable() && startProblem == null,
             dirtySet.getRowCount(),
             dirtySet.getLagMs()));
   }

@@ -5,12 +5,14 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.Catalog;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
+import io.twofold.replication.external.ReadCancellation;
 import io.twofold.rowstore.format.RowKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -99,8 +101,17 @@ final class ExternalView implements ShardView {
 
   @Override
   public void scan(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+    scanIfNeeded(query, () -> true, onPage, onFailure);
+  }
+
+  @Override
+  public void scanIfNeeded(
+      Query query,
+      BooleanSupplier isNeeded,
+      Consumer<ShardView.Page> onPage,
+      Consumer<String> onFailure) {
     if (RowKeys.isRowKey(query.fromKey())) {
-      enqueueTask(() -> scanRows(query, onPage, onFailure));
+      enqueueTask(() -> scanRows(query, isNeeded, onPage, onFailure));
     } else {
       localView.scan(query, onPage, onFailure);
     }
@@ -129,7 +140,11 @@ final class ExternalView implements ShardView {
     finishTask();
   }
 
-  private void scanRows(Query query, Consumer<ShardView.Page> onPage, Consumer<String> onFailure) {
+  private void scanRows(
+      Query query,
+      BooleanSupplier isNeeded,
+      Consumer<ShardView.Page> onPage,
+      Consumer<String> onFailure) {
     RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
     List<Catalog.Table> tables = range.listTables(caller.catalog());
     String cause = problem;
@@ -142,16 +157,23 @@ final class ExternalView implements ShardView {
       return;
     }
     RowDatabase.Snapshot source = requireNonNull(snapshot);
+    ReadCancellation cancellation = new ReadCancellation(link.loop(), isNeeded);
     link.submit(
         link.workers().viewReaders(),
         () ->
-            new MergedScan(range, query.maxCount(), query.maxBytes())
+            new MergedScan(range, query.maxCount(), query.maxBytes(), cancellation::isCancelled)
                 .readPage(link, source, tables, dirtyRows),
         page -> {
-          onPage.accept(page);
+          cancellation.stopPolling();
+          if (cancellation.isCancelled()) {
+            onFailure.accept(ReadCancellation.CAUSE);
+          } else {
+            onPage.accept(page);
+          }
           finishTask();
         },
         failure -> {
+          cancellation.stopPolling();
           onFailure.accept(link.describeProblem(failure.getMessage()));
           fail(failure.getMessage());
         });

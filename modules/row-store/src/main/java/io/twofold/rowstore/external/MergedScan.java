@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** One page of a range: the database's rows, overlaid with dirty rows. Runs on a worker. */
@@ -16,13 +17,16 @@ final class MergedScan {
   private final RowRange range;
   private final int maxCount;
   private final int maxBytes;
+  private final BooleanSupplier isCancelled;
   private final List<Entry> entries = new ArrayList<>();
   private long byteCount;
 
-  MergedScan(RowRange range, int maxCount, int maxBytes) {
+  /** The page is incomplete if {@code isCancelled} has returned true. */
+  MergedScan(RowRange range, int maxCount, int maxBytes, BooleanSupplier isCancelled) {
     this.range = range;
     this.maxCount = maxCount;
     this.maxBytes = maxBytes;
+    this.isCancelled = isCancelled;
   }
 
   ShardView.Page readPage(
@@ -42,7 +46,11 @@ final class MergedScan {
               .sorted(Comparator.comparing(Entry::key, range.getOrder()))
               .collect(Collectors.toCollection(ArrayDeque::new));
       snapshot.scan(
-          tableRange, maxCount, link.createKeyFilter(table), stored -> mergeRow(stored, overlay));
+          tableRange,
+          maxCount,
+          link.createKeyFilter(table),
+          isCancelled,
+          stored -> mergeRow(stored, overlay));
       overlay.forEach(this::addRow);
     }
     return new ShardView.Page(entries, isFull());

@@ -45,7 +45,7 @@ final class RestoredRowLoader {
         PAGE_BYTES,
         rows -> {
           if (!rows.isEmpty()) {
-            rows.forEach(row -> target.put(row.key(), row.value()));
+            rows.forEach(target::putRestoredRow);
             byte[] nextCursor = KeyCodec.getSuccessor(rows.getLast().key());
             source.put(CURSOR_KEY, nextCursor);
             loadPage(nextCursor);

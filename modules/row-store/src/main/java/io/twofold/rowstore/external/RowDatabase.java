@@ -7,6 +7,7 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -72,10 +73,15 @@ public interface RowDatabase extends AutoCloseable {
 
     /**
      * Passes the rows of {@code range}, which lies within one table, to {@code consumer} in order
-     * until that returns false. Skips the keys that {@code keyFilter} rejects.
+     * until that returns false or {@code isCancelled} returns true. Skips the keys that {@code
+     * keyFilter} rejects, which must depend only on the partition key.
      */
     void scan(
-        RowRange range, int expectedCount, Predicate<byte[]> keyFilter, Predicate<Entry> consumer)
+        RowRange range,
+        int expectedCount,
+        Predicate<byte[]> keyFilter,
+        BooleanSupplier isCancelled,
+        Predicate<Entry> consumer)
         throws DatabaseException;
 
     @Override

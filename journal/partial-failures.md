@@ -163,4 +163,4 @@ in that time. Each handover empties a cache, so the guess was that they prolong 
 
 `mixed` at 80,000 a second, one run each. With 2,000,000 vehicles, p99 was back under 300 ms 17 s after a power loss's launch and 8 s after a partition of 5 s (second set, not audited). With 400,000, whose busy vehicles get five times the traffic, it was not:
 4% of the check-ins still took seconds when the run ended, 27 s after the partition, in all depots alike (first set, audit passed). The likely cause is that readers and writers of one vehicle deadlock across its row and its document
-once both have a queue. That was not confirmed.
+once both have a queue. That was [one of three causes](bugs/convoy-on-busy-keys-after-an-outage.md) on one machine; this run was not repeated.

@@ -1,5 +1,7 @@
 package io.twofold.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.ErrorCode;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -7,42 +9,60 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ShardRouter;
+import io.twofold.runtime.ByteReader;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
+import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
+import io.twofold.topology.MetadataCodec.KnownCatalog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and changes the metadata shard's register, linearizably. */
 final class MetadataClient {
-  private static final int CALL_TIMEOUT_MS = 300;
+  private static final int MIN_RESEND_DELAY_MS = 300;
+  private static final int MAX_RESEND_DELAY_MS = 1_200;
   private static final int LEADER_POLL_INTERVAL_MS = 20;
   private static final int TOTAL_TIMEOUT_MS = 5_000;
 
   private final EventLoop loop;
   private final ShardRouter router;
   private final RpcClient rpcClient;
+  private final Supplier<ClusterMetadata> localMetadata;
   private final Consumer<ClusterMetadata> observer;
+  private final MetadataCodec codec = new MetadataCodec();
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
   private boolean isFetching;
 
-  private record Fetch(CompletableFuture<ClusterMetadata> result, long deadlineMs) {}
+  private record Fetch(
+      CompletableFuture<ClusterMetadata> result,
+      long deadlineMs,
+      Consumer<ClusterMetadata> onResponse) {}
 
   /** {@code observer} sees every version that a response shows. */
   MetadataClient(
-      EventLoop loop, ShardRouter router, int responseAddress, Consumer<ClusterMetadata> observer) {
+      EventLoop loop,
+      ShardRouter router,
+      int responseAddress,
+      Supplier<ClusterMetadata> localMetadata,
+      Consumer<ClusterMetadata> observer) {
     this.loop = loop;
     this.router = router;
     this.rpcClient = new RpcClient(loop, responseAddress);
+    this.localMetadata = localMetadata;
     this.observer = observer;
   }
 
   /** Applies {@code change} to the newest version, again if another change comes first. */
   CompletableFuture<ClusterMetadata> update(UnaryOperator<ClusterMetadata> change) {
     CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
-    loop.execute(() -> new Update(change, result, loop.nowMs() + TOTAL_TIMEOUT_MS).send(null));
+    loop.execute(() -> new Update(change, result, loop.nowMs() + TOTAL_TIMEOUT_MS).start());
     return result;
   }
 
@@ -50,13 +70,15 @@ final class MetadataClient {
   CompletableFuture<ClusterMetadata> fetchMetadata() {
     CompletableFuture<ClusterMetadata> result = new CompletableFuture<>();
     loop.execute(
-        () -> {
-          fetches.add(new Fetch(result, loop.nowMs() + TOTAL_TIMEOUT_MS));
-          if (!isFetching) {
-            sendFetch();
-          }
-        });
+        () -> queueFetch(new Fetch(result, loop.nowMs() + TOTAL_TIMEOUT_MS, result::complete)));
     return result;
+  }
+
+  private void queueFetch(Fetch fetch) {
+    fetches.add(fetch);
+    if (!isFetching) {
+      sendFetch();
+    }
   }
 
   private void sendFetch() {
@@ -67,42 +89,104 @@ final class MetadataClient {
     int callerCount = fetches.size();
     isFetching = callerCount > 0;
     if (isFetching) {
-      callLeader(
-          null,
-          this::sendFetch,
-          current -> {
-            for (int index = 0; index < callerCount; index++) {
-              fetches.removeFirst().result.complete(current);
-            }
-            sendFetch();
-          });
+      new LeaderCall(
+              localMetadata.get(),
+              null,
+              fetches.getFirst().deadlineMs,
+              this::sendFetch,
+              current -> {
+                for (int index = 0; index < callerCount; index++) {
+                  fetches.removeFirst().onResponse.accept(current);
+                }
+                sendFetch();
+              })
+          .sendIfDue();
     }
   }
 
-  private void callLeader(
-      @Nullable ClusterMetadata proposal,
-      Runnable onUnanswered,
-      Consumer<ClusterMetadata> onResponse) {
-    int leaderNodeId = router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA);
-    if (leaderNodeId == ShardRouter.NO_LEADER) {
-      loop.schedule(LEADER_POLL_INTERVAL_MS, onUnanswered);
-      return;
+  /**
+   * A request that is resent to each new leader, and with a growing delay to the same one. The
+   * first response counts, however late.
+   */
+  private final class LeaderCall {
+    private final List<KnownCatalog> catalogs = new ArrayList<>();
+    private final @Nullable Message encodedProposal;
+    private final long deadlineMs;
+    private final Runnable onTimeout;
+    private final Consumer<ClusterMetadata> onResponse;
+    private final List<Cancellable> sends = new ArrayList<>();
+    private Cancellable timer = () -> {};
+    private int lastLeaderNodeId = ShardRouter.NO_LEADER;
+    private long lastSendMs;
+    private long resendDelayMs;
+
+    LeaderCall(
+        ClusterMetadata base,
+        @Nullable ClusterMetadata proposal,
+        long deadlineMs,
+        Runnable onTimeout,
+        Consumer<ClusterMetadata> onResponse) {
+      this.deadlineMs = deadlineMs;
+      this.onTimeout = onTimeout;
+      this.onResponse = onResponse;
+      catalogs.add(codec.describeCatalog(base.catalog()));
+      if (proposal == null) {
+        encodedProposal = null;
+      } else {
+        catalogs.add(codec.describeCatalog(proposal.catalog()));
+        encodedProposal = codec.encodeMetadata(proposal, List.of(catalogs.getFirst().digest()));
+      }
     }
-    rpcClient.call(
-        leaderNodeId,
-        Endpoint.METADATA.getAddress(ShardId.METADATA),
-        writer -> writer.writeOptional(proposal, ClusterMetadata::encode),
-        CALL_TIMEOUT_MS,
-        TOTAL_TIMEOUT_MS,
-        response -> {
-          if (response == null) {
-            onUnanswered.run();
-          } else {
-            ClusterMetadata current = ClusterMetadata.decode(response);
-            observer.accept(current);
-            onResponse.accept(current);
-          }
-        });
+
+    void sendIfDue() {
+      if (loop.nowMs() >= deadlineMs) {
+        sends.forEach(Cancellable::cancel);
+        onTimeout.run();
+        return;
+      }
+      int leaderNodeId = router.getLeaderNodeId(Endpoint.METADATA, ShardId.METADATA);
+      if (leaderNodeId != ShardRouter.NO_LEADER
+          && (leaderNodeId != lastLeaderNodeId || isResendDue())) {
+        sendRequest(leaderNodeId);
+      }
+      lastLeaderNodeId = leaderNodeId;
+      timer = loop.schedule(LEADER_POLL_INTERVAL_MS, this::sendIfDue);
+    }
+
+    private boolean isResendDue() {
+      // The leader replicates the whole catalog with every proposal.
+      int transferMs = encodedProposal == null ? 0 : catalogs.getLast().transferMs();
+      return loop.nowMs() - lastSendMs
+          >= loop.scaleTimeout(lastLeaderNodeId, resendDelayMs + transferMs);
+    }
+
+    private void sendRequest(int leaderNodeId) {
+      lastSendMs = loop.nowMs();
+      resendDelayMs =
+          leaderNodeId == lastLeaderNodeId
+              ? Math.min(2 * resendDelayMs, MAX_RESEND_DELAY_MS)
+              : MIN_RESEND_DELAY_MS;
+      sends.add(
+          rpcClient.callUntilCancelled(
+              leaderNodeId,
+              Endpoint.METADATA.getAddress(ShardId.METADATA),
+              writer ->
+                  MetadataCodec.writeDigests(
+                      catalogs, writer.writeOptional(encodedProposal, Message::encode)),
+              TOTAL_TIMEOUT_MS,
+              TOTAL_TIMEOUT_MS,
+              this::acceptResponse));
+    }
+
+    private void acceptResponse(@Nullable ByteReader response) {
+      if (response != null) {
+        timer.cancel();
+        sends.forEach(Cancellable::cancel);
+        ClusterMetadata current = requireNonNull(MetadataCodec.decodeMetadata(response, catalogs));
+        observer.accept(current);
+        onResponse.accept(current);
+      }
+    }
   }
 
   private static TwofoldException createTimeoutError(Status status) {
@@ -125,13 +209,18 @@ final class MetadataClient {
       this.deadlineMs = deadlineMs;
     }
 
-    void send(@Nullable ClusterMetadata proposal) {
-      if (loop.nowMs() >= deadlineMs) {
-        result.completeExceptionally(
-            createTimeoutError(proposal == null ? Status.RETRY : Status.UNKNOWN));
-      } else {
-        callLeader(proposal, () -> send(proposal), current -> onResponse(proposal, current));
-      }
+    void start() {
+      queueFetch(new Fetch(result, deadlineMs, current -> onResponse(null, current)));
+    }
+
+    private void sendProposal(ClusterMetadata base, ClusterMetadata proposal) {
+      new LeaderCall(
+              base,
+              proposal,
+              deadlineMs,
+              () -> result.completeExceptionally(createTimeoutError(Status.UNKNOWN)),
+              current -> onResponse(proposal, current))
+          .sendIfDue();
     }
 
     private void onResponse(@Nullable ClusterMetadata proposal, ClusterMetadata current) {
@@ -145,7 +234,7 @@ final class MetadataClient {
       if (changed.equals(current)) {
         result.complete(current);
       } else {
-        send(changed.withNextVersion());
+        sendProposal(current, changed.withNextVersion());
       }
     }
   }

@@ -6,6 +6,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +23,7 @@ public final class MetadataService {
   private static final byte KEY = 0;
 
   private final ReplicatedStore store;
+  private final MetadataCodec codec = new MetadataCodec();
   private ClusterMetadata current;
 
   private MetadataService(ReplicatedStore store, ClusterMetadata current) {
@@ -65,12 +67,16 @@ public final class MetadataService {
   }
 
   private void onRequest(ByteReader request, Consumer<Message> responder) {
-    ClusterMetadata proposal = request.readOptional(ClusterMetadata::decode);
+    ClusterMetadata proposal =
+        request.readBoolean()
+            ? MetadataCodec.decodeMetadata(
+                request, List.of(codec.describeCatalog(current.catalog())))
+            : null;
     if (proposal != null && proposal.version() == current.version() + 1) {
       current = proposal;
       store.put(new byte[] {KEY}, proposal.toBytes());
     }
-    ClusterMetadata response = current;
+    Message response = codec.encodeMetadata(current, MetadataCodec.readDigests(request));
     store.confirmLeadership(() -> responder.accept(response));
   }
 }

@@ -1,9 +1,9 @@
 package io.twofold.topology;
 
+import static java.util.Objects.requireNonNull;
+
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
-import io.twofold.runtime.ByteReader;
-import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcClient;
@@ -45,18 +45,9 @@ final class MetadataSurvey {
    * @param hasAwaitedContact whether it has read the metadata shard or has run long enough to hear
    *     of its removal, and has not heard of one
    */
-  record Answer(boolean holdsReplica, boolean hasAwaitedContact, ClusterMetadata metadata)
-      implements Message {
-    static Answer decode(ByteReader reader) {
-      return new Answer(reader.readBoolean(), reader.readBoolean(), ClusterMetadata.decode(reader));
-    }
+  record Answer(boolean holdsReplica, boolean hasAwaitedContact, ClusterMetadata metadata) {}
 
-    @Override
-    public void encode(ByteWriter writer) {
-      metadata.encode(writer.writeBoolean(holdsReplica).writeBoolean(hasAwaitedContact));
-    }
-  }
-
+  private final MetadataCodec codec = new MetadataCodec();
   private final EventLoop loop;
   private final ClusterConfig config;
   private final int requestAddress;
@@ -89,11 +80,16 @@ final class MetadataSurvey {
     RpcServer.register(
         loop,
         requestAddress,
-        (_, responder) -> {
+        (request, responder) -> {
           Answer answer = localState.get();
+          Message metadata =
+              codec.encodeMetadata(answer.metadata, MetadataCodec.readDigests(request));
           responder.accept(
               writer -> {
-                answer.encode(writer);
+                metadata.encode(
+                    writer
+                        .writeBoolean(answer.holdsReplica)
+                        .writeBoolean(answer.hasAwaitedContact));
                 watermarks.encode(writer);
               });
         });
@@ -104,23 +100,28 @@ final class MetadataSurvey {
 
     Set<Integer> nodeIds = findSilentNodeIds(metadata);
     nodeIds.addAll(metadata.getReplicas(ShardId.METADATA));
-    askNodes(nodeIds);
+    askNodes(nodeIds, metadata);
   }
 
   void askSilentNodes(ClusterMetadata metadata) {
-    askNodes(findSilentNodeIds(metadata));
+    askNodes(findSilentNodeIds(metadata), metadata);
   }
 
-  private void askNodes(Set<Integer> nodeIds) {
+  private void askNodes(Set<Integer> nodeIds, ClusterMetadata metadata) {
+    List<MetadataCodec.KnownCatalog> catalogs = List.of(codec.describeCatalog(metadata.catalog()));
     for (int nodeId : nodeIds) {
       client.call(
           nodeId,
           requestAddress,
-          _ -> {},
+          writer -> MetadataCodec.writeDigests(catalogs, writer),
           CALL_TIMEOUT_MS,
           response -> {
             if (response != null) {
-              Answer answer = Answer.decode(response);
+              Answer answer =
+                  new Answer(
+                      response.readBoolean(),
+                      response.readBoolean(),
+                      requireNonNull(MetadataCodec.decodeMetadata(response, catalogs)));
               observer.accept(answer.metadata());
               watermarks.mergePositions(response);
               answers.put(nodeId, answer.holdsReplica());

@@ -66,6 +66,7 @@ public final class Topology {
   private final LeaderDirectory directory;
   private final MetadataCopy copy;
   private final MetadataClient client;
+  private final MetadataExchange exchange;
   private final Set<CommitProbe> localLeaderships = new LinkedHashSet<>();
   private final Map<ShardId, Heartbeat.Warning> localWarnings = new ConcurrentSkipListMap<>();
   private final Set<ShardId> shardsThatNeedFullNode = new ConcurrentSkipListSet<>();
@@ -117,7 +118,12 @@ public final class Topology {
             peers,
             shard -> getMetadata().getReplicas(shard),
             new DatabaseProbes(shard -> databaseProber.apply(shard)));
-    client = new MetadataClient(loop, directory, METADATA_RESPONSE_ADDRESS, this::adoptIfNewer);
+    client =
+        new MetadataClient(
+            loop, directory, METADATA_RESPONSE_ADDRESS, this::getMetadata, this::adoptIfNewer);
+    exchange =
+        new MetadataExchange(
+            loop, METADATA_REQUEST_ADDRESS, METADATA_COPY_ADDRESS, this::getMetadata);
     this.sharedSettings = sharedSettings;
     ClusterMetadata storedMetadata = MetadataFile.load(runtime.disk());
     identity = new NodeIdentity(runtime, config, sharedSettings, peers, storedMetadata);
@@ -162,11 +168,7 @@ public final class Topology {
               HEARTBEAT_ADDRESS,
               new UrgentHandler(
                   (senderNodeId, reader) -> onHeartbeat(senderNodeId, Heartbeat.decode(reader))));
-          loop.register(
-              METADATA_REQUEST_ADDRESS,
-              (senderNodeId, _) -> loop.send(senderNodeId, METADATA_COPY_ADDRESS, getMetadata()));
-          loop.register(
-              METADATA_COPY_ADDRESS, (_, reader) -> adoptIfNewer(ClusterMetadata.decode(reader)));
+          exchange.listen(this::adoptIfNewer);
           loop.scheduleRepeating(Heartbeat.INTERVAL_MS, this::onHeartbeatInterval);
           NodeWarningLog warningLog = new NodeWarningLog();
           loop.scheduleRepeating(
@@ -535,7 +537,7 @@ public final class Topology {
     }
     if (heartbeat.metadataVersion() > getMetadata().version() && !hasRequestedMetadata) {
       hasRequestedMetadata = true;
-      loop.send(senderNodeId, METADATA_REQUEST_ADDRESS, _ -> {});
+      exchange.requestCopy(senderNodeId);
     }
   }
 

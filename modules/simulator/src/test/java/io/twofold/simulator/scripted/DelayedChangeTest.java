@@ -363,6 +363,22 @@ final class DelayedChangeTest extends ScriptedCluster {
   }
 
   @Test
+  void boundsWhoseScanWasDelayedDoNotUndoARepeatedCreation() {
+    startCluster(StoreKind.ROWS);
+    ClusterService service = getGateway().node().cluster();
+    Interceptor scan = network.hold(matchEndpoint(Endpoint.PARTICIPANT, first.shard()));
+    CompletableFuture<Catalog> abandoned =
+        service.changeSchema(SET_MAX_COUNT, waitFor(service.issueChangeToken()));
+    waitUntilCaptured(scan);
+
+    waitFor(service.changeSchema(store.getCreation()));
+    scan.release();
+
+    assertRefused(abandoned, Status.INVALID);
+    commit(first.add(5));
+  }
+
+  @Test
   void tokenOfANodeWithStaleMetadataFollowsEveryAcknowledgedChange() {
     startCluster(StoreKind.ROWS);
     Host lagging = findGatewayWithoutLeadership();

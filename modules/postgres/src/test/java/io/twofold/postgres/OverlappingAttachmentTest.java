@@ -2,6 +2,7 @@ package io.twofold.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
@@ -20,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Attachments that are repeated, or that overlap other changes of their table. */
 class OverlappingAttachmentTest extends TestServer {
@@ -27,6 +30,10 @@ class OverlappingAttachmentTest extends TestServer {
   private static final SchemaChange DROP = new SchemaChange.DropTable("t");
   private static final String RELEASE = "DROP TRIGGER twofold_guard ON t";
   private static final String UPDATE = "UPDATE t SET id = 2 RETURNING id";
+  private static final String RAISE_FENCES =
+      "UPDATE twofold_internal.fences SET batch_number = batch_number + 1000";
+  private static final String SELECT_GUARDS =
+      "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'";
 
   private String url;
   private RowCluster cluster;
@@ -129,13 +136,33 @@ class OverlappingAttachmentTest extends TestServer {
   void attachmentInstallsNoGuardInADatabaseThatFailsItsFenceCheck(String name) {
     runSql(url, RELEASE + "; CREATE TABLE other (id int8 PRIMARY KEY)");
     cluster.world.runFor(1_000);
-    runSql(url, "UPDATE twofold_internal.fences SET batch_number = batch_number + 1000");
+    runSql(url, RAISE_FENCES);
     cluster.world.runFor(1_000);
 
     assertThatThrownBy(() -> cluster.waitForChange(new SchemaChange.AttachTable(name)))
         .hasMessageContaining("cannot attach table " + name);
 
-    assertThat(runSql(url, "SELECT 1 FROM pg_trigger WHERE tgname = 'twofold_guard'")).isEmpty();
+    assertThat(runSql(url, SELECT_GUARDS)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an attachment relies on the leaders' latest fence checks",
+      withExceptions = MultipleFailuresError.class)
+  void attachmentInstallsNoGuardInADatabaseThatWasReplacedSinceTheLatestFenceCheck() {
+    runSql(url, RELEASE);
+    cluster.world.runFor(1_000);
+    cluster.afterCall =
+        name -> {
+          if (name.equals("isTableChanged")) {
+            runSql(url, RAISE_FENCES);
+          }
+        };
+
+    CompletableFuture<Catalog> reply = cluster.getService().changeSchema(ATTACHMENT);
+    cluster.cluster.waitUntil("the attachment ends", 10_000, reply::isDone);
+
+    assertSoftly(softly -> softly.assertThat(runSql(url, SELECT_GUARDS)).isEmpty());
   }
 
   /** Runs an attachment to its end, with {@code action} after its call of {@code methodName}. */

@@ -9,6 +9,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.net.ConnectException;
+import java.net.UnknownHostException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -46,9 +47,13 @@ public final class GrpcErrors {
   /** Returns whether a failed call had no effect: the node refused it, or never received it. */
   public static boolean isRefusal(Throwable failure) {
     Reply reply = findReply(failure);
-    return reply != null
-        ? reply.status() != Status.UNKNOWN
-        : io.grpc.Status.fromThrowable(failure).getCause() instanceof ConnectException;
+    return reply != null ? reply.status() != Status.UNKNOWN : isConnectFailure(failure);
+  }
+
+  /** Returns whether a call failed before it had a connection, and so was not sent. */
+  public static boolean isConnectFailure(Throwable failure) {
+    Throwable cause = io.grpc.Status.fromThrowable(failure).getCause();
+    return cause instanceof ConnectException || cause instanceof UnknownHostException;
   }
 
   /**

@@ -33,14 +33,16 @@ final class ChangeCall<R, T> extends CompletableFuture<T> {
   }
 
   /**
-   * Sends the change, with a new token if {@code token} is null. Only an additive change replaces
-   * that after STALE_CHANGE, since any other could undo the later change.
+   * Sends the change, with a new token if {@code token} is null.
+   *
+   * @param renewsToken whether to replace that token after STALE_CHANGE. Only an additive change
+   *     may, since any other could undo the later change.
    */
-  CompletableFuture<T> start(@Nullable ChangeToken token, boolean isAdditive) {
+  CompletableFuture<T> start(@Nullable ChangeToken token, boolean renewsToken) {
     if (token != null) {
       sendChange(token, 0);
     } else {
-      sendWithNewToken(isAdditive ? MAX_TOKENS_PER_ADDITIVE_CHANGE : 1);
+      sendWithNewToken(renewsToken ? MAX_TOKENS_PER_ADDITIVE_CHANGE : 1);
     }
     return this;
   }

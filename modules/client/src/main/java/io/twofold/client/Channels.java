@@ -1,5 +1,6 @@
 package io.twofold.client;
 
+import io.grpc.ChannelCredentials;
 import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
@@ -8,6 +9,8 @@ import io.grpc.stub.MetadataUtils;
 import io.twofold.api.Batcher;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Role;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.util.List;
 
 /** Opens every connection of the client. */
@@ -16,7 +19,7 @@ final class Channels {
 
   /** Returns a channel to {@code host:port} whose I/O and callbacks run on {@code loop}. */
   static ManagedChannel open(String address, EventLoop loop, ClientOptions options) {
-    return NettyChannelBuilder.forTarget("dns:///" + address, options.credentials())
+    return createBuilder(address, options.credentials())
         .intercept(
             MetadataUtils.newAttachHeadersInterceptor(options.headers()),
             options.clusterIdInterceptor())
@@ -39,5 +42,18 @@ final class Channels {
                     + ":"
                     + node.grpcPort())
         .toList();
+  }
+
+  @SuppressWarnings("deprecation") // The replacement of nameResolverFactory affects the whole JVM.
+  private static NettyChannelBuilder createBuilder(String address, ChannelCredentials credentials) {
+    try {
+      new URI("//" + address).parseServerAuthority();
+      // The brackets of an IPv6 address must be escaped in the target's path.
+      return NettyChannelBuilder.forTarget(
+          new URI("dns", "", "/" + address, null, null).toString(), credentials);
+    } catch (URISyntaxException invalidHost) {
+      return NettyChannelBuilder.forTarget("dns:///unused", credentials)
+          .nameResolverFactory(HostNameResolver.createFactory(address));
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
 import io.twofold.api.Batcher;
+import io.twofold.api.GrpcErrors;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
@@ -388,7 +389,12 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
   }
 
   private void openStream(String address) {
-    streams.computeIfAbsent(address, unused -> new NodeStream(address, loop, options, this));
+    try {
+      streams.computeIfAbsent(address, unused -> new NodeStream(address, loop, options, this));
+    } catch (RuntimeException e) {
+      // An exception would cancel the timer that ends calls at their timeout.
+      lastFailure = GrpcErrors.fromGrpc(e, address);
+    }
   }
 
   private void resubmitUnroutedCalls() {

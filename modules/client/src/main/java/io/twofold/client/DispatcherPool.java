@@ -60,9 +60,14 @@ final class DispatcherPool {
   @SuppressWarnings("ReferenceEquality") // Each routing change makes a new instance.
   void refreshMembership(Supplier<CompletableFuture<Void>> statusFetcher) {
     Dispatcher.Leaders leaders = dispatchers.get(0).getLeaders();
-    if (leaders != refreshedLeaders || leaders.ledShardCount() < shardCounts.coordinator()) {
+    if (leaders != refreshedLeaders || hasLeaderlessShard()) {
       statusFetcher.get().thenRun(() -> refreshedLeaders = leaders);
     }
+  }
+
+  /** Returns whether some coordinator shard is claimed by none of the connected nodes. */
+  boolean hasLeaderlessShard() {
+    return dispatchers.get(0).getLeaders().ledShardCount() < shardCounts.coordinator();
   }
 
   /** Sends a request. Completing the future from outside ends its resends. */

@@ -72,7 +72,11 @@ public final class Snapshot implements AutoCloseable {
   /** Frees the snapshot. If the cluster is unreachable, its lease does. */
   @Override
   public void close() {
-    client.call(new Request.CloseSnapshot(handle));
+    try {
+      client.await(client.submit(new Request.CloseSnapshot(handle)));
+    } catch (TwofoldException interrupted) {
+      // An interrupt ends only the wait, and the request is still sent.
+    }
   }
 
   private static <P> Stream<P> streamPages(

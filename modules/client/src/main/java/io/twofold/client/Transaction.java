@@ -105,12 +105,13 @@ public final class Transaction implements AutoCloseable {
     isAbandoned |= lastReply == null;
     Request abandon = new Request.Abandon(handle);
     Reply reply = send(() -> abandon);
-    if (reply.status() == Status.RETRY) {
-      ErrorCode code = requireNonNull(reply.error()).code();
-      if (code == ErrorCode.UNAVAILABLE || code == ErrorCode.OVERLOADED) {
-        // The coordinator may not have seen the last call, and would wait for the lease to end.
-        client.submit(abandon);
-      }
+    ErrorCode code = reply.status() == Status.RETRY ? requireNonNull(reply.error()).code() : null;
+    if (reply.status() == Status.UNKNOWN
+        || code == ErrorCode.UNAVAILABLE
+        || code == ErrorCode.OVERLOADED) {
+      // The coordinator may not have seen the last call, and would wait for the lease to end.
+      // A commit that it has seen continues.
+      client.submit(abandon);
     }
   }
 

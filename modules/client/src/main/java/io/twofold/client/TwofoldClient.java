@@ -62,7 +62,6 @@ import org.jspecify.annotations.Nullable;
  * blocking method ends when its thread is interrupted, and leaves the interrupt status set.
  */
 public final class TwofoldClient implements TransactionService, ClusterService, AutoCloseable {
-  private static final int MEMBERSHIP_REFRESH_SECONDS = 10;
   private static final TransactionError INTERRUPTED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the calling thread was interrupted");
 
@@ -90,12 +89,8 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
       throw e;
     }
     dispatchers = new DispatcherPool(ioThreads, options, status);
-    updateMembership(status);
-    ioThreads.scheduleWithFixedDelay(
-        () -> dispatchers.refreshMembership(() -> getStatus().thenAccept(this::updateMembership)),
-        MEMBERSHIP_REFRESH_SECONDS,
-        MEMBERSHIP_REFRESH_SECONDS,
-        TimeUnit.SECONDS);
+    new MembershipRefresher(ioThreads.next(), options, unaryCaller, dispatchers, this::getStatus)
+        .start(status);
   }
 
   /** Connects with the default options. See {@link #builder}. */
@@ -252,7 +247,7 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   public CompletableFuture<Catalog> changeSchema(SchemaChange change, @Nullable ChangeToken token) {
     return new ChangeCall<Proto.Catalog, Catalog>(
             this, issued -> sendSchemaChange(change, issued), SchemaProtos::fromProto)
-        .start(token, change.isAdditive());
+        .start(token, change.isAdditive() && options.resend());
   }
 
   private CompletableFuture<Proto.Catalog> sendSchemaChange(
@@ -365,14 +360,6 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private static void stopIoThreads(UnaryCaller unaryCaller, EventLoopGroup ioThreads) {
     unaryCaller.close();
     ioThreads.shutdownGracefully(100, 2000, TimeUnit.MILLISECONDS);
-  }
-
-  private void updateMembership(ClusterStatus status) {
-    List<String> addresses = Channels.listCoordinatorAddresses(status);
-    if (!addresses.isEmpty()) {
-      unaryCaller.setAdvertisedAddresses(addresses);
-      dispatchers.updateMembership(status);
-    }
   }
 
   private void requireBlockingAllowed() {

@@ -66,6 +66,11 @@ final class UnaryCaller {
     advertisedAddresses = addresses;
   }
 
+  /** Sends the next calls to {@code address} first. */
+  synchronized void setCurrentAddress(String address) {
+    currentAddress = address;
+  }
+
   /** Returns a future that fails only with {@link TwofoldException}. */
   <Q, R> CompletableFuture<R> call(MethodDescriptor<Q, R> method, Q request) {
     return start(new UnaryCall<>(method, request, FIRST_TRY_TIMEOUT, options.timeout()));
@@ -243,11 +248,20 @@ final class UnaryCaller {
         inDoubtCount.decrementAndGet();
       }
       TwofoldException cause = GrpcErrors.fromGrpc(failure, target.address);
-      if (cause.getStatus() == Status.INVALID || isUnknownName(cause) || result.isDone()) {
+      if (cause.getStatus() == Status.INVALID
+          || cause.getError().code() == ErrorCode.EXPIRED
+          || isUnknownName(cause)
+          || result.isDone()) {
         fail(cause);
         return;
       }
       skipTarget(target);
+      if (!options.resend()
+          && CHANGE_METHODS.contains(method)
+          && !GrpcErrors.isConnectFailure(failure)) {
+        fail(cause);
+        return;
+      }
       if (io.grpc.Status.fromThrowable(failure).getCode()
           == io.grpc.Status.Code.DEADLINE_EXCEEDED) {
         if (remainingTransferTryCount > 0 && --remainingTransferTryCount > 0) {

@@ -1,119 +1,69 @@
 package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterStatus;
+import io.twofold.model.ErrorCode;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The client with unusual host names, outdated nodes and slow links. */
-@Timeout(60)
+/** The client with unusual host names and outdated nodes. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ConnectivityTest {
-  private static final int UPLOAD_BYTES_PER_SECOND = 100_000;
+  private static final Operation PUT = Operations.putDocument("c", "k", "1");
 
-  @Test
-  @ExpectedToFail(
-      value = "gRPC rejects the host name, and its exception cancels the dispatcher's timer",
-      withExceptions = MultipleFailuresError.class)
-  void callIsAnsweredIfAnAdvertisedHostHasAnUnderscore() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"node_1.localhost", "node-.localhost", "::1%missing"})
+  void callIsAnsweredIfAnAdvertisedHostIsNotValidInAUri(String host) throws IOException {
     try (FakeNode node = new FakeNode()) {
-      node.advertisedHost = "node_1.localhost";
+      node.advertisedHost = host;
       try (TwofoldClient client = node.createClientBuilder().connect()) {
-        CompletableFuture<Reply> reply =
-            client.transactAsync("id", Operations.putDocument("c", "k", "1"));
-
-        Reply answer = reply.copy().completeOnTimeout(null, 4, TimeUnit.SECONDS).join();
-        assertSoftly(softly -> softly.assertThat(answer).as("the reply after 4 s").isNotNull());
+        assertThat(client.transactAsync("id", PUT))
+            .succeedsWithin(Duration.ofSeconds(15))
+            .matches(Reply::isCommitted);
       }
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"node_1.localhost:0", "[::1]:0", "[:]:0", "127.0.0.1:99999"})
+  void connectSkipsAnUnusableAddress(String address) throws IOException {
+    try (FakeNode node = new FakeNode();
+        TwofoldClient client =
+            TwofoldClient.connect(List.of(address, "127.0.0.1:" + node.getPort()))) {
+      assertThat(client.transact("id", PUT).status()).isEqualTo(Status.COMMITTED);
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "status calls stay with the node that answered last, even if it knows no leader",
-      withExceptions = MultipleFailuresError.class)
-  void nodeListIsNotAlwaysTakenFromARemovedNode() throws IOException {
+  void addedNodeIsLearnedWhileARemovedNodeStillAnswers() throws IOException {
     try (FakeNode removed = new FakeNode();
         FakeNode member = new FakeNode();
         FakeNode added = new FakeNode()) {
-      removed.leaderlessShardCount = removed.shardCount;
+      removed.knowsLeaders = false;
       removed.advertisedPorts = List.of(removed.getPort(), member.getPort());
       member.advertisedPorts = List.of(member.getPort(), added.getPort());
-      try (TwofoldClient client = removed.createClientBuilder().connect()) {
-        List<Integer> ports =
-            Stream.generate(() -> client.getStatus().join())
-                .limit(3)
-                .flatMap(status -> status.nodes().stream())
-                .map(ClusterStatus.NodeStatus::grpcPort)
-                .toList();
-
-        assertSoftly(softly -> softly.assertThat(ports).contains(added.getPort()));
+      added.advertisedPorts = member.advertisedPorts;
+      for (FakeNode node : List.of(removed, member)) {
+        node.leaderlessShardCount = node.shardCount;
+        node.script = request -> FakeNode.fail(Status.RETRY, ErrorCode.UNAVAILABLE);
       }
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only inbound bytes count as progress of a stream",
-      withExceptions = MultipleFailuresError.class)
-  void slowUploadIsNotRestarted() throws IOException {
-    try (FakeNode node = new FakeNode();
-        ServerSocket proxy = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      new Thread(() -> acceptConnections(proxy, node.getPort())).start();
-      node.advertisedPorts = List.of(proxy.getLocalPort());
       try (TwofoldClient client =
-          TwofoldClient.builder(List.of("127.0.0.1:" + proxy.getLocalPort()))
-              .ioThreads(1)
-              .timeout(Duration.ofMinutes(1))
-              .connect()) {
-        String json = '"' + "x".repeat(15 * UPLOAD_BYTES_PER_SECOND) + '"';
-        CompletableFuture<Reply> reply =
-            client.transactAsync("id", Operations.putDocument("c", "k", json));
-        FakeNode.waitUntil(() -> reply.isDone() || client.getStatistics().resends() > 0);
+          removed.createClientBuilder().timeout(Duration.ofSeconds(25)).connect()) {
+        assertThat(client.transact("id", PUT).status()).isEqualTo(Status.COMMITTED);
 
-        assertSoftly(softly -> softly.assertThat(client.getStatistics().resends()).isZero());
-        assertThat(reply.join().status()).isEqualTo(Status.COMMITTED);
+        assertThat(client.getStatus().join().nodes())
+            .map(ClusterStatus.NodeStatus::grpcPort)
+            .contains(added.getPort());
       }
-    }
-  }
-
-  private static void acceptConnections(ServerSocket proxy, int targetPort) {
-    try {
-      while (true) {
-        Socket client = proxy.accept();
-        Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-        new Thread(() -> forwardBytes(client, server, UPLOAD_BYTES_PER_SECOND)).start();
-        new Thread(() -> forwardBytes(server, client, Integer.MAX_VALUE)).start();
-      }
-    } catch (IOException closed) {
-      // The test has closed the proxy.
-    }
-  }
-
-  private static void forwardBytes(Socket source, Socket destination, int bytesPerSecond) {
-    try (source;
-        destination) {
-      byte[] buffer = new byte[1024];
-      for (int length; (length = source.getInputStream().read(buffer)) > 0; ) {
-        destination.getOutputStream().write(buffer, 0, length);
-        Thread.sleep(1_000L * length / bytesPerSecond);
-      }
-    } catch (IOException | InterruptedException closed) {
-      // One side has closed the connection.
     }
   }
 }

@@ -10,15 +10,19 @@ import io.grpc.netty.shaded.io.grpc.netty.NettyServerBuilder;
 import io.grpc.stub.MetadataUtils;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.twofold.api.TopologyProtos;
 import io.twofold.api.v1.Proto;
 import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.api.wire.ReplyWire;
 import io.twofold.api.wire.RequestView;
 import io.twofold.model.ChangeToken;
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Handle;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import java.io.IOException;
@@ -61,6 +65,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
   /** If positive, the size of an immediate reply to each backup message. */
   volatile int backupReplyBytes;
+
+  /** Whether the status names a leader, which that of a removed node does not. */
+  volatile boolean knowsLeaders = true;
 
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
@@ -164,6 +171,14 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
           .setHost(advertisedHost)
           .setGrpcPort(port);
     }
+    status.addShards(
+        TopologyProtos.toProto(
+            new ClusterStatus.ShardStatus(
+                new ShardId(Role.COORDINATOR, 0),
+                knowsLeaders ? "n" : null,
+                List.of("n"),
+                List.of(),
+                List.of())));
     observer.onNext(status.build());
     observer.onCompleted();
   }

@@ -1,7 +1,6 @@
 package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Request;
@@ -9,16 +8,11 @@ import io.twofold.model.Status;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Closing a transaction or a snapshot frees it before its lease ends. */
 @Timeout(60)
 final class HandleCloseTest {
   @Test
-  @ExpectedToFail(
-      value = "close sends nothing after an UNKNOWN commit",
-      withExceptions = MultipleFailuresError.class)
   void transactionIsAbandonedAfterAnUnknownCommit() throws IOException {
     try (FakeNode node = new FakeNode();
         TwofoldClient client = node.createClientBuilder().resend(false).connect()) {
@@ -36,9 +30,6 @@ final class HandleCloseTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a blocking call on an interrupted thread sends nothing",
-      withExceptions = MultipleFailuresError.class)
   void snapshotIsClosedOnAnInterruptedThread() throws IOException {
     try (FakeNode node = new FakeNode();
         TwofoldClient client = node.createClientBuilder().connect()) {
@@ -57,6 +48,6 @@ final class HandleCloseTest {
   private static void assertReceived(FakeNode node, TwofoldClient client, String expectedKind) {
     // This call follows any asynchronous request on the client's only stream.
     client.getOutcome("id");
-    assertSoftly(softly -> softly.assertThat(node.listReceivedKinds()).contains(expectedKind));
+    assertThat(node.listReceivedKinds()).contains(expectedKind);
   }
 }

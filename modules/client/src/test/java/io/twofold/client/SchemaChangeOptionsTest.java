@@ -2,18 +2,17 @@ package io.twofold.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.api.GrpcErrors;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
+import io.twofold.model.Status;
+import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The resends and timeouts of schema changes. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -22,16 +21,44 @@ final class SchemaChangeOptionsTest {
       GrpcErrors.toGrpc(TwofoldException.invalid(ErrorCode.MALFORMED, "scripted"));
 
   @Test
-  @ExpectedToFail(
-      value = "unary calls ignore resend(false)",
-      withExceptions = MultipleFailuresError.class)
   void changeIsSentOnceWithoutResend() throws IOException {
     try (FakeNode node = new FakeNode();
         TwofoldClient client = node.createClientBuilder().resend(false).connect()) {
       node.changeFailures.addAll(List.of(io.grpc.Status.UNAVAILABLE.asException(), refusal));
       assertThatThrownBy(() -> client.createCollection("c")).isInstanceOf(TwofoldException.class);
 
-      assertSoftly(softly -> softly.assertThat(node.changeTokens).hasSize(1));
+      assertThat(node.changeTokens).hasSize(1);
+    }
+  }
+
+  @Test
+  void staleChangeIsSentOnceWithoutResend() throws IOException {
+    try (FakeNode node = new FakeNode();
+        TwofoldClient client = node.createClientBuilder().resend(false).connect()) {
+      node.changeFailures.add(
+          GrpcErrors.toGrpc(TwofoldException.invalid(ErrorCode.STALE_CHANGE, "scripted")));
+      assertThatThrownBy(() -> client.createCollection("c")).isInstanceOf(TwofoldException.class);
+
+      assertThat(node.changeTokens).hasSize(1);
+    }
+  }
+
+  @Test
+  void expiredChangeIsNotResent() throws IOException {
+    try (FakeNode node = new FakeNode();
+        TwofoldClient client = node.createClientBuilder().connect()) {
+      TransactionError expiry = new TransactionError(ErrorCode.EXPIRED, "scripted");
+      node.changeFailures.addAll(
+          List.of(GrpcErrors.toGrpc(new TwofoldException(Status.UNKNOWN, expiry)), refusal));
+
+      assertThatThrownBy(() -> client.await(client.changeSchema(new SchemaChange.AttachTable("t"))))
+          .isInstanceOfSatisfying(
+              TwofoldException.class,
+              failure -> {
+                assertThat(failure.getStatus()).isEqualTo(Status.UNKNOWN);
+                assertThat(failure.getError()).isEqualTo(expiry);
+              });
+      assertThat(node.changeTokens).hasSize(1);
     }
   }
 
@@ -44,7 +71,7 @@ final class SchemaChangeOptionsTest {
   void tableAttachOutlastsTheDefaultTimeout() throws IOException {
     long timeoutMs = measureTimeoutMs(new SchemaChange.AttachTable("t"));
 
-    assertSoftly(softly -> softly.assertThat(timeoutMs).isGreaterThan(10_000));
+    assertThat(timeoutMs).isGreaterThan(10_000);
   }
 
   private long measureTimeoutMs(SchemaChange change) throws IOException {

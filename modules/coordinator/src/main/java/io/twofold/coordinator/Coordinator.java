@@ -350,6 +350,12 @@ public final class Coordinator {
   }
 
   private void checkId(Call call, CoordinatorRequest.CheckId check, @Nullable Transaction running) {
+    Attempt attempt = check.attempt() == null ? null : table.findAttempt(check.attempt());
+    if (attempt != null
+        && attempt.transaction instanceof InteractiveTransaction owner
+        && Objects.equals(check.id(), owner.id)) {
+      owner.renewLease();
+    }
     if (running != null && running.isCommitting()) {
       running.defer(call);
     } else if (running instanceof InteractiveTransaction transaction

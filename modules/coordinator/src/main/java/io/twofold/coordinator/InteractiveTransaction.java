@@ -416,7 +416,7 @@ final class InteractiveTransaction extends Transaction {
     return error == null;
   }
 
-  private void renewLease() {
+  void renewLease() {
     leaseEndMs = coordinator.loop.nowMs() + leaseMs;
   }
 }

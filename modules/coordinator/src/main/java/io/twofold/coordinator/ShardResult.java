@@ -11,7 +11,7 @@ public record ShardResult(int operationIndex, byte[] bytes) implements Message {
     return new ShardResult(reader.readVarintAsInt(), reader.readBytes());
   }
 
-  static long countBytes(List<ShardResult> results) {
+  public static long countBytes(List<ShardResult> results) {
     long byteCount = 0;
     for (ShardResult result : results) {
       byteCount += result.bytes.length;

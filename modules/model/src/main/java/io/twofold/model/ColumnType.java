@@ -26,6 +26,18 @@ public enum ColumnType {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /**
+   * Returns the most bytes by which a value in a reply exceeds its stored size and the 16 bytes
+   * that each column counts for its framing.
+   */
+  public int getMaxExpansionBytes() {
+    return switch (this) {
+      case UUID, DECIMAL -> 13;
+      case DATE, TIMESTAMP -> 9;
+      case INT64, FLOAT64, STRING, BOOL, BYTES -> 0;
+    };
+  }
+
   /** Returns whether {@code row.add} accepts the type. */
   public boolean isNumeric() {
     return this == INT64 || this == FLOAT64 || this == DECIMAL;

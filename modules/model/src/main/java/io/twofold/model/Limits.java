@@ -21,7 +21,10 @@ public final class Limits {
   public static final int MAX_DEFAULT_VALUE_BYTES = 1024;
   public static final int MAX_CATALOG_BYTES = 4 << 20;
 
-  /** What column names and defaults may add to a reply. With the results, it fits one message. */
+  /** The results of a reply as they are encoded, which must fit one gRPC message of 64 MiB. */
+  public static final int MAX_ENCODED_RESULT_BYTES = 63 << 20;
+
+  /** What column names and defaults may add to a reply. */
   public static final int MAX_RESULT_OVERHEAD_BYTES = 24 << 20;
 
   private Limits() {}

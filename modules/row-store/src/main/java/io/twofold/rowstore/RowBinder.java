@@ -135,8 +135,16 @@ public final class RowBinder implements OperationBinder<RowOperationView> {
 
   @Override
   public long estimateOverheadBytes(RowOperationView operation, Catalog catalog, Result result) {
-    long rowCount = result instanceof Result.Rows page ? page.rows().size() : 1;
-    return rowCount * getLayout(operation, catalog).getRowOverheadBytes();
+    return countRows(result) * getLayout(operation, catalog).getRowOverheadBytes();
+  }
+
+  @Override
+  public long estimateExpansionBytes(RowOperationView operation, Catalog catalog, Result result) {
+    return countRows(result) * getLayout(operation, catalog).getRowExpansionBytes();
+  }
+
+  private static long countRows(Result result) {
+    return result instanceof Result.Rows page ? page.rows().size() : 1;
   }
 
   private TableLayout getLayout(RowOperationView operation, Catalog catalog) {

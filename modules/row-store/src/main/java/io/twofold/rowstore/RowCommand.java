@@ -1,11 +1,16 @@
 package io.twofold.rowstore;
 
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.rowstore.format.EncodedValues;
+import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.CommandResults;
+import io.twofold.transaction.ScanPage;
 import io.twofold.transaction.lock.LockMode;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +55,31 @@ final class RowCommand {
       int maxBytes,
       int columnCount,
       boolean reverse) {
+    /**
+     * The pages of all shards fit the limit on results if none exceeds its share by this factor.
+     */
+    private static final long MAX_OVERRUN_FACTOR = 3;
+
+    /**
+     * Cuts {@code page} before a row that is too large for this shard's share of a table scan. The
+     * row at {@code fromKey}, which only one shard has, is exempt, so that the next page returns
+     * it.
+     */
+    ScanPage cutBeforeLargeRow(ScanPage page) {
+      if (!Arrays.equals(key, RowKeys.encodeTablePrefix(RowKeys.decodeTableId(key)))) {
+        return page;
+      }
+      long byteCount = 0;
+      for (int index = 0; index < page.entries().size(); index++) {
+        ReplicatedStore.Entry row = page.entries().get(index);
+        byteCount += row.key().length + row.value().length;
+        if (byteCount > MAX_OVERRUN_FACTOR * maxBytes && !Arrays.equals(row.key(), fromKey)) {
+          return new ScanPage(List.copyOf(page.entries().subList(0, index)), row.key());
+        }
+      }
+      return page;
+    }
+
     Scan withToKey(byte[] newToKey) {
       return new Scan(key, fromKey, newToKey, maxRowCount, maxBytes, columnCount, reverse);
     }

@@ -38,7 +38,8 @@ final class RowScanner {
                 .keySet()
                 .removeIf(key -> !ScanPage.isExamined(key, resumeKey, scan.reverse()));
             onRead.accept(
-                cutPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey, scan));
+                scan.cutBeforeLargeRow(
+                    cutPage(applyOwnWrites(entries, ownWrites, scan.reverse()), resumeKey, scan)));
           }
         };
     store.scanIfNeeded(

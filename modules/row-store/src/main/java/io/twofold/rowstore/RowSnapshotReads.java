@@ -33,7 +33,10 @@ public final class RowSnapshotReads {
         new ShardView.Query(
             scan.fromKey(), scan.toKey(), scan.reverse(), scan.maxRowCount() + 1, scan.maxBytes()),
         (rows, resumeKey) ->
-            new RowResult(scan.columnCount(), new ScanPage(rows, resumeKey).toBytes()).toBytes());
+            new RowResult(
+                    scan.columnCount(),
+                    scan.cutBeforeLargeRow(new ScanPage(rows, resumeKey)).toBytes())
+                .toBytes());
   }
 
   private static byte[] checkRow(TableLayout layout, RowCommand check, byte @Nullable [] row) {

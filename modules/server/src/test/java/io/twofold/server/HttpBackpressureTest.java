@@ -1,7 +1,7 @@
 package io.twofold.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Status;
@@ -15,17 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** HTTP clients that send much at once. */
 @Timeout(60)
 final class HttpBackpressureTest {
 
   @Test
-  @ExpectedToFail(
-      value = "the HTTP codec closes a connection with more than 128 unanswered requests",
-      withExceptions = MultipleFailuresError.class)
   void everyPipelinedRequestIsAnswered() throws IOException {
     int requestCount = 1_500;
     String requests =
@@ -50,6 +45,6 @@ final class HttpBackpressureTest {
 
     long responseCount =
         Pattern.compile("HTTP/1.1 200").matcher(responses.toString(UTF_8)).results().count();
-    assertSoftly(softly -> softly.assertThat(responseCount).isEqualTo(requestCount));
+    assertThat(responseCount).isEqualTo(requestCount);
   }
 }

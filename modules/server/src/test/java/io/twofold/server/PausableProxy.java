@@ -6,12 +6,15 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 
 /** Forwards TCP on loopback. Once paused it is as silent as a stopped process. */
 final class PausableProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile boolean isPaused;
+  volatile int uploadBytesPerSecond = Integer.MAX_VALUE;
 
   PausableProxy(int targetPort) throws IOException {
     startThread(
@@ -20,8 +23,8 @@ final class PausableProxy implements AutoCloseable {
             Socket client = listener.accept();
             Socket server = new Socket(InetAddress.getLoopbackAddress(), targetPort);
             sockets.addAll(List.of(client, server));
-            startThread(() -> forward(client, server));
-            startThread(() -> forward(server, client));
+            startThread(() -> forward(client, server, true));
+            startThread(() -> forward(server, client, false));
           }
         });
   }
@@ -42,10 +45,13 @@ final class PausableProxy implements AutoCloseable {
     }
   }
 
-  private void forward(Socket source, Socket destination) throws IOException {
+  private void forward(Socket source, Socket destination, boolean isUpload) throws IOException {
     byte[] buffer = new byte[8192];
     for (int length; (length = source.getInputStream().read(buffer)) > 0 && !isPaused; ) {
       destination.getOutputStream().write(buffer, 0, length);
+      if (isUpload) {
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(length) / uploadBytesPerSecond);
+      }
     }
   }
 

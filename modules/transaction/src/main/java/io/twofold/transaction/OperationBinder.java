@@ -25,4 +25,9 @@ public interface OperationBinder<T extends OperationView> {
   default long estimateOverheadBytes(T operation, Catalog catalog, Result result) {
     return 0;
   }
+
+  /** Returns how many more bytes the values of {@code result} may take in a reply's encoding. */
+  default long estimateExpansionBytes(T operation, Catalog catalog, Result result) {
+    return 0;
+  }
 }

@@ -257,7 +257,7 @@ final class CallRunner {
     }
     TransactionError error = cause.getError();
     if (!RequestBinder.dependsOnSchemas(request, error)) {
-      responder.refuse(call, cause.getStatus(), error);
+      renewLease(call, () -> responder.refuse(call, cause.getStatus(), error));
     } else if (!call.isCatalogFetched) {
       restartWithNewestCatalog(call);
     } else {
@@ -274,6 +274,17 @@ final class CallRunner {
     }
   }
 
+  /** Tells the leader of a step that the gateway refuses. Other calls go on at once. */
+  private void renewLease(ClientCall call, Runnable onDone) {
+    CoordinatorRequest renewal =
+        RequestBinder.createLeaseRenewal(call.openRequest(), context.shardCounts().coordinator());
+    if (renewal == null) {
+      onDone.run();
+    } else {
+      router.deliver(RoutedCall.of(renewal, _ -> onDone.run()));
+    }
+  }
+
   /** Replies with what the id's outcome means for the request, unless there is no outcome. */
   private void checkId(
       ClientCall call,
@@ -281,7 +292,7 @@ final class CallRunner {
       Runnable onUndecided,
       UnaryOperator<TransactionError> conflictDescriber) {
     if (check.id() == null) {
-      onUndecided.run();
+      renewLease(call, onUndecided);
       return;
     }
     Consumer<CoordinatorReply> onChecked =

@@ -100,6 +100,7 @@ public final class OperationCodec {
     List<ShardResult> sorted = new ArrayList<>(shardResults);
     sorted.sort(Comparator.comparingInt(ShardResult::operationIndex));
     long overheadBytes = 0;
+    long valueBytes = ShardResult.countBytes(shardResults);
     for (int position = 0; position < sorted.size(); ) {
       int index = sorted.get(position).operationIndex();
       List<byte[]> encoded = new ArrayList<>(1);
@@ -114,11 +115,13 @@ public final class OperationCodec {
         case RowOperationView row -> {
           results[index] = rowBinder.decodeResult(row, catalog, encoded);
           overheadBytes += rowBinder.estimateOverheadBytes(row, catalog, results[index]);
+          valueBytes += rowBinder.estimateExpansionBytes(row, catalog, results[index]);
         }
         case DocumentOperationView document ->
             results[index] = documentBinder.decodeResult(document, catalog, encoded);
       }
-      if (overheadBytes > Limits.MAX_RESULT_OVERHEAD_BYTES) {
+      if (overheadBytes > Limits.MAX_RESULT_OVERHEAD_BYTES
+          || overheadBytes + valueBytes > Limits.MAX_ENCODED_RESULT_BYTES) {
         return null;
       }
     }

@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates a client request and encodes it for its coordinator shard. Thread-safe. */
 final class RequestBinder {
+  private static final int LEASE_RENEWAL_TIMEOUT_MS = 500;
+
   private static final int DEFAULT_LEASE_MS = 5_000;
 
   private final OperationCodec codec;
@@ -77,6 +79,22 @@ final class RequestBinder {
       case COMMIT -> createIdCheck(request, 0, timeoutMs);
       default -> throw new IllegalArgumentException("request has no operations: " + request.kind());
     };
+  }
+
+  /** Returns a check that only renews a step's lease, or null without a step or a valid handle. */
+  static @Nullable CoordinatorRequest createLeaseRenewal(RequestView request, int shardCount) {
+    if (request.kind() != RequestView.Kind.EXECUTE && request.kind() != RequestView.Kind.COMMIT) {
+      return null;
+    }
+    try {
+      Handle handle = Handle.parse(request.handle());
+      return handle.coordinatorShard() < shardCount
+          ? new CoordinatorRequest.CheckId(
+              handle.id(), toAttemptId(handle), 0, LEASE_RENEWAL_TIMEOUT_MS, null)
+          : null;
+    } catch (TwofoldException _) {
+      return null;
+    }
   }
 
   private static CoordinatorRequest createIdCheck(RequestView request, int step, int timeoutMs) {

@@ -50,6 +50,7 @@ public final class TableLayout {
   private final Value[] defaults;
   private final byte[] defaultRow;
   private final int rowOverheadBytes;
+  private final int rowExpansionBytes;
 
   public TableLayout(Catalog.Table table) {
     this.table = table;
@@ -86,6 +87,8 @@ public final class TableLayout {
                     column.toStored(Objects.requireNonNullElse(column.defaultValue(), Value.NULL)))
             .toArray(Value[]::new);
     this.defaultRow = RowCodec.encode(defaults);
+    this.rowExpansionBytes =
+        schema.columns().stream().mapToInt(column -> column.type().getMaxExpansionBytes()).sum();
     this.rowOverheadBytes =
         schema.columns().stream()
             .mapToInt(
@@ -99,6 +102,13 @@ public final class TableLayout {
   /** Returns the most that column names and defaults add to a stored row when it is returned. */
   public int getRowOverheadBytes() {
     return rowOverheadBytes;
+  }
+
+  /**
+   * Returns the most that values which are sent as text add beyond {@link #getRowOverheadBytes}.
+   */
+  public int getRowExpansionBytes() {
+    return rowExpansionBytes;
   }
 
   public String getName() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBufUtil;
 import io.twofold.api.SchemaProtos;
 import io.twofold.api.wire.FeedWire;
+import io.twofold.model.ColumnType;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Reply;
 import io.twofold.model.Result;
@@ -14,6 +15,7 @@ import java.util.Map;
 /** Estimates the encoded size of results. */
 public final class ResultSizes {
   private static final int FRAMING_BYTES_PER_COLUMN = 16;
+  private static final int UUID_TEXT_BYTES = 36;
   private static final int MAX_COPIED_CHARS = 64 << 10;
 
   private ResultSizes() {}
@@ -52,6 +54,10 @@ public final class ResultSizes {
               + switch (column.getValue()) {
                 case Value.Text text -> countUtf8Bytes(text.value());
                 case Value.Bytes bytes -> bytes.value().length;
+                case Value.Uuid _ -> UUID_TEXT_BYTES;
+                case Value.Decimal _ -> ColumnType.DECIMAL.getMaxExpansionBytes();
+                case Value.Date _ -> ColumnType.DATE.getMaxExpansionBytes();
+                case Value.Timestamp _ -> ColumnType.TIMESTAMP.getMaxExpansionBytes();
                 default -> 0;
               };
     }

@@ -31,6 +31,9 @@ final class RequestStream implements StreamObserver<InputStream> {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
   private static final int TICK_MS = 50;
 
+  /** How long a partly received message counts as arriving after its latest bytes. */
+  private static final int UPLOAD_STALL_TICKS = 5000 / TICK_MS;
+
   /** What a request counts against the node's budget beyond its encoded size. */
   static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -49,6 +52,7 @@ final class RequestStream implements StreamObserver<InputStream> {
 
   private int inFlightCount;
   private int batchRefusalCount;
+  private int remainingUploadTicks;
 
   /** The results in {@link #batch}, for which {@link #replyBuffer} is charged. */
   private long batchResultBytes;
@@ -80,6 +84,11 @@ final class RequestStream implements StreamObserver<InputStream> {
     sender.disableAutoRequest();
     sender.setOnReadyHandler(stream::onReady);
     sender.setOnCancelHandler(stream::close);
+    CallMemory.CURRENT
+        .get()
+        .observeUpload(
+            receivedBytes ->
+                stream.remainingUploadTicks = receivedBytes > 0 ? UPLOAD_STALL_TICKS : 0);
     stream.ticker =
         scheduler.ioThread.scheduleWithFixedDelay(stream::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
     return stream;
@@ -229,8 +238,9 @@ final class RequestStream implements StreamObserver<InputStream> {
       StreamWire.addLeadership(
           batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());
       sendBatch();
-    } else if (!isReading) {
-      // Pings go unread during a pause, and the client must not take that for a failure.
+    } else if (!isReading || remainingUploadTicks > 0) {
+      // Pings go unread during a pause or an upload, which the client must not take for a failure.
+      remainingUploadTicks = Math.max(0, remainingUploadTicks - 1);
       sendBatch();
     }
   }

@@ -2,8 +2,10 @@ package io.twofold.server.http;
 
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -30,6 +32,9 @@ public final class HttpServer implements AutoCloseable {
   private static final int MAX_IO_THREADS = 4;
   private static final int MAX_HEADER_BYTES = 16 << 10;
 
+  /** Reading pauses while a pipelined request waits, so this bounds the decoded requests too. */
+  private static final int MAX_READ_BYTES = 16 << 10;
+
   /** Netty also counts a connection as idle while its request waits for a lock. */
   private static final int IDLE_TIMEOUT_SECONDS = Limits.MAX_TIMEOUT_MS / 1000 + 60;
 
@@ -53,6 +58,12 @@ public final class HttpServer implements AutoCloseable {
             .group(ioThreads)
             .channel(NioServerSocketChannel.class)
             .handler(new ConnectionLimit())
+            .childOption(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new AdaptiveRecvByteBufAllocator(
+                    AdaptiveRecvByteBufAllocator.DEFAULT_MINIMUM,
+                    AdaptiveRecvByteBufAllocator.DEFAULT_INITIAL,
+                    MAX_READ_BYTES))
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
                   @Override
@@ -106,7 +117,8 @@ public final class HttpServer implements AutoCloseable {
             new HttpServerCodec(
                 new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_HEADER_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES)),
+                    .setMaxHeaderSize(MAX_HEADER_BYTES),
+                /* maxPipelineDepth= */ MAX_READ_BYTES),
             new HttpConnection(routes, budgets));
   }
 }

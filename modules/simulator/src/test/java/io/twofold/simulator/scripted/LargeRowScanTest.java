@@ -1,11 +1,14 @@
 package io.twofold.simulator.scripted;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.api.Requests;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
+import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
@@ -14,21 +17,19 @@ import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
 import io.twofold.simulator.SimulatedCluster;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans of a table whose rows are larger than one shard's share of a page. */
 final class LargeRowScanTest extends ScriptedCluster {
   private static final int SHARD_COUNT = 36;
 
-  @Test
-  @ExpectedToFail(
-      value = "each shard returns at least one row, and their sum exceeds the limit of results",
-      withExceptions = MultipleFailuresError.class)
-  void scanWithLimitOneReturnsARow() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void scanReturnsEveryRowInOrder(boolean usesSnapshot) {
     List<Role> roles = List.of(Role.COORDINATOR, Role.ROW, Role.DOCUMENT);
     cluster =
         new SimulatedCluster(
@@ -43,16 +44,28 @@ final class LargeRowScanTest extends ScriptedCluster {
         new SchemaChange.CreateTable(
             new TableSchema(StoreKind.TABLE, List.of("key"), List.of(), columns)));
     Map<String, Value> values = Map.of("text", Value.of("x".repeat(1_000_000)));
+    List<Long> keys = new ArrayList<>();
     for (int shardIndex = 0; shardIndex < SHARD_COUNT; shardIndex++) {
       long key = findAbsentTally(new ShardId(Role.ROW, shardIndex)).key();
+      keys.add(key);
       commit(new Operation.RowPut(StoreKind.TABLE, Map.of("key", Value.of(key)), values));
     }
 
-    Reply reply =
-        waitFor(
-            submit(
-                ID, new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 1, null)));
+    String snapshot = usesSnapshot ? call(new Request.OpenSnapshot(0)).handle() : null;
+    List<Long> scannedKeys = new ArrayList<>();
+    String cursor = null;
+    int pageCount = 0;
+    do {
+      Operation scan =
+          new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 1, cursor);
+      Reply reply = call(Requests.createTransaction(null, snapshot, List.of(scan), 0));
+      assertThat(reply.error()).isNull();
+      assertThat(++pageCount).isLessThanOrEqualTo(SHARD_COUNT * 2 + 1);
+      Result.Rows page = (Result.Rows) reply.results().getFirst();
+      page.rows().forEach(row -> scannedKeys.add(row.get("key").asLong()));
+      cursor = page.cursor();
+    } while (cursor != null);
 
-    assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+    assertThat(scannedKeys).isEqualTo(keys.stream().sorted().toList());
   }
 }

@@ -1,32 +1,45 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each call of an interactive transaction restarts its lease. */
 final class LeaseRenewalTest extends ScriptedCluster {
-  @Test
-  @ExpectedToFail(
-      value = "a step that the gateway cannot bind does not renew the lease",
-      withExceptions = MultipleFailuresError.class)
-  void stepWithAnUnknownCollectionRenewsTheLease() {
+  static Stream<Arguments> listInvalidSteps() {
+    return Stream.of(ID, null)
+        .flatMap(
+            id ->
+                Stream.of(
+                    Arguments.of(id, new Operation.DocumentGet("unknown", "k", "", false)),
+                    Arguments.of(
+                        id,
+                        new Operation.DocumentGet(
+                            StoreKind.COLLECTION, "k", "no pointer", false))));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidSteps")
+  void invalidStepRenewsTheLease(@Nullable String id, Operation invalid) {
     startCluster(StoreKind.ROWS);
-    String handle = call(new Request.Begin(ID, 2_000, null)).handle();
+    String handle = call(new Request.Begin(id, 2_000, null)).handle();
     world.runFor(1_500);
-    Operation invalid = new Operation.DocumentPut("unknown", "k", "1");
     assertThat(call(createStep(handle, 1, invalid)).status()).isEqualTo(Status.INVALID);
     world.runFor(1_500);
 
-    Reply reply = call(createCommit(handle, first.increment()));
+    Reply reply =
+        call(new Request.Commit(handle, 1, id == null ? List.of() : List.of(first.increment()), 0));
 
-    assertSoftly(softly -> softly.assertThat(reply.error()).isNull());
+    assertThat(reply.error()).isNull();
+    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
   }
 }

@@ -1,0 +1,50 @@
+package io.twofold.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.twofold.client.Operations;
+import io.twofold.client.TwofoldClient;
+import io.twofold.model.Reply;
+import io.twofold.model.Status;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The Java client tells a slow upload from a silent node. */
+@Timeout(90)
+final class SlowUploadTest {
+  private static final int UPLOAD_BYTES_PER_SECOND = 100_000;
+
+  @AutoClose private final StubCluster cluster = new StubCluster(1);
+
+  @AutoClose
+  private final PausableProxy proxy = new PausableProxy(cluster.servers.getFirst().getGrpcPort());
+
+  @AutoClose private final TwofoldClient client;
+
+  SlowUploadTest() throws IOException {
+    proxy.uploadBytesPerSecond = UPLOAD_BYTES_PER_SECOND;
+    cluster.advertisedPorts.put(0, proxy.getPort());
+    client =
+        TwofoldClient.builder(List.of("127.0.0.1:" + proxy.getPort()))
+            .ioThreads(1)
+            .timeout(Duration.ofMinutes(1))
+            .connect();
+  }
+
+  @Test
+  void slowUploadIsNotRestarted() {
+    String json = '"' + "x".repeat(15 * UPLOAD_BYTES_PER_SECOND) + '"';
+    CompletableFuture<Reply> reply =
+        client.transactAsync("id", Operations.putDocument("c", "k", json));
+    Waiting.waitUntil(
+        "the upload ends", () -> reply.isDone() || client.getStatistics().resends() > 0);
+
+    assertThat(client.getStatistics().resends()).isZero();
+    assertThat(reply.join().status()).isEqualTo(Status.COMMITTED);
+  }
+}

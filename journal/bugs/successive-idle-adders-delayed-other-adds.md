@@ -14,4 +14,4 @@ at the first threshold of 250 ms. Committing holders can be slow too, so they ha
 **Cost.** One byte in each `Execute`.
 
 **What remains.** An `execute` step behind successive idle holders still waits, and so does any request behind successive slow committing ones. On arrival it cannot be told from the next
-slow holder, so granting it would starve the waiter. The test that first showed the bug demanded that grant for every request, and now demands it for committing ones.
+slow holder, so granting it would starve the waiter, unless slow holders were aborted. That was not tried. `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is still expected to fail.

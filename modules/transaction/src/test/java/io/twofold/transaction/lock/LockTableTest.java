@@ -5,6 +5,7 @@ import static io.twofold.transaction.lock.LockMode.EXCLUSIVE;
 import static io.twofold.transaction.lock.LockMode.SHARED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class LockTableTest {
   private final LockTableFixture locks = new LockTableFixture(Settings.DEFAULTS);
@@ -229,16 +232,22 @@ class LockTableTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value =
+          "an interactive add cannot be told from the next idle one, which would starve the reader",
+      withExceptions = MultipleFailuresError.class)
+  void successiveIdleAddersDelayNoOtherAdder() {
+    startSuccessiveIdleAdders();
+
+    locks.world.runFor(250);
+
+    Owner adder = locks.request("depot", ESCROW);
+    assertSoftly(softly -> softly.assertThat(adder.isGranted).isTrue());
+  }
+
+  @Test
   void successiveIdleAddersDelayNoCommittingAdder() {
-    Owner idleAdder = locks.request("depot", ESCROW);
-    locks.request("depot", SHARED);
-    for (int i = 0; i < 3; i++) {
-      locks.world.runFor(2_000);
-      Owner nextAdder = locks.request("depot", ESCROW);
-      assertThat(nextAdder.isGranted).isTrue();
-      idleAdder.release();
-      idleAdder = nextAdder;
-    }
+    Owner idleAdder = startSuccessiveIdleAdders();
 
     Owner queuedAdder = locks.request("depot", ESCROW, true);
     locks.world.runFor(255);
@@ -249,6 +258,20 @@ class LockTableTest {
     idleAdder.release();
     locks.world.runFor(250);
     assertThat(locks.request("depot", ESCROW, true).isGranted).isTrue();
+  }
+
+  /** Lets three idle adders pass a waiting reader in turn, and returns the last. */
+  private Owner startSuccessiveIdleAdders() {
+    Owner idleAdder = locks.request("depot", ESCROW);
+    locks.request("depot", SHARED);
+    for (int i = 0; i < 3; i++) {
+      locks.world.runFor(2_000);
+      Owner nextAdder = locks.request("depot", ESCROW);
+      assertThat(nextAdder.isGranted).isTrue();
+      idleAdder.release();
+      idleAdder = nextAdder;
+    }
+    return idleAdder;
   }
 
   /** Starts four requests in each {@code holdMs}, and returns the live list of the holders. */

@@ -48,6 +48,8 @@ public final class Coordinator {
 
   static final int TICK_MS = 25;
 
+  private static final int MAX_UNRESERVED_RESULT_BYTES = 1 << 10;
+
   final EventLoop loop;
   final int shardIndex;
   final long term;
@@ -253,9 +255,29 @@ public final class Coordinator {
     if (hasOutcome ? !decisionLog.isRetained(key) : decisionLog.isExpired(key)) {
       replyExpired(key, call::reply);
     } else if (outcome != null && !outcome.isReplacedBy(call.getRequest())) {
-      store.whenDurable(() -> call.reply(createReply(outcome, call.getRequest())));
+      repeatOutcome(call, createReply(outcome, call.getRequest()));
     } else {
       handleUndecided(call, table.findByKey(key, call.keyHash));
+    }
+  }
+
+  /** A resend of a few bytes gets up to 64 KiB of stored results, so those are reserved. */
+  private void repeatOutcome(Call call, CoordinatorReply reply) {
+    long byteCount = reply.countResultBytes();
+    if (byteCount <= MAX_UNRESERVED_RESULT_BYTES) {
+      store.whenDurable(() -> call.reply(reply));
+    } else if (resultMemory.tryReserve(byteCount, ByteBudget.Priority.LOW)) {
+      store.whenDurable(
+          () -> {
+            call.reply(reply);
+            // A forwarded reply still waits in the queue of a loop.
+            loop.schedule(4L * TICK_MS, () -> resultMemory.release(byteCount));
+          });
+    } else {
+      call.replyWithError(
+          Status.UNKNOWN,
+          ErrorCode.OVERLOADED,
+          "unsent results fill buffer_budget on the coordinator node");
     }
   }
 

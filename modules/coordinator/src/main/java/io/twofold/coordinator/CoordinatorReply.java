@@ -120,4 +120,11 @@ public record CoordinatorReply(
         reader.readBoolean(),
         reader.readOptional(input -> Outcome.decode(new ByteReader(input.readBytes()))));
   }
+
+  /** Returns the size of the results, with those of an imported outcome. */
+  long countResultBytes() {
+    Outcome.StoredResults imported = importedOutcome == null ? null : importedOutcome.results();
+    return (results == null ? 0 : ShardResult.countBytes(results))
+        + (imported == null ? 0 : ShardResult.countBytes(imported.values()));
+  }
 }

@@ -7,10 +7,12 @@ import io.twofold.model.Reply;
 import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.Status;
+import io.twofold.runtime.ByteBudget;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -34,7 +36,7 @@ class BatchLimitTest {
             "{\"id\": \"a\", \"operations\": [" + READ.formatted("large") + ", " + WRITE + "]}",
             "{\"operations\": [" + READ.formatted("small") + "]}");
 
-    String body = postBatch(transactions).replace(LARGE_JSON, "LARGE");
+    String body = postBatch(transactions, 0).replace(LARGE_JSON, "LARGE");
 
     assertThat(body.length()).isLessThan(1_000);
     assertThat(body.split("\"status\":"))
@@ -47,9 +49,21 @@ class BatchLimitTest {
             reply -> assertThat(reply).contains("COMMITTED", "\"value\":7"));
   }
 
-  private static String postBatch(List<String> transactions) throws Exception {
+  @Test
+  void repliesOfABatchAreReservedBeforeItRuns() throws Exception {
+    List<String> transactions = Collections.nCopies(10_000, "{}");
+
+    assertThat(postBatch(transactions, 0)).contains("replies");
+    assertThat(postBatch(transactions, 47 << 20))
+        .startsWith("{\"status\":\"RETRY\"")
+        .contains("OVERLOADED");
+  }
+
+  private static String postBatch(List<String> transactions, int usedReplyBytes) throws Exception {
     try (StubCluster cluster = new StubCluster(1);
         HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      assertThat(cluster.budgets.replies().tryReserve(usedReplyBytes, ByteBudget.Priority.HIGH))
+          .isTrue();
       cluster.script =
           call -> CompletableFuture.completedFuture(createReply((Request.OneShot) call.request()));
       URI uri =

@@ -56,9 +56,23 @@ final class Inbox {
 
   private @Nullable LargeMessage drainingLarge;
 
+  /** Both buffers grow by doubling, so they can take four times this. */
+  private final long maxRunBytes;
+
+  private final long maxLargeMessageBytes;
+
+  Inbox() {
+    this(Runtime.getRuntime().maxMemory());
+  }
+
+  Inbox(long heapBytes) {
+    maxRunBytes = Math.min(MAX_BYTES, heapBytes / 24);
+    maxLargeMessageBytes = Math.clamp(heapBytes / 8, MAX_BYTES / 2, MAX_BYTES);
+  }
+
   /** Adds a run of messages, or returns false if the inbox is full. */
   synchronized boolean offer(int senderNodeId, int address, byte[] source, int offset, int length) {
-    if (filling.size() > MAX_BYTES) {
+    if (filling.size() > maxRunBytes) {
       return false;
     }
     filling.writeInt(senderNodeId).writeInt(address).writeInt(length);
@@ -71,7 +85,7 @@ final class Inbox {
 
   synchronized boolean offer(int senderNodeId, Fragments message) {
     if (largeMessages.stream().mapToLong(large -> large.payload.countMessageBytes()).sum()
-        > MAX_BYTES) {
+        > maxLargeMessageBytes) {
       return false;
     }
     largeMessages.add(new LargeMessage(senderNodeId, message.address, message.openPayload()));

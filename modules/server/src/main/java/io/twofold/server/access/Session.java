@@ -16,6 +16,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
+import io.twofold.runtime.ByteBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,6 +30,9 @@ import org.slf4j.LoggerFactory;
 /** The node's services, restricted to one caller's {@link Right}. */
 public final class Session {
   private static final Logger logger = LoggerFactory.getLogger(Session.class);
+
+  /** The memory of a reply with an error, which waits for the slowest one of its batch. */
+  private static final int BYTES_PER_BATCH_REPLY = 256;
 
   private final GuardedServices services;
   private final Grant grant;
@@ -107,6 +111,10 @@ public final class Session {
   public <T> CompletableFuture<List<Reply>> submitBatch(
       List<T> transactions, BiFunction<Session, T, CompletableFuture<Reply>> submitter) {
     Limits.requireBatchSize(transactions.size());
+    long replyBytes = (long) BYTES_PER_BATCH_REPLY * transactions.size();
+    if (!resultLimits.buffer().tryReserve(replyBytes, ByteBudget.Priority.ofSize(replyBytes))) {
+      throw createOverloadError(false);
+    }
     Session batchSession =
         new Session(services, grant, new ResultLimits(resultLimits.buffer(), new AtomicLong()));
     List<CompletableFuture<Reply>> replies =

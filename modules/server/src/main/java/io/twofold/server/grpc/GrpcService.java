@@ -2,6 +2,7 @@ package io.twofold.server.grpc;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.MessageLite;
 import io.grpc.MethodDescriptor;
 import io.grpc.ServerMethodDefinition;
 import io.grpc.ServerServiceDefinition;
@@ -24,6 +25,7 @@ import io.twofold.model.ChangeToken;
 import io.twofold.model.Reply;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.server.access.ClientBuffer;
 import io.twofold.server.access.LargeRequests;
 import io.twofold.server.access.Session;
 import java.io.InputStream;
@@ -203,9 +205,12 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
       Function<T, P> encoder) {
     // With a handler set, a reply to a cancelled call is dropped instead of throwing.
     ((ServerCallStreamObserver<P>) observer).setOnCancelHandler(() -> {});
+    ClientBuffer replyBuffer = CallMemory.REPLY_BUFFER.get();
     CompletableFuture.completedFuture(GrpcServer.SESSION.get())
         .thenCompose(call)
-        .thenApplyAsync(encoder, findCurrentThread(ioThreads))
+        .thenApplyAsync(
+            encoder.andThen(response -> reserveMessage(replyBuffer, response)),
+            findCurrentThread(ioThreads))
         .whenComplete(
             (response, failure) -> {
               if (failure == null) {
@@ -215,6 +220,16 @@ final class GrpcService extends TwofoldGrpc.TwofoldImplBase {
                 observer.onError(GrpcErrors.toGrpc(Session.toTwofoldException(failure)));
               }
             });
+  }
+
+  /** Charges a large generated message, such as the catalog. Results are charged already. */
+  private static <P> P reserveMessage(ClientBuffer replyBuffer, P response) {
+    int byteCount = response instanceof MessageLite message ? message.getSerializedSize() : 0;
+    if (byteCount > ByteBudget.SMALL_BUFFER_BYTES
+        && !replyBuffer.tryReserve(byteCount, ByteBudget.Priority.HIGH)) {
+      throw Session.createOverloadError(true);
+    }
+    return response;
   }
 
   static EventExecutor findCurrentThread(EventLoopGroup ioThreads) {

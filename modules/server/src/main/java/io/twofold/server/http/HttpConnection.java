@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -48,6 +49,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** The longest pause within a body, and between the requests of a client without a token. */
   private static final int READ_TIMEOUT_SECONDS = 15;
+
+  private static final int MAX_UNRESERVED_BODY_BYTES = 2 * Limits.MAX_RESULT_BYTES;
 
   /** A request, from its headers until its response is written. */
   private static final class Exchange {
@@ -206,9 +209,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       Response response,
       ClientBuffer replyBuffer) {
     releaseBody(exchange);
-    ByteBuf body = encodeBody(context, response);
-    // Escapes can make the JSON of one legal reply larger than the budget.
-    long bodyBytes = Math.min(body.readableBytes(), budgets.replies().getCapacityBytes() * 3 / 4);
+    ByteBuf body = encodeBody(context, response, replyBuffer);
+    int bodyBytes = body.readableBytes();
     FullHttpResponse message =
         new DefaultFullHttpResponse(
             HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(response.statusCode()), body);
@@ -236,16 +238,35 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 });
     if (!write.isDone()) {
       // Results are reserved already. This covers schemas, metrics and what JSON adds.
-      if (!replyBuffer.tryGrowTo(bodyBytes, ByteBudget.Priority.HIGH)) {
+      if (!tryReserveBody(replyBuffer, bodyBytes)) {
         context.close();
       }
       replyBuffer.awaitClient();
     }
   }
 
+  /**
+   * Escapes can make the JSON of one legal reply exceed the budget, so it counts as most of that.
+   */
+  private boolean tryReserveBody(ClientBuffer replyBuffer, int byteCount) {
+    return replyBuffer.tryGrowTo(
+        Math.min(byteCount, budgets.replies().getCapacityBytes() * 3 / 4),
+        ByteBudget.Priority.HIGH);
+  }
+
   /** Encodes into the buffer that the socket sends, which lies outside the heap. */
-  private static ByteBuf encodeBody(ChannelHandlerContext context, Response response) {
-    ByteBuf body = context.alloc().ioBuffer();
+  private ByteBuf encodeBody(
+      ChannelHandlerContext context, Response response, ClientBuffer replyBuffer) {
+    ByteBuf body =
+        new CompositeByteBuf(context.alloc(), true, Integer.MAX_VALUE) {
+          @Override
+          public CompositeByteBuf capacity(int byteCount) {
+            if (byteCount > MAX_UNRESERVED_BODY_BYTES && !tryReserveBody(replyBuffer, byteCount)) {
+              throw new IllegalStateException("unsent replies fill the node's buffer_budget");
+            }
+            return super.capacity(byteCount);
+          }
+        };
     try {
       response.body().accept(body);
       return body;

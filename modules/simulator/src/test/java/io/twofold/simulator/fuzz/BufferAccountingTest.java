@@ -165,6 +165,30 @@ final class BufferAccountingTest {
     assertThat(sumReservedBytes()).isZero();
   }
 
+  @Test
+  void storedResultsOfResendsAreReservedAndTheirRefusalIsUnknown() {
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    putDocument("large", 60_000);
+    Request request =
+        new Request.OneShot(
+            "id",
+            List.of(
+                new Operation.DocumentGet("c", "large", "", false),
+                new Operation.DocumentPut("c", "k", "1")));
+    Reply first = node.call(request);
+    ByteBudget replies = node.getHost().node().budgets().replies();
+    assertThat(replies.tryReserve(47 << 20, ByteBudget.Priority.HIGH)).isTrue();
+
+    List<CompletableFuture<Reply>> resends =
+        Stream.generate(() -> node.submit(request)).limit(50).toList();
+    node.world.runFor(1_000);
+
+    assertThat(resends)
+        .map(reply -> reply.getNow(null).status())
+        .containsOnly(Status.COMMITTED, Status.UNKNOWN);
+    assertThat(node.call(request).results()).isEqualTo(first.results());
+  }
+
   private void createTableWithDefaults() {
     createTable(
         IntStream.range(0, DEFAULT_ROW_BYTES / 1_000)

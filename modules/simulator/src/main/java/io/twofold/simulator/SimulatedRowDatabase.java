@@ -18,6 +18,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.simulation.SimulatedWorld;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -43,6 +44,8 @@ public final class SimulatedRowDatabase implements RowDatabase {
 
   private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
 
+  private final Map<Integer, Integer> snapshotCounts = new HashMap<>();
+
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
   }
@@ -67,6 +70,11 @@ public final class SimulatedRowDatabase implements RowDatabase {
               history.add(newest.fence() > history.getLast().fence() ? newest : history.getLast()));
     }
     return () -> repairs.forEach(Runnable::run);
+  }
+
+  /** Returns how many snapshots a shard has opened, which is one for each scan. */
+  public int getSnapshotCount(int shardIndex) {
+    return snapshotCounts.getOrDefault(shardIndex, 0);
   }
 
   @Override
@@ -100,6 +108,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   @Override
   public Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException {
     State state = beginCall(caller);
+    snapshotCounts.merge(caller.shardIndex(), 1, Integer::sum);
     return new Snapshot() {
       @Override
       public long getFence() {

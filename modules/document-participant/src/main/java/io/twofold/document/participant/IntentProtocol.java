@@ -13,11 +13,14 @@ import io.twofold.document.store.DocumentStore;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Countdown;
+import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes, applies and removes an attempt's intents.
@@ -26,6 +29,10 @@ import java.util.Set;
  * conflict proves nothing, so a linearizable get follows wherever the outcome matters.
  */
 final class IntentProtocol {
+  /** A loop that sends no heartbeat for long loses its leaderships. */
+  private static final InternalLimit DOCUMENTS_PER_ITERATION =
+      new InternalLimit("intent_documents_per_iteration", 4_096, 1);
+
   private final DocumentParticipant participant;
   private final DocumentStore store;
   private final BodyWorker worker;
@@ -40,15 +47,36 @@ final class IntentProtocol {
   /** Stores each draft's edits as an intent, and then votes or refuses. */
   void prepare(DocumentBranch branch) {
     branch.pendingWriteCount = 1;
-    for (DocumentHold hold = branch.getFirstDocument();
-        hold != null;
-        hold = hold.getNextDocument()) {
-      if (hold.getDraft().hasEdits()) {
-        branch.pendingWriteCount++;
-        writeIntent(hold);
-      }
+    writeIntentsFrom(branch, branch.getFirstDocument());
+  }
+
+  private void writeIntentsFrom(DocumentBranch branch, @Nullable DocumentHold first) {
+    DocumentHold next =
+        visitSomeDocuments(
+            first,
+            hold -> {
+              if (hold.getDraft().hasEdits()) {
+                branch.pendingWriteCount++;
+                writeIntent(hold);
+              }
+            });
+    if (next == null) {
+      onIntentSettled(branch);
+    } else {
+      participant.loop().execute(() -> writeIntentsFrom(branch, next));
     }
-    onIntentSettled(branch);
+  }
+
+  /** Visits one iteration's holds from {@code first} on, and returns the next hold, if any. */
+  private @Nullable DocumentHold visitSomeDocuments(
+      @Nullable DocumentHold first, Consumer<DocumentHold> visitor) {
+    DocumentHold hold = first;
+    int maxCount = participant.loop().getLimit(DOCUMENTS_PER_ITERATION);
+    for (int count = 0; hold != null && count < maxCount; count++) {
+      visitor.accept(hold);
+      hold = hold.getNextDocument();
+    }
+    return hold;
   }
 
   private void writeIntent(DocumentHold hold) {
@@ -163,14 +191,24 @@ final class IntentProtocol {
    */
   private void commitOwnVote(DocumentBranch branch) {
     branch.pendingWriteCount = 1;
-    for (DocumentHold hold = branch.getFirstDocument();
-        hold != null;
-        hold = hold.getNextDocument()) {
-      if (hold.isPrepared) {
-        branch.pendingWriteCount++;
-        hold.isCommitting = true;
-        store.compareAndSet(hold.key, hold.intentVersion, hold.intentPatch, NO_ATTACHMENT, hold);
-      }
+    applyIntentsFrom(branch, branch.getFirstDocument());
+  }
+
+  private void applyIntentsFrom(DocumentBranch branch, @Nullable DocumentHold first) {
+    DocumentHold next =
+        visitSomeDocuments(
+            first,
+            hold -> {
+              if (hold.isPrepared) {
+                branch.pendingWriteCount++;
+                hold.isCommitting = true;
+                store.compareAndSet(
+                    hold.key, hold.intentVersion, hold.intentPatch, NO_ATTACHMENT, hold);
+              }
+            });
+    if (next != null) {
+      participant.loop().execute(() -> applyIntentsFrom(branch, next));
+      return;
     }
     if (store.areUpdatesVisible()) {
       branch.endAndNotify();

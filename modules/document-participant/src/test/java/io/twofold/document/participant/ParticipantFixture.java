@@ -132,8 +132,12 @@ abstract class ParticipantFixture {
             Command.encodeList(commands));
   }
 
-  final void send(ParticipantRequest request) {
+  final void sendWithoutWaiting(ParticipantRequest request) {
     coordinatorLoop.send(participantNodeId, Endpoint.PARTICIPANT.getAddress(SHARD), request);
+  }
+
+  final void send(ParticipantRequest request) {
+    sendWithoutWaiting(request);
     world.runFor(
         request instanceof ParticipantRequest.Commit ? 5 + CommitAcknowledger.DELAY_MS : 5);
   }

@@ -3,13 +3,17 @@ package io.twofold.rowstore.external;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.Catalog;
+import io.twofold.model.Limits;
 import io.twofold.model.TransactionError;
+import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
+import io.twofold.transaction.ScanPage;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +38,8 @@ final class DatabaseReads {
   private static final int ANSWER_TIMEOUT_MS = 2_000;
   private static final int RETRY_DELAY_MS = 50;
 
+  private final ReplicatedStore store;
+  private final ByteWindow.Share scanShare;
   private final DatabaseLink link;
   private final EventLoop loop;
   private final Flusher flusher;
@@ -78,11 +84,16 @@ final class DatabaseReads {
   }
 
   DatabaseReads(
+      ReplicatedStore store,
       DatabaseLink link,
       Flusher flusher,
       DirtySet dirtySet,
       RowCache cache,
       PendingTables pendingTables) {
+    this.store = store;
+    this.scanShare =
+        link.workers().scanWindow().openShare(link.loop(), DatabaseWorkers.SCAN_WINDOW_BYTES / 2);
+    store.onClose(scanShare::close);
     this.link = link;
     this.loop = link.loop();
     this.flusher = flusher;
@@ -155,10 +166,43 @@ final class DatabaseReads {
     areScansCancelled = true;
   }
 
+  /** Reads a page once the node has memory for it, unless it is no longer needed by then. */
   void scan(ShardView.Query query, BooleanSupplier isNeeded, Consumer<List<Entry>> callback) {
-    if (!isNeeded.getAsBoolean()) {
-      return;
-    }
+    long reservedBytes =
+        (long) Math.min(query.maxBytes(), ScanPage.MAX_BYTES) + Limits.MAX_ROW_BYTES;
+    Runnable release = () -> scanShare.releaseBytes(reservedBytes);
+    Runnable retry = () -> scan(query, isNeeded, callback);
+    Consumer<List<Entry>> onPage =
+        rows -> {
+          // The callback may keep the page until the shard's earlier writes are durable.
+          long keptBytes =
+              Math.min(
+                  reservedBytes,
+                  rows.stream().mapToLong(row -> row.key().length + row.value().length).sum());
+          scanShare.releaseBytes(reservedBytes - keptBytes);
+          store.whenDurable(() -> scanShare.releaseBytes(keptBytes));
+          callback.accept(rows);
+        };
+    pendingScanCount++;
+    scanShare.reserveBytes(
+        reservedBytes,
+        () -> {
+          pendingScanCount--;
+          if (isNeeded.getAsBoolean()) {
+            sendScan(query, isNeeded, onPage, release, retry);
+          } else {
+            release.run();
+          }
+        });
+  }
+
+  /** Runs either {@code callback} or {@code onUnread}, which {@code retry} may follow. */
+  private void sendScan(
+      ShardView.Query query,
+      BooleanSupplier isNeeded,
+      Consumer<List<Entry>> callback,
+      Runnable onUnread,
+      Runnable retry) {
     RowRange range = new RowRange(query.fromKey(), query.toKey(), query.isReversed());
     RowDatabase.Caller caller = link.createCaller();
     List<Catalog.Table> tables = range.listTables(caller.catalog());
@@ -166,8 +210,9 @@ final class DatabaseReads {
       loop.execute(() -> callback.accept(List.of()));
       return;
     }
-    Runnable retry = () -> scan(query, isNeeded, callback);
+
     if (tables.stream().anyMatch(table -> pendingTables.isPending(table.id()))) {
+      onUnread.run();
       loop.schedule(RETRY_DELAY_MS, retry);
       return;
     }
@@ -191,13 +236,16 @@ final class DatabaseReads {
         page -> {
           pendingScanCount--;
           cancellation.stopPolling();
-          if (!isCancelled.getAsBoolean()) {
+          if (isCancelled.getAsBoolean()) {
+            onUnread.run();
+          } else {
             callback.accept(page.entries());
           }
         },
         failure -> {
           pendingScanCount--;
           cancellation.stopPolling();
+          onUnread.run();
           onFailure(failure, fenceCheck, retry);
         });
   }

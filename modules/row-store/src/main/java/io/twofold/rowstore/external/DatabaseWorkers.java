@@ -1,5 +1,6 @@
 package io.twofold.rowstore.external;
 
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.NodeRuntime;
 import java.util.concurrent.Executor;
 
@@ -11,11 +12,14 @@ record DatabaseWorkers(
     RowDatabase database,
     TableInspections inspections,
     CatalogApplier applier,
+    ByteWindow scanWindow,
     Executor readers,
     Executor scanners,
     Executor viewReaders,
     Executor writers,
     Executor prober) {
+  static final int SCAN_WINDOW_BYTES = 48 << 20;
+
   private static final int THREAD_COUNT = 3;
 
   static DatabaseWorkers create(NodeRuntime runtime, RowDatabase database) {
@@ -23,6 +27,7 @@ record DatabaseWorkers(
         database,
         new TableInspections(database),
         new CatalogApplier(database, runtime.createWorker("row-database-ddl", 1)),
+        new ByteWindow(SCAN_WINDOW_BYTES),
         runtime.createWorker("row-database-reader", THREAD_COUNT),
         runtime.createWorker("row-database-scanner", THREAD_COUNT),
         runtime.createWorker("row-database-view", THREAD_COUNT),

@@ -61,7 +61,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
     this.pendingTables = new PendingTables(link);
     this.pinnedRows = new PinnedRows(store);
     this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);
-    this.reads = new DatabaseReads(link, flusher, dirtySet, cache, pendingTables);
+    this.reads = new DatabaseReads(store, link, flusher, dirtySet, cache, pendingTables);
   }
 
   /** Starts to flush, and runs {@code onReady} once the store may be used. */

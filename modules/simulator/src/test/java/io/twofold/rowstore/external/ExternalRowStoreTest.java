@@ -14,6 +14,7 @@ import io.twofold.model.Value;
 import io.twofold.replication.ClusterContext;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedNode;
@@ -62,6 +63,7 @@ class ExternalRowStoreTest {
             database,
             new TableInspections(database),
             new CatalogApplier(database, Runnable::run),
+            new ByteWindow(DatabaseWorkers.SCAN_WINDOW_BYTES),
             Runnable::run,
             Runnable::run,
             Runnable::run,

@@ -47,9 +47,13 @@ final class BufferAccountingTest {
     String holder = beginWith("holder", lock);
     String waiter = beginWith("waiter", read);
 
-    // The first operation makes the participant release its own copy of the results.
+    // The reads of absent keys reach both shards, which then release their copies of the results.
     List<Operation> waitingStep =
-        List.of(new Operation.DocumentGet("c", "large", "/absent", false), lock.getFirst());
+        Stream.concat(
+                IntStream.range(0, 16)
+                    .mapToObj(key -> new Operation.DocumentGet("c", "absent" + key, "", false)),
+                lock.stream())
+            .toList();
     CompletableFuture<Reply> step = node.submit(new Request.Execute(waiter, 2, waitingStep, 0));
     node.world.runFor(100);
     assertThat(step).isNotDone();

@@ -12,6 +12,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.node.ExternalDatabases;
+import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
@@ -51,6 +52,37 @@ final class ExternalRowsTest extends ScriptedCluster {
 
     commits.release();
     cluster.waitUntil("the add is committed", 5_000, () -> countPreparedAttempts() == 0);
+  }
+
+  @Test
+  void pagesThatAwaitReplicationAreBounded() {
+    cluster.changeSchema(
+        new SchemaChange.AddColumn(
+            StoreKind.TABLE, Column.of("text", ColumnType.STRING).withNullable()));
+    commit(
+        new Operation.RowUpdate(
+            StoreKind.TABLE,
+            Map.of("key", Value.of(first.key())),
+            Map.of("text", Value.of("x".repeat(1_000_000)))));
+    world.runFor(300);
+    var _ =
+        network.hold(
+            Messages.matchEndpoint(Endpoint.RAFT, first.shard())
+                .and(Messages.matchSender(getLeader(first.shard()))));
+    var _ = submit(createId(), first.increment());
+    world.runFor(10);
+    SimulatedRowDatabase database = cluster.listRowDatabases().getFirst();
+    int earlierCount = database.getSnapshotCount(first.shard().index());
+
+    for (int index = 0; index < 100; index++) {
+      var _ =
+          submit(
+              createId(),
+              new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 0, null, false));
+    }
+    world.runFor(50);
+
+    assertThat(database.getSnapshotCount(first.shard().index()) - earlierCount).isBetween(10, 30);
   }
 
   @Test

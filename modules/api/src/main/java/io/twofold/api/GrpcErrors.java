@@ -1,5 +1,7 @@
 package io.twofold.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.Metadata;
 import io.grpc.StatusRuntimeException;
 import io.twofold.api.wire.ReplyWire;
@@ -10,6 +12,8 @@ import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.net.ConnectException;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,15 +22,19 @@ public final class GrpcErrors {
   private static final Metadata.Key<byte[]> ERROR_KEY =
       Metadata.Key.of("twofold-error-bin", Metadata.BINARY_BYTE_MARSHALLER);
 
-  /** Keeps the trailers under gRPC's default limit of 8 KiB, even for escaped text. */
-  private static final int MAX_MESSAGE_CHARS = 500;
+  /**
+   * With the next limit, keeps the trailers under gRPC's default limit of 8 KiB, even for escaped
+   * text.
+   */
+  private static final int MAX_MESSAGE_BYTES = 4_000;
+
+  private static final int MAX_DESCRIPTION_BYTES = 500;
 
   private GrpcErrors() {}
 
   public static StatusRuntimeException toGrpc(TwofoldException exception) {
     ErrorCode code = exception.getError().code();
-    String message = exception.getError().message();
-    message = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
+    String message = truncateToBytes(exception.getError().message(), MAX_MESSAGE_BYTES);
     Metadata trailers = new Metadata();
     trailers.put(
         ERROR_KEY,
@@ -41,7 +49,9 @@ public final class GrpcErrors {
                   ? io.grpc.Status.INVALID_ARGUMENT
                   : io.grpc.Status.UNAVAILABLE;
         };
-    return status.withDescription(message).asRuntimeException(trailers);
+    return status
+        .withDescription(truncateToBytes(message, MAX_DESCRIPTION_BYTES))
+        .asRuntimeException(trailers);
   }
 
   /** Returns whether a failed call had no effect: the node refused it, or never received it. */
@@ -68,6 +78,12 @@ public final class GrpcErrors {
     String cause =
         status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
     return TwofoldException.unavailable("call to " + address + " failed: " + cause);
+  }
+
+  private static String truncateToBytes(String message, int maxBytes) {
+    CharBuffer chars = CharBuffer.wrap(message);
+    UTF_8.newEncoder().encode(chars, ByteBuffer.allocate(maxBytes), true);
+    return TransactionError.truncateMessage(message, chars.position());
   }
 
   private static @Nullable Reply findReply(Throwable failure) {

@@ -13,14 +13,22 @@ public record TransactionError(ErrorCode code, String message, int operationInde
   public static final int NO_OPERATION = -1;
 
   private static final int MAX_MESSAGE_CHARS = 8192;
+  private static final String TRUNCATION_SUFFIX = "... (truncated)";
 
   public TransactionError {
-    String prefix = message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS));
+    String prefix = truncateMessage(message, MAX_MESSAGE_CHARS);
     message = Limits.isWellFormed(prefix) ? prefix : new String(prefix.getBytes(UTF_8), UTF_8);
   }
 
   public TransactionError(ErrorCode code, String message) {
     this(code, message, NO_OPERATION);
+  }
+
+  /** Returns at most {@code maxChars} characters, whose end says so if any are omitted. */
+  public static String truncateMessage(String message, int maxChars) {
+    return message.length() <= maxChars
+        ? message
+        : message.substring(0, maxChars - TRUNCATION_SUFFIX.length()) + TRUNCATION_SUFFIX;
   }
 
   /** Returns the error of UNKNOWN, for a refusal that follows a send which may have applied. */

@@ -252,7 +252,7 @@ final class ManagedDatabase {
       } catch (MongoException | TwofoldException e) {
         String problem =
             e instanceof MongoException failure
-                ? MongoConnection.describeFailure(failure)
+                ? connection.describeFailure(failure)
                 : String.valueOf(e.getMessage());
         updateFailure = new UpdateFailure(catalog.version(), System.nanoTime(), problem);
       }

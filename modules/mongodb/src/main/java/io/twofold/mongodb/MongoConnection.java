@@ -9,6 +9,7 @@ import com.mongodb.MongoCommandException;
 import com.mongodb.MongoCompressor;
 import com.mongodb.MongoException;
 import com.mongodb.MongoSecurityException;
+import com.mongodb.MongoTimeoutException;
 import com.mongodb.ReadConcern;
 import com.mongodb.ReadPreference;
 import com.mongodb.WriteConcern;
@@ -90,6 +91,16 @@ final class MongoConnection implements AutoCloseable {
 
   /** Connects lazily. Throws {@link IllegalArgumentException} if {@code url} is invalid. */
   static MongoConnection open(String url) {
+    ConnectionString parsed = parseUrl(url, new HashMap<>());
+    String databaseName = requireNonNull(parsed.getDatabase());
+    String scheme = parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://";
+    return new MongoConnection(
+        scheme + String.join(",", parsed.getHosts()) + "/" + databaseName,
+        createSettings(url),
+        databaseName);
+  }
+
+  static MongoClientSettings createSettings(String url) {
     Map<String, File> tlsFiles = new HashMap<>();
     ConnectionString parsed = parseUrl(url, tlsFiles);
     if (parsed.getTimeout() != null && parsed.getTimeout() <= 0) {
@@ -112,14 +123,10 @@ final class MongoConnection implements AutoCloseable {
     if (!tlsFiles.isEmpty()) {
       SSLContext context = createSslContext(tlsFiles);
       settings.applyToSslSettings(ssl -> ssl.enabled(true).context(context));
+    } else if (parsed.getSslEnabled() == null) {
+      MongoTls.applyDefault(parsed, settings);
     }
-    String databaseName = requireNonNull(parsed.getDatabase());
-    String scheme = parsed.isSrvProtocol() ? "mongodb+srv://" : "mongodb://";
-
-    return new MongoConnection(
-        scheme + String.join(",", parsed.getHosts()) + "/" + databaseName,
-        settings.build(),
-        databaseName);
+    return settings.build();
   }
 
   /** The driver's other compressors need native libraries, which Twofold does not include. */
@@ -206,7 +213,7 @@ final class MongoConnection implements AutoCloseable {
   }
 
   /** Returns a message that is the same for each recurrence of a failure. */
-  static String describeFailure(MongoException failure) {
+  String describeFailure(MongoException failure) {
     return switch (failure) {
       case MongoSecurityException _ -> "authentication failed";
       case MongoCommandException error when error.getErrorCode() == SNAPSHOT_TOO_OLD ->
@@ -215,6 +222,11 @@ final class MongoConnection implements AutoCloseable {
       case MongoCommandException error when error.getErrorCode() == UNAUTHORIZED ->
           "Unauthorized: its user lacks a privilege of the roles readWrite and dbAdmin";
       case MongoCommandException error -> error.getErrorCodeName() + ": " + error.getErrorMessage();
+      case MongoTimeoutException _
+          when settings.getSslSettings().isEnabled()
+              && client.getClusterDescription().getServerDescriptions().stream()
+                  .anyMatch(MongoTls::hasHandshakeFailed) ->
+          "the TLS handshake failed (%s): %s".formatted(MongoTls.REMEDY, failure.getMessage());
       default -> String.valueOf(failure.getMessage());
     };
   }

@@ -241,7 +241,7 @@ record MongoShard(
               } catch (MongoException e) {
                 database.getConnection().reconnectIfLoggedOut(e);
                 database.forgetCatalog();
-                throw TwofoldException.unavailable(MongoConnection.describeFailure(e));
+                throw TwofoldException.unavailable(database.getConnection().describeFailure(e));
               }
             },
             executor);

@@ -185,7 +185,7 @@ public final class MongoStore implements DocumentDatabases {
       task.run();
     } catch (MongoException e) {
       connection.reconnectIfLoggedOut(e);
-      throw TwofoldException.unavailable(prefix + MongoConnection.describeFailure(e));
+      throw TwofoldException.unavailable(prefix + connection.describeFailure(e));
     } catch (TwofoldException e) {
       throw new TwofoldException(
           e.getStatus(), new TransactionError(e.getError().code(), prefix + e.getMessage()));

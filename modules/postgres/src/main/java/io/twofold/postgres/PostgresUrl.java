@@ -2,18 +2,24 @@ package io.twofold.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.twofold.runtime.process.Hosts;
 import java.net.URLDecoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.postgresql.PGProperty;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** A {@code postgresql://} URL, split so that its secrets reach the driver only as properties. */
 final class PostgresUrl {
@@ -34,9 +40,16 @@ final class PostgresUrl {
           "gssencmode",
           "gssEncMode");
 
+  /** The states of a server that has no TLS, and of a failed handshake or verification. */
+  private static final Set<String> TLS_FAILURE_STATES = Set.of("08004", "08006");
+
+  private static final String TLS_REMEDY =
+      "a server on another machine needs verified TLS: add sslrootcert=FILE to the URL, or sslmode=disable for plain text";
+
   private final String name;
   private final Properties properties = new Properties();
-  private final List<String> hostUrls;
+  private final List<String> hosts;
+  private final String databaseName;
   private volatile int primaryIndex;
 
   /** Throws {@link IllegalArgumentException}, with a message that quotes no part of {@code url}. */
@@ -48,10 +61,8 @@ final class PostgresUrl {
     }
     name = "postgresql://" + parts.group("database");
     String[] hostsAndDatabase = parts.group("database").replace("+", "%2B").split("/", 2);
-    hostUrls =
-        Arrays.stream(hostsAndDatabase[0].split(",", -1))
-            .map(host -> "jdbc:postgresql://" + host + "/" + hostsAndDatabase[1])
-            .toList();
+    hosts = List.of(hostsAndDatabase[0].split(",", -1));
+    databaseName = hostsAndDatabase[1];
     PGProperty.APPLICATION_NAME.set(properties, "twofold");
     PGProperty.CONNECT_TIMEOUT.set(properties, 5);
     PGProperty.SOCKET_TIMEOUT.set(properties, 30);
@@ -83,25 +94,61 @@ final class PostgresUrl {
   Connection openConnection() throws SQLException {
     int firstIndex = primaryIndex;
     for (int offset = 0; ; offset++) {
-      int index = (firstIndex + offset) % hostUrls.size();
+      int index = (firstIndex + offset) % hosts.size();
       try {
-        Connection connection = connectToHost(hostUrls.get(index));
+        Connection connection = connectToHost(hosts.get(index));
         primaryIndex = index;
         return connection;
       } catch (SQLException e) {
-        if (offset == hostUrls.size() - 1) {
+        if (offset == hosts.size() - 1) {
           throw e;
         }
       }
     }
   }
 
-  /** Limits each step of the login by {@code connectTimeout}. */
-  private Connection connectToHost(String hostUrl) throws SQLException {
+  /** Limits each step of the login by {@code connectTimeout}. {@code host} may have a port. */
+  Properties createLoginProperties(String host) throws SQLException {
+    Properties login = (Properties) properties.clone();
+    PGProperty.SOCKET_TIMEOUT.set(login, PGProperty.CONNECT_TIMEOUT.getInt(properties));
+    if (isTlsImplied(host)) {
+      PGProperty.SSL_MODE.set(login, "verify-full");
+      if (!hasOwnCertificates()) {
+        PGProperty.SSL_FACTORY.set(login, DefaultJavaSSLFactory.class.getName());
+      }
+    }
+    return login;
+  }
+
+  private boolean isTlsImplied(String host) {
+    return !PGProperty.SSL_MODE.isPresent(properties)
+        && !PGProperty.SSL.isPresent(properties)
+        && !Hosts.isLoopback(host.replaceFirst(":[0-9]+$", "").toLowerCase(Locale.ROOT));
+  }
+
+  /** Without these the driver would trust nobody, and the JDK's authorities are used. */
+  private boolean hasOwnCertificates() {
+    return Stream.of(
+                PGProperty.SSL_ROOT_CERT,
+                PGProperty.SSL_CERT,
+                PGProperty.SSL_KEY,
+                PGProperty.SSL_FACTORY)
+            .anyMatch(option -> option.isPresent(properties))
+        || Files.exists(Path.of(System.getProperty("user.home"), ".postgresql", "root.crt"));
+  }
+
+  private Connection connectToHost(String host) throws SQLException {
     int socketTimeoutMs = 1_000 * PGProperty.SOCKET_TIMEOUT.getInt(properties);
-    Properties loginProperties = (Properties) properties.clone();
-    PGProperty.SOCKET_TIMEOUT.set(loginProperties, PGProperty.CONNECT_TIMEOUT.getInt(properties));
-    Connection connection = DriverManager.getConnection(hostUrl, loginProperties);
+    Connection connection;
+    try {
+      connection =
+          DriverManager.getConnection(
+              "jdbc:postgresql://" + host + "/" + databaseName, createLoginProperties(host));
+    } catch (SQLException e) {
+      throw isTlsImplied(host) && TLS_FAILURE_STATES.contains(String.valueOf(e.getSQLState()))
+          ? new SQLException("%s (%s)".formatted(e.getMessage(), TLS_REMEDY), e.getSQLState(), e)
+          : e;
+    }
     connection.setNetworkTimeout(Runnable::run, Math.max(0, socketTimeoutMs));
     return connection;
   }

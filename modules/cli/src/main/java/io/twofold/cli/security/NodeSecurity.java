@@ -1,12 +1,11 @@
 package io.twofold.cli.security;
 
-import io.netty.util.NetUtil;
+import io.twofold.runtime.process.Hosts;
 import io.twofold.runtime.system.NodeCertificate;
 import io.twofold.runtime.system.RuntimeSettings;
 import io.twofold.server.access.Authenticator;
 import io.twofold.topology.ClusterConfig;
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +28,7 @@ public record NodeSecurity(@Nullable NodeCredentials credentials, DatabaseUrls d
           new NodeCredentials(CredentialDirectory.locateBeside(configFile), nodeName),
           databaseUrls);
     }
-    if (!isLoopback(bindHost)) {
+    if (!Hosts.isLoopback(bindHost)) {
       LOG.warn("security is none: whoever reaches {} can read and change all data", bindHost);
     }
     return new NodeSecurity(null, databaseUrls);
@@ -53,14 +52,8 @@ public record NodeSecurity(@Nullable NodeCredentials credentials, DatabaseUrls d
       case TLS -> true;
       case NONE -> false;
       case AUTO ->
-          !isLoopback(bindHost)
-              || !config.nodes().stream().allMatch(node -> isLoopback(node.host()));
+          !Hosts.isLoopback(bindHost)
+              || !config.nodes().stream().allMatch(node -> Hosts.isLoopback(node.host()));
     };
-  }
-
-  /** Asks no resolver, because its answer can differ between machines and change later. */
-  private static boolean isLoopback(String host) {
-    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
-    return address == null ? host.equals("localhost") : address.isLoopbackAddress();
   }
 }

@@ -16,4 +16,4 @@ A shard moves its fence when its catalog changes and again when the database has
 
 **Cost.** A schema change waits for a leader's next 100 ms tick, or 3 s if no leader can apply it. A new leader's first requests wait for one read of the database. Under load on nine nodes sharing four cores, 24 added columns took 0.12 to 0.35 s each, and none of 21,271 transactions was refused, although two row nodes were killed.
 
-**Left.** A standby that lacks a release is not detected if the primary dies before every shard's next flush. `table attach` [relies on the leaders' latest checks](overlapping-attachments.md).
+**Left.** [A later fix](released-table-dropped-on-a-standby.md) covers a standby that lacks only a release. `table attach` [relies on the leaders' latest checks](overlapping-attachments.md).

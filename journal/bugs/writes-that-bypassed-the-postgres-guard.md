@@ -12,9 +12,8 @@ A tester of connectors reproduced the leads as `connectors-2` and `connectors-3`
 Each read also checks for the three states. An inspection records a changed guard in the database, and only `table attach` clears that. A change of owner is told from a restore, and keeps the check of each trigger.
 Attaching now also refuses a table whose replica identity index was dropped, and works with `quote_all_identifiers = on`.
 
-**Tests.** `ForeignChangesTest`: `postgresRefusesToGiveATableAParent`, `unloggedTableIsNotReadUntilItIsAttachedAgain`, `changeOfOwnershipDoesNotAcceptAnUnguardedUpdate`, `releasedTableKeepsNoTrigger`; two cases in `AttachTableTest`.
+**Tests.** `ForeignChangesTest`: `postgresRefusesToGiveATableAParent`, `unloggedTableIsNotReadUntilItIsAttachedAgain`, `changeOfOwnershipDoesNotAcceptAnUnguardedUpdate`, `releasedTableKeepsNoTrigger`; two cases in `AttachTableTest`; `SubscriptionTest`.
 
 **Cost.** Three more lookups in the system catalogs for each read; not measured. `SET UNLOGGED` now needs `table attach` after it is undone. The migration takes a short `SHARE ROW EXCLUSIVE` lock on each table.
 
-**Left.** No inspection runs while the cluster is stopped. `SET UNLOGGED`, a crash and `SET LOGGED` go unseen if all three happen then; the table's new file looks like that of a `VACUUM FULL`.
-`unloggedTableThatACrashEmptiedWhileTheNodesWereStoppedIsNotRead` shows it, and is expected to fail.
+No inspection runs while the cluster is stopped, so [PostgreSQL now refuses `SET UNLOGGED`](unlogged-table-emptied-while-stopped.md).

@@ -48,6 +48,7 @@ final class ClusterTables {
     ClusterTables cluster = new ClusterTables(session, foundingId);
     InternalSchema.migrateCreationXid(session, foundingId);
     if (!InternalSchema.hasGuardVersions(session, foundingId)) {
+      InternalSchema.requireNoOtherSchema(session, foundingId);
       cluster.recordGuardVersions();
     }
     return cluster;
@@ -68,8 +69,10 @@ final class ClusterTables {
       }
       ClusterTables cluster = new ClusterTables(session, ids.getValue());
       for (StoredTable table : cluster.queryRecords().tables()) {
-        cluster.dropTable(table);
+        new RehearsedDrops(session, cluster.foundingId).consumeRecord(table.id());
+        cluster.dropTable(table, true);
       }
+      new GuardPublication(session, cluster.foundingId).dropPublication();
       session.update(
           "DELETE FROM twofold_internal.fences WHERE founding_id = ?", cluster.foundingId);
       session.update(
@@ -90,7 +93,7 @@ final class ClusterTables {
     recorded.requireAncestorOf(catalog);
     recordVersion(recorded, catalog);
     for (TableChange change : queryRecords().listChanges(catalog)) {
-      tryChange(change.tableId(), change.name(), () -> applyChange(change), failures);
+      tryChange(change.tableId(), change.name(), () -> applyCommittedChange(change), failures);
     }
     if (!InternalSchema.hasCurrentFormat(session, foundingId)) {
       addRowTriggers().forEach(failures::putIfAbsent);
@@ -243,8 +246,21 @@ final class ClusterTables {
   private void applyChanges(Catalog catalog, Predicate<String> nameFilter) throws SQLException {
     for (TableChange change : queryRecords().listChanges(catalog)) {
       if (nameFilter.test(change.name())) {
+        if (change.stored() != null) {
+          SnapshotLocks.excludeSnapshots(session, foundingId);
+        }
         applyChange(change);
       }
+    }
+  }
+
+  private void applyCommittedChange(TableChange change) throws SQLException {
+    if (change.target() == null) {
+      dropTable(
+          Objects.requireNonNull(change.stored()),
+          new RehearsedDrops(session, foundingId).consumeRecord(change.tableId()));
+    } else {
+      applyChange(change);
     }
   }
 
@@ -252,7 +268,11 @@ final class ClusterTables {
     StoredTable stored = change.stored();
     Catalog.Table target = change.target();
     if (target == null) {
-      dropTable(Objects.requireNonNull(stored));
+      dropTable(Objects.requireNonNull(stored), true);
+    } else if (stored != null
+        && stored.hasOutdatedGuard()
+        && stored.columnNames().equals(TableDefinition.listColumnNames(target))) {
+      replaceOutdatedGuard(stored);
     } else if (stored != null) {
       alterTable(stored, target);
     } else {
@@ -327,6 +347,15 @@ final class ClusterTables {
     }
   }
 
+  /** Unlike {@link #alterTable}, this does not wait for readers. */
+  private void replaceOutdatedGuard(StoredTable table) throws SQLException {
+    session.execute(
+        "LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE".formatted(qualifyName(table.name())));
+    if (isUnchanged(table.id(), table.name())) {
+      installGuard(table.id(), table.name());
+    }
+  }
+
   private void installGuard(int tableId, String name) throws SQLException {
     TableGuard.install(session, qualifyName(name), foundingId);
     session.update(RECORD_VERSIONS, foundingId, tableId);
@@ -334,7 +363,8 @@ final class ClusterTables {
 
   /**
    * Migrates from format version 1, or follows a restore of the whole database or a change of its
-   * owner. A table that was found changed stays so.
+   * owner. A table that was found changed stays so. Locks no table: an outdated guard becomes a
+   * pending change.
    */
   private void recordGuardVersions() throws SQLException {
     session.update(
@@ -362,7 +392,7 @@ final class ClusterTables {
     for (StoredTable table : queryRecords().tables()) {
       if (hasRecord(table.id(), table.name(), isGuarded)
           && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
-        installGuard(table.id(), table.name());
+        session.update(RECORD_VERSIONS, foundingId, table.id());
       }
     }
     session.update(
@@ -441,11 +471,12 @@ final class ClusterTables {
     return owner != null;
   }
 
-  private void dropTable(StoredTable table) throws SQLException {
+  private void dropTable(StoredTable table, boolean mayDeleteRows) throws SQLException {
     if (!isNameOfOtherTable(table)) {
       // An administrator may have dropped it, and someone else have used its name since.
       // The guard of an attachment that no catalog records does not undo a release.
-      if (!table.isReattached()
+      if (mayDeleteRows
+          && !table.isReattached()
           && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
         session.execute("DROP TABLE " + qualifyName(table.name()));
       } else {
@@ -500,6 +531,6 @@ final class ClusterTables {
   }
 
   private String qualifyName(String name) {
-    return SqlSession.quoteName(schemaName) + "." + SqlSession.quoteName(name);
+    return SqlSession.qualifyName(schemaName, name);
   }
 }

@@ -1,25 +1,36 @@
 package io.twofold.postgres;
 
 import java.sql.SQLException;
+import java.util.List;
 
-/** The schema {@code twofold_internal}, which all clusters in a database share. */
+/**
+ * The schema {@code twofold_internal}, which the clusters of one role share. See {@link
+ * InternalSchemaName}.
+ */
 final class InternalSchema {
-  /** Version 3 has the columns of version 2, and row triggers on each table. */
+  /**
+   * Version 3 adds row triggers on each table, {@link GuardPublication} and {@link RehearsedDrops}.
+   */
   static final int FORMAT_VERSION = 3;
 
   /**
    * The transaction that created the schema in this server's system catalogs. A restore of the
-   * whole database, or {@code pg_upgrade}, changes it together with each guard's version.
+   * whole database, or {@code pg_upgrade}, changes it together with each guard's version. New
+   * servers assign equal transaction ids, so a table's OID and the server's identifier follow.
    */
   static final String ORIGINAL_XID =
-      "(SELECT xmin::text FROM pg_attribute WHERE attrelid = 'twofold_internal.tables'::regclass AND attnum = 1)";
+      """
+      (SELECT concat_ws(':', a.xmin, attrelid, (SELECT system_identifier FROM pg_control_system()))
+        FROM pg_attribute a JOIN pg_type y ON typrelid = attrelid
+        WHERE y.oid = pg_typeof(NULL::twofold_internal.tables) AND attnum = 1)
+      """;
 
   /**
    * {@link #ORIGINAL_XID}, preceded by the transaction that last changed the owner, if any. That
    * changes only the function's part of each guard's version.
    */
   static final String CREATION_XID =
-      "(SELECT concat_ws('/', nullif(xmin::text, %1$s), %1$s) FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)"
+      "(SELECT concat_ws('/', nullif(xmin::text, split_part(%1$s, ':', 1)), %1$s) FROM pg_type WHERE oid = pg_typeof(NULL::twofold_internal.tables))"
           .formatted(ORIGINAL_XID);
 
   private static final String VERSION_1 =
@@ -76,15 +87,36 @@ final class InternalSchema {
       session.execute(VERSION_2);
       session.execute(TableGuard.FUNCTION);
     }
+    RehearsedDrops.createIfMissing(session);
   }
 
   static boolean isCreated(SqlSession session) throws SQLException {
-    return session.hasResult("SELECT FROM pg_namespace WHERE nspname = 'twofold_internal'");
+    return session.hasResult(
+        "SELECT FROM pg_namespace WHERE nspname = ?", session.selectInternalSchema());
+  }
+
+  /**
+   * Throws if a cluster's guards belong to the schema of another role, which then has its records.
+   */
+  static void requireNoOtherSchema(SqlSession session, String foundingId) throws SQLException {
+    List<String> problems =
+        session.queryStrings(
+            """
+            SELECT format('schema %I records this cluster, but role %I does not use it; connect as role %I',
+              nspname, current_user, pg_get_userbyid(nspowner))
+            FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid JOIN pg_namespace n ON n.oid = pronamespace
+            WHERE tgname = 'twofold_guard' AND tgargs = ? AND nspname <> ? LIMIT 1
+            """,
+            TableGuard.encodeArguments(foundingId), session.selectInternalSchema());
+    if (!problems.isEmpty()) {
+      throw new SQLException(problems.getFirst());
+    }
   }
 
   private static boolean hasVersion2(SqlSession session) throws SQLException {
     return session.hasResult(
-        "SELECT FROM pg_attribute WHERE attrelid = to_regclass('twofold_internal.clusters') AND attname = 'format_version'");
+        "SELECT FROM pg_attribute WHERE attrelid = to_regclass(?) AND attname = 'format_version'",
+        session.selectInternalSchema() + ".clusters");
   }
 
   /** Returns whether a cluster needs no migration. The schema must have version 2 or later. */
@@ -96,14 +128,24 @@ final class InternalSchema {
   }
 
   /**
-   * Format version 2 stored only the first part of {@link #CREATION_XID}. Completes that value if
-   * it is still current, so that the cluster's guard versions stay valid.
+   * Format version 2 stored only the first transaction id of {@link #CREATION_XID}, and in each
+   * guard version that of the function's row. Converts the values that are still current.
    */
   static void migrateCreationXid(SqlSession session, String foundingId) throws SQLException {
     session.update(
         """
+        UPDATE twofold_internal.tables t SET guard_version = replace(guard_version, %1$s, %2$s)
+        FROM twofold_internal.clusters c
+        WHERE t.founding_id = ? AND c.founding_id = t.founding_id AND strpos(creation_xid, ':') = 0
+          AND replace(guard_version, ?, '') = %1$s AND %2$s NOTNULL
+        """
+            .formatted(TableGuard.FORMAT_2_VERSION, TableGuard.VERSION),
+        foundingId,
+        TableGuard.PENDING_PREFIX);
+    session.update(
+        """
         UPDATE twofold_internal.clusters SET creation_xid = %1$s
-        WHERE founding_id = ? AND starts_with(%1$s, creation_xid || '/')
+        WHERE founding_id = ? AND (starts_with(%1$s, creation_xid || '/') OR starts_with(%1$s, creation_xid || ':'))
         """
             .formatted(CREATION_XID),
         foundingId);

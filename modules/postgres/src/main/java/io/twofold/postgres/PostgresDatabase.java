@@ -141,20 +141,12 @@ public final class PostgresDatabase implements RowDatabase {
         caller,
         selectTables,
         (session, tables) -> {
-          // The locks precede the snapshot, since a snapshot does not hide later changes of
-          // columns.
-          StringBuilder sql =
-              new StringBuilder(
-                  "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ, READ ONLY;"
-                      + " SET LOCAL idle_in_transaction_session_timeout = 0");
           Collection<SqlTable> lockedTables = selectTables.apply(tables);
-          lockedTables.forEach(
-              table ->
-                  sql.append("; LOCK %s IN ACCESS SHARE MODE".formatted(table.getQualifiedName())));
-          session.begin();
-          session.execute(sql.toString());
+          SnapshotLocks locks =
+              SnapshotLocks.beginSnapshot(session, caller.foundingId(), lockedTables);
           return new SqlSnapshot(
               session,
+              locks,
               pool,
               caller,
               tables.byId(),
@@ -196,6 +188,7 @@ public final class PostgresDatabase implements RowDatabase {
         session -> {
           ClusterTables.open(session, clusterId, foundingId).checkCatalog(current, next);
           session.rollBack();
+          new RehearsedDrops(session, foundingId).recordDrops(current, next);
           return next;
         });
   }
@@ -368,7 +361,12 @@ public final class PostgresDatabase implements RowDatabase {
         .catalog()
         .tables()
         .values()
-        .forEach(table -> byId.put(table.id(), new SqlTable(schemaName, table)));
+        .forEach(
+            table ->
+                byId.put(
+                    table.id(),
+                    new SqlTable(
+                        SqlSession.qualifyName(schemaName, table.schema().name()), table)));
     KnownTables loaded = new KnownTables(version, byId);
     knownTables = loaded;
     monitor.forgetDroppedTables(caller.catalog());
@@ -380,6 +378,7 @@ public final class PostgresDatabase implements RowDatabase {
       throws SQLException, DatabaseException {
     if (!InternalSchema.hasGuardVersions(session, caller.foundingId())) {
       knownTables = null;
+      InternalSchema.requireNoOtherSchema(session, caller.foundingId());
       throw DatabaseException.ofCatalogMismatch(
           -1, caller.catalog().version(), ShardFence.queryBatchNumber(session, caller));
     }

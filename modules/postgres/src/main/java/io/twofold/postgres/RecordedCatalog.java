@@ -17,8 +17,14 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
    *
    * @param columnNames the result of {@link TableDefinition#listColumnNames}
    * @param isReattached whether its guard version has {@link TableGuard#PENDING_PREFIX}
+   * @param hasOutdatedGuard whether it is unchanged, and {@link TableGuard#IS_OUTDATED}
    */
-  record StoredTable(int id, String name, List<String> columnNames, boolean isReattached) {}
+  record StoredTable(
+      int id,
+      String name,
+      List<String> columnNames,
+      boolean isReattached,
+      boolean hasOutdatedGuard) {}
 
   /** A difference from a catalog. A creation lacks {@code stored}, and a drop {@code target}. */
   record TableChange(
@@ -66,6 +72,7 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
     for (StoredTable stored : tables) {
       Catalog.Table target = newTables.remove(stored.id());
       if (target == null
+          || stored.hasOutdatedGuard()
           || (stored.isReattached() && target.alteredVersion() > version)
           || !TableDefinition.listColumnNames(target).equals(stored.columnNames())) {
         changes.add(new TableChange(stored.id(), stored.name(), stored, target));
@@ -95,7 +102,16 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
   private static List<StoredTable> queryTables(SqlSession session, String foundingId)
       throws SQLException {
     return session.query(
-        "SELECT table_id, name, column_names, starts_with(guard_version, ?) FROM twofold_internal.tables WHERE founding_id = ? ORDER BY table_id",
+        """
+        SELECT table_id, name, column_names, starts_with(guard_version, ?), %s AND %s AND %s
+        FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id),
+          format('%%I.%%I', schema_name, name) used
+        WHERE founding_id = ? ORDER BY table_id
+        """
+            .formatted(
+                TableGuard.IS_OUTDATED,
+                TableGuard.HAS_RECORDED_COLUMNS,
+                TableGuard.HAS_RECORDED_GUARD),
         RecordedCatalog::readTable,
         TableGuard.PENDING_PREFIX,
         foundingId);
@@ -106,6 +122,7 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
         row.getInt(1),
         row.getString(2),
         List.of((String[]) row.getArray(3).getArray()),
-        row.getBoolean(4));
+        row.getBoolean(4),
+        row.getBoolean(5));
   }
 }

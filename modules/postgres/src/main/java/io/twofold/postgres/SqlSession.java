@@ -9,6 +9,7 @@ import java.sql.Savepoint;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ final class SqlSession implements AutoCloseable {
       "SELECT concat(pid, ' ', backend_start) FROM pg_stat_activity";
 
   private final Connection connection;
+  private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
 
   /** Converts the current row of a result. */
   interface RowMapper<T> {
@@ -57,6 +59,7 @@ final class SqlSession implements AutoCloseable {
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
       session.requireSetting("fsync", " = 'on'", "fsync = on");
       session.execute(SETTINGS);
+      session.selectInternalSchema();
       return session;
     } catch (SQLException e) {
       session.close();
@@ -68,14 +71,26 @@ final class SqlSession implements AutoCloseable {
     return '"' + identifier.replace("\"", "\"\"") + '"';
   }
 
+  static String qualifyName(String schemaName, String name) {
+    return quoteName(schemaName) + "." + quoteName(name);
+  }
+
   static String quoteText(String text) {
     return "'" + text.replace("'", "''") + "'";
+  }
+
+  /**
+   * Looks up and returns the schema that {@code twofold_internal} stands for in later statements.
+   */
+  String selectInternalSchema() throws SQLException {
+    internalSchema = InternalSchemaName.query(this);
+    return internalSchema.name();
   }
 
   /** Runs statements that have no parameters and no result. */
   void execute(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      statement.execute(internalSchema.rewriteSql(sql));
     }
   }
 
@@ -94,7 +109,7 @@ final class SqlSession implements AutoCloseable {
                   },
                   Thread::startVirtualThread);
     }
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement = prepareStatement(sql)) {
       return bindParameters(statement, parameters).executeUpdate();
     } finally {
       completion.complete(true);
@@ -102,13 +117,30 @@ final class SqlSession implements AutoCloseable {
   }
 
   <T> List<T> query(String sql, RowMapper<T> mapper, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql);
+    try (PreparedStatement statement = prepareStatement(sql);
         ResultSet result = bindParameters(statement, parameters).executeQuery()) {
       List<T> rows = new ArrayList<>();
       while (result.next()) {
         rows.add(mapper.map(result));
       }
       return rows;
+    }
+  }
+
+  /**
+   * Returns the first value of {@code mapper}. In a transaction it holds {@code fetchSize} rows at
+   * a time.
+   */
+  <T> Optional<T> findFirst(String sql, int fetchSize, RowMapper<Optional<T>> mapper)
+      throws SQLException {
+    try (PreparedStatement statement = prepareStatement(sql)) {
+      statement.setFetchSize(fetchSize);
+      ResultSet result = statement.executeQuery();
+      Optional<T> found = Optional.empty();
+      while (found.isEmpty() && result.next()) {
+        found = mapper.map(result);
+      }
+      return found;
     }
   }
 
@@ -157,6 +189,13 @@ final class SqlSession implements AutoCloseable {
       throw e;
     }
     connection.releaseSavepoint(savepoint);
+  }
+
+  /** Runs {@code task} within the open transaction, and then frees the locks that it has taken. */
+  void runAndReleaseLocks(Task task) throws SQLException {
+    execute("SAVEPOINT unlocked");
+    task.run();
+    execute("ROLLBACK TO unlocked; RELEASE unlocked");
   }
 
   /**
@@ -216,6 +255,10 @@ final class SqlSession implements AutoCloseable {
         .getFirst()) {
       throw new SQLException("Twofold needs " + requirement);
     }
+  }
+
+  private PreparedStatement prepareStatement(String sql) throws SQLException {
+    return connection.prepareStatement(internalSchema.rewriteSql(sql));
   }
 
   private static PreparedStatement bindParameters(PreparedStatement statement, Object[] parameters)

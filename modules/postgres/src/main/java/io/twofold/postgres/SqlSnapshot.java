@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 /** A read-only REPEATABLE READ transaction. */
 record SqlSnapshot(
     SqlSession session,
+    SnapshotLocks locks,
     SessionPool pool,
     RowDatabase.Caller caller,
     Map<Integer, SqlTable> tablesById,
@@ -35,7 +36,12 @@ record SqlSnapshot(
       throws DatabaseException {
     SqlTable table = requireNonNull(tablesById.get(RowKeys.decodeTableId(range.fromKey())));
     try {
-      table.scanRows(session, caller, range, expectedCount, keyFilter, isCancelled, consumer);
+      locks.readTable(
+          caller.foundingId(),
+          table,
+          () ->
+              table.scanRows(
+                  session, caller, range, expectedCount, keyFilter, isCancelled, consumer));
     } catch (SQLException e) {
       throw PostgresDatabase.convertFailure(e);
     }

@@ -31,15 +31,34 @@ final class TableGuard {
    * The transactions that last wrote the guard of {@code relation} and its function, or null unless
    * it is enabled. So it differs even after the guard was disabled and enabled in one transaction.
    * It is also null while a crash, a parent table or a subscription could change rows without a
-   * statement on the table.
+   * statement on the table. The function's transaction is that of its dependency, which a
+   * replacement rewrites and a grant does not.
    */
   static final String VERSION =
       """
-      (SELECT g.xmin || '/' || (SELECT xmin FROM pg_proc WHERE oid = tgfoid) FROM pg_trigger g
+      (SELECT concat(g.xmin, '/',
+          (SELECT xmin FROM pg_depend
+            WHERE classid = 'pg_proc'::regclass AND objid = tgfoid AND refclassid = 'pg_namespace'::regclass),
+          (SELECT md5(proconfig::text) FROM pg_proc WHERE oid = tgfoid))
+        FROM pg_trigger g
         WHERE tgrelid = relation AND tgname = 'twofold_guard' AND tgenabled = 'A'
           AND (SELECT relpersistence FROM pg_class WHERE oid = relation) = 'p'
           AND NOT EXISTS (SELECT FROM pg_inherits WHERE inhrelid = relation)
           AND NOT EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = relation))
+      """;
+
+  /** The {@link #VERSION} that format version 2 recorded. */
+  static final String FORMAT_2_VERSION =
+      """
+      (SELECT g.xmin || '/' || p.xmin FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid = relation AND tgname = 'twofold_guard')
+      """;
+
+  /** Whether {@code relation} has the guard of format version 1, which rejects flushes. */
+  static final String IS_OUTDATED =
+      """
+      EXISTS (SELECT FROM pg_trigger JOIN pg_proc p ON p.oid = tgfoid
+        WHERE tgrelid = relation AND tgname = 'twofold_guard' AND proname = 'reject_other_writers')
       """;
 
   /**
@@ -85,10 +104,11 @@ final class TableGuard {
    * A statement trigger fires neither for a subscription nor for a write through a parent table.
    * These reject the first, and PostgreSQL gives no parent to a table with a transition table in a
    * row trigger. As replica triggers they do not fire in a flush. Skips a table that has a parent,
-   * which {@link TableInspector} reports.
+   * which {@link TableInspector} reports. Also adds the table to the {@link GuardPublication}.
    */
   static void installRowTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
+    new GuardPublication(session, foundingId).addTable(qualifiedName);
     if (!session.hasResult("SELECT FROM pg_inherits WHERE inhrelid = ?::regclass", qualifiedName)) {
       session.execute(
           """
@@ -102,16 +122,24 @@ final class TableGuard {
     }
   }
 
-  /** Drops the triggers of {@code foundingId} from a table, if that exists. */
+  /**
+   * Removes the triggers and the publication of {@code foundingId} from a table, if that exists.
+   */
   static void dropTriggers(SqlSession session, String qualifiedName, String foundingId)
       throws SQLException {
+    new GuardPublication(session, foundingId).removeTable(qualifiedName);
     for (String name :
         session.queryStrings(
             "SELECT tgname FROM pg_trigger WHERE tgrelid = to_regclass(?) AND tgargs = ? AND tgname IN ('twofold_guard', 'twofold_guard_write', 'twofold_guard_delete')",
             qualifiedName,
-            (foundingId + "\0").getBytes(UTF_8))) {
+            encodeArguments(foundingId))) {
       session.execute("DROP TRIGGER %s ON %s".formatted(name, qualifiedName));
     }
+  }
+
+  /** Returns the {@code tgargs} of a cluster's triggers. */
+  static byte[] encodeArguments(String foundingId) {
+    return (foundingId + "\0").getBytes(UTF_8);
   }
 
   /** Allows changes of columns until the next {@link #install}. */

@@ -100,6 +100,9 @@ final class TableInspector {
 
   private static final Pattern DECIMAL_TYPE = Pattern.compile("numeric\\((\\d+),(\\d+)\\)");
 
+  /** The most that a column adds to an encoding beyond its strings: a UUID of zeros in a key. */
+  private static final int MAX_COLUMN_OVERHEAD_BYTES = 34;
+
   private final SqlSession session;
   private final String qualifiedName;
   private final String name;
@@ -204,6 +207,23 @@ final class TableInspector {
     addSizeCondition(listKeyColumns(schema), Limits.MAX_KEY_BYTES, conditions);
     addSizeCondition(schema.columns(), Limits.MAX_ROW_BYTES, conditions);
     requireRows(conditions);
+    if (schema.columns().stream().anyMatch(SqlType::hasVariableLength)) {
+      requireEncodedSizes(schema);
+    }
+  }
+
+  /** Encodes the rows whose raw size is near a limit. Escaping can double a key. */
+  private void requireEncodedSizes(TableSchema schema) throws SQLException {
+    List<Column> keyColumns = listKeyColumns(schema);
+    String isNearLimit =
+        "2 * (%s) > %d OR %s > %d"
+            .formatted(
+                formatRawSize(keyColumns),
+                Limits.MAX_KEY_BYTES - MAX_COLUMN_OVERHEAD_BYTES * keyColumns.size(),
+                formatRawSize(schema.columns()),
+                Limits.MAX_ROW_BYTES - MAX_COLUMN_OVERHEAD_BYTES * schema.columns().size());
+    SqlTable table = new SqlTable(qualifiedName, new Catalog.Table(0, schema));
+    requireNone(table.findOversizedRow(session, isNearLimit).stream().toList());
   }
 
   private void requireRows(List<String> conditions) throws SQLException {
@@ -326,6 +346,12 @@ final class TableInspector {
 
   private static void addSizeCondition(
       List<Column> columns, int maxBytes, List<String> conditions) {
+    if (columns.stream().anyMatch(SqlType::hasVariableLength)) {
+      conditions.add(formatRawSize(columns) + " <= " + maxBytes);
+    }
+  }
+
+  private static String formatRawSize(List<Column> columns) {
     String sum =
         columns.stream()
             .filter(SqlType::hasVariableLength)
@@ -334,9 +360,7 @@ final class TableInspector {
                     "coalesce(octet_length(%s), 0)::int8"
                         .formatted(SqlSession.quoteName(column.name())))
             .collect(joining(" + "));
-    if (!sum.isEmpty()) {
-      conditions.add(sum + " <= " + maxBytes);
-    }
+    return sum.isEmpty() ? "0" : sum;
   }
 
   private void requireNone(List<String> obstacles) {

@@ -20,7 +20,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AttachTableTest extends TestServer {
   @Test
@@ -144,6 +143,8 @@ class AttachTableTest extends TestServer {
         CREATE TABLE t (id int PRIMARY KEY, a numeric(4, 2) DEFAULT 'NaN') | default of column a
         CREATE TABLE t (id int PRIMARY KEY); CREATE UNIQUE INDEX i ON t (id); ALTER TABLE t REPLICA IDENTITY USING INDEX i; DROP INDEX i | replica identity
         CREATE TABLE t (id text PRIMARY KEY); INSERT INTO t VALUES (repeat('x', 1025)) | <= 1024
+        CREATE TABLE t (id text, a int8, PRIMARY KEY (id, a)); INSERT INTO t VALUES (repeat('x', 1024), 256) | a key exceeds 1024
+        CREATE TABLE t (id int PRIMARY KEY, a text); INSERT INTO t VALUES (1, repeat('x', 1048576)) | exceed 1048576
         """;
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       for (String line : cases.lines().toList()) {
@@ -222,9 +223,6 @@ class AttachTableTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "attaching limits the raw size of a key, and requests its encoded size",
-      withExceptions = AssertionError.class)
   void keyThatExceedsTheLimitOnceEncodedIsRefused() {
     String url = createDatabase();
     runSql(
@@ -232,6 +230,17 @@ class AttachTableTest extends TestServer {
         "CREATE TABLE t (id bytea PRIMARY KEY); INSERT INTO t VALUES (decode(repeat('00', 600), 'hex'))");
     try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
       assertThatThrownBy(() -> database.attachTable("founding", "t")).hasMessageContaining("1024");
+    }
+  }
+
+  @Test
+  void keyAndRowJustWithinTheLimitsAreAttached() throws DatabaseException {
+    String url = createDatabase();
+    runSql(
+        url,
+        "CREATE TABLE t (id text PRIMARY KEY, a text); INSERT INTO t VALUES (repeat('x', 1024), ''), ('', repeat('x', 1048570))");
+    try (PostgresDatabase database = new PostgresDatabase(url, "test")) {
+      assertThat(database.attachTable("founding", "t").name()).isEqualTo("t");
     }
   }
 

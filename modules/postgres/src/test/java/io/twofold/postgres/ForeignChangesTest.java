@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.FeedTransaction;
 import io.twofold.model.Operation;
@@ -16,6 +17,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.model.Value;
 import io.twofold.replication.Endpoint;
+import io.twofold.rowstore.external.DatabaseException;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
 import java.sql.SQLException;
@@ -31,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -48,6 +49,9 @@ class ForeignChangesTest extends TestServer {
       """
       DROP TRIGGER twofold_guard_write ON bills; DROP TRIGGER twofold_guard_delete ON bills;
       DROP TRIGGER twofold_guard_write ON other; DROP TRIGGER twofold_guard_delete ON other;
+      DO $$ BEGIN EXECUTE 'DROP PUBLICATION ' || (SELECT pubname FROM pg_publication); END $$;
+      UPDATE twofold_internal.tables SET guard_version = g.xmin || '/' || p.xmin
+        FROM pg_trigger g JOIN pg_proc p ON p.oid = tgfoid WHERE tgrelid = relation;
       UPDATE twofold_internal.clusters SET format_version = 2,
         creation_xid = (SELECT xmin::text FROM pg_type WHERE oid = 'twofold_internal.tables'::regtype)
       """;
@@ -141,9 +145,6 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a grant on the guard's function changes the guard's version",
-      withExceptions = AssertionError.class)
   void grantOnAllFunctionsLeavesTablesReadable() {
     runSql(url, "GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA twofold_internal TO pg_monitor");
 
@@ -179,7 +180,59 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  void migrationFromFormat1DelaysOnlyALockedTable() throws SQLException {
+    String revertToFormat1 =
+        """
+        ; CREATE FUNCTION twofold_internal.reject_other_writers() RETURNS trigger LANGUAGE plpgsql
+          AS $$ BEGIN RAISE 'outdated guard'; END $$;
+        DO $$ DECLARE t record; BEGIN FOR t IN TABLE twofold_internal.tables LOOP
+          EXECUTE format('CREATE OR REPLACE TRIGGER twofold_guard BEFORE INSERT OR UPDATE OR DELETE ON %1$s
+            EXECUTE FUNCTION twofold_internal.reject_other_writers(%2$L);
+            ALTER TABLE %1$s ENABLE ALWAYS TRIGGER twofold_guard', t.relation, t.founding_id);
+        END LOOP; END $$;
+        DROP FUNCTION twofold_internal.reject_other_transactions;
+        ALTER TABLE twofold_internal.clusters DROP format_version, DROP creation_xid;
+        ALTER TABLE twofold_internal.tables DROP column_signature, DROP guard_version
+        """;
+    try (SqlSession vacuum = SqlSession.open(new PostgresUrl(url))) {
+      vacuum.execute("SET idle_in_transaction_session_timeout = 0");
+      vacuum.begin();
+      cluster.restartNodes(
+          () -> {
+            runSql(url, REVERT_TO_FORMAT_2 + revertToFormat1);
+            assertThatCode(() -> vacuum.execute("LOCK bills IN SHARE UPDATE EXCLUSIVE MODE"))
+                .doesNotThrowAnyException();
+          });
+      cluster.cluster.waitUntilHealthy();
+
+      cluster.commit(addOne("other", 1));
+      assertThat(cluster.execute(List.of(addOne("bills", 1))).error().message())
+          .contains("a change of table bills is pending");
+      vacuum.rollBack();
+    }
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+    cluster.commit(addOne("bills", 1));
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  void updateUnderATemporarilyReplacedFunctionIsDetected() {
+    runSql(
+        url,
+        """
+        CREATE OR REPLACE FUNCTION twofold_internal.reject_other_transactions() RETURNS trigger
+          LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        UPDATE bills SET amount = 0;
+        """
+            + TableGuard.FUNCTION.replace("CREATE", "CREATE OR REPLACE"));
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+  }
+
+  @Test
   void unloggedTableIsNotReadUntilItIsAttachedAgain() {
+    runSql(url, "DROP PUBLICATION " + runSql(url, "SELECT pubname FROM pg_publication").getFirst());
     cluster.commit(addOne("bills", 1));
     runSql(url, "ALTER TABLE bills SET UNLOGGED");
     assertRefused(cluster.execute(List.of(getBill(3))), "bills");
@@ -196,21 +249,23 @@ class ForeignChangesTest extends TestServer {
     assertThat(readAmount(2)).isEqualTo("10.55");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "no inspection runs while the nodes are stopped",
-      withExceptions = AssertionError.class)
-  void unloggedTableThatACrashEmptiedWhileTheNodesWereStoppedIsNotRead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void postgresRefusesToMakeATableUnloggedWhileTheNodesAreStopped(boolean isMigratedFromFormat2) {
+    if (isMigratedFromFormat2) {
+      cluster.restartNodes(() -> runSql(url, REVERT_TO_FORMAT_2));
+      cluster.cluster.waitUntilHealthy();
+    }
     cluster.restartNodes(
         () -> {
-          runSql(url, "ALTER TABLE bills SET UNLOGGED");
+          assertThatThrownBy(() -> runSql(url, "ALTER TABLE bills SET UNLOGGED"))
+              .hasMessageContaining("publication");
           server.kill();
           server.start();
-          runSql(url, "ALTER TABLE bills SET LOGGED");
         });
     cluster.cluster.waitUntilHealthy();
 
-    assertRefused(cluster.execute(List.of(getBill(3))), "bills");
+    assertThat(readAmount(3)).isEqualTo("10.55");
   }
 
   @ParameterizedTest
@@ -240,12 +295,26 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
+  void ownerDropsATableAfterASuperuserHasMigratedTheSharedSchema() throws DatabaseException {
+    runSql(url, "DROP TABLE twofold_internal.rehearsed_drops");
+    try (PostgresDatabase second = new PostgresDatabase(adminUrl, "second")) {
+      applyCatalog(second, "second", Catalog.EMPTY);
+    }
+
+    cluster.changeSchema(new SchemaChange.DropTable("bills"));
+
+    assertThat(runSql(url, "SELECT to_regclass('bills')")).containsOnlyNulls();
+  }
+
+  @Test
   void releasedTableKeepsNoTrigger() {
     runSql(url, "DROP TRIGGER twofold_guard ON bills");
     cluster.changeSchema(new SchemaChange.DropTable("bills"));
 
     assertThat(runSql(url, "SELECT tgname FROM pg_trigger WHERE tgrelid = 'bills'::regclass"))
         .isEmpty();
+    assertThat(runSql(url, "SELECT prrelid::regclass FROM pg_publication_rel"))
+        .containsExactly("other");
   }
 
   @Test

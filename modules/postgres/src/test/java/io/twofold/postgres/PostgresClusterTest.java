@@ -3,6 +3,7 @@ package io.twofold.postgres;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.twofold.model.Column;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What is particular to a cluster on PostgreSQL: other clients, its limits and its failures. */
 class PostgresClusterTest extends TestServer {
@@ -294,6 +296,37 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
+  void databaseThatLacksAReleaseIsDetected() {
+    releaseTableAcrossAFailover(2_000);
+
+    assertThat(listTableNames()).containsExactly("depots");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node has seen the release",
+      withExceptions = MultipleFailuresError.class)
+  void releaseThatAFailoverUndoesBeforeAnyInspectionKeepsTheTable() {
+    releaseTableAcrossAFailover(0);
+
+    assertSoftly(softly -> softly.assertThat(listTableNames()).containsExactly("depots"));
+  }
+
+  private void releaseTableAcrossAFailover(int failoverDelayMs) {
+    cluster.world.runFor(2_000);
+    cluster.close();
+    String standbyUrl = copyDatabase(url);
+    runSql(url, "DROP TRIGGER twofold_guard ON depots");
+    cluster.world.runFor(failoverDelayMs);
+
+    cluster.close();
+    swapDatabases(url, standbyUrl);
+    cluster.world.runFor(2_000);
+    cluster.getService().changeSchema(new SchemaChange.DropTable("depots"));
+    cluster.world.runFor(5_000);
+  }
+
+  @Test
   void creationThatFailsAfterItsRehearsalBlocksOnlyItsTableAndCanBeDropped() {
     cluster.afterNextRehearsal = () -> runSql(url, "CREATE TABLE taken (id int8)");
     cluster.changeSchema(defineTable("taken", 1));
@@ -387,16 +420,14 @@ class PostgresClusterTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restore is recognized only by a transaction id",
-      withExceptions = AssertionError.class)
   void databaseThatWasRestoredWithItsOriginalTransactionIdIsServed()
       throws IOException, InterruptedException {
     String copyUrl = copyWithPgDump();
     // Two new servers assign the same ids. On one server, the recorded id is adjusted instead.
     runSql(
         copyUrl,
-        "UPDATE twofold_internal.clusters SET creation_xid = " + InternalSchema.CREATION_XID);
+        "UPDATE twofold_internal.clusters SET creation_xid = regexp_replace(creation_xid, '^[0-9]+', split_part(%s, ':', 1))"
+            .formatted(InternalSchema.CREATION_XID));
     assertCopyIsServed(copyUrl);
   }
 

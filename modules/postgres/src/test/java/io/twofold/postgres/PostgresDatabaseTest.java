@@ -18,10 +18,12 @@ import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteWriter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The calls that a stale leader or a failing server makes hard to reach through a cluster. */
 class PostgresDatabaseTest extends TestServer {
@@ -134,6 +136,26 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
+  void standbyThatIsPromotedAfterTheRehearsalOfAReleaseKeepsTheTable() throws DatabaseException {
+    String url = createDatabase();
+    Catalog next = CATALOG.apply(new SchemaChange.DropTable("t"));
+    try (PostgresDatabase primary = new PostgresDatabase(url, "test")) {
+      applyCatalog(primary, "founding", CATALOG);
+      primary.write(CALLER, createBatch(2, 0));
+    }
+    String standbyUrl = copyDatabase(url);
+    runSql(url, "DROP TRIGGER twofold_guard ON t");
+    try (PostgresDatabase primary = new PostgresDatabase(url, "test");
+        PostgresDatabase standby = new PostgresDatabase(standbyUrl, "test")) {
+      primary.checkCatalog("founding", CATALOG, next);
+      applyCatalog(standby, "founding", next);
+    }
+
+    assertThat(runSql(standbyUrl, "SELECT to_regclass('t')")).containsExactly("t");
+    assertThat(runSql(standbyUrl, "UPDATE t SET b = 1 RETURNING a")).containsExactly("2");
+  }
+
+  @Test
   void urlKeepsItsSecretsOutOfNamesAndErrors() throws DatabaseException {
     String url = createDatabase();
     runSql(
@@ -217,25 +239,15 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each shard's snapshot locks every table",
-      withExceptions = AssertionError.class)
   void snapshotStaysWithinItsShareOfTheLockTable() throws DatabaseException {
     String url = createDatabase();
     int maxLockCount = Integer.parseInt(runSql(url, "SHOW max_locks_per_transaction").getFirst());
-    Catalog catalog = Catalog.EMPTY;
-    for (int index = 0; index <= maxLockCount; index++) {
-      catalog =
-          catalog.apply(
-              new SchemaChange.CreateTable(
-                  new TableSchema(
-                      "t" + index,
-                      List.of("id"),
-                      List.of(),
-                      List.of(Column.of("id", ColumnType.INT64)))));
-    }
+    Catalog catalog = createCatalog(maxLockCount + 1);
     try (PostgresDatabase database = new PostgresDatabase(url, "test");
-        RowDatabase.Snapshot _ = openSnapshot(database, catalog)) {
+        RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
+      for (Catalog.Table table : catalog.tables().values()) {
+        assertThat(scanTable(snapshot, table.id())).isEmpty();
+      }
       String lockCount =
           runSql(url, "SELECT count(*) FROM pg_locks GROUP BY pid ORDER BY 1 DESC").getFirst();
 
@@ -244,9 +256,42 @@ class PostgresDatabaseTest extends TestServer {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first role owns twofold_internal and grants nothing",
-      withExceptions = AssertionError.class)
+  void snapshotOfManyTablesHidesLaterFlushesAndDelaysSchemaChanges() throws DatabaseException {
+    Catalog catalog = createCatalog(20);
+    try (PostgresDatabase database = new PostgresDatabase(createDatabase(), "test");
+        RowDatabase.Snapshot snapshot = openSnapshot(database, catalog)) {
+      assertThat(scanTable(snapshot, 1)).isEmpty();
+      database.write(new RowDatabase.Caller("founding", 0, catalog), createBatch(1, 0));
+
+      assertThatThrownBy(
+              () ->
+                  database.checkCatalog(
+                      "founding", catalog, catalog.apply(new SchemaChange.DropTable("t"))))
+          .hasMessageContaining("lock timeout");
+      assertThat(scanTable(snapshot, 1)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TRIGGER twofold_guard ON t; TRUNCATE t",
+        "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a; ALTER TABLE t RENAME c TO b",
+        "DROP TABLE t; ALTER TABLE t1 RENAME TO t"
+      })
+  void snapshotOfManyTablesDoesNotReadATableThatWasRedefinedSince(String statements)
+      throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase database = new PostgresDatabase(url, "test");
+        RowDatabase.Snapshot snapshot = openSnapshot(database, createCatalog(20))) {
+      runSql(url, statements);
+
+      assertThatThrownBy(() -> scanTable(snapshot, 1))
+          .hasMessageContaining("after the snapshot began");
+    }
+  }
+
+  @Test
   void clustersWithDifferentRolesShareADatabase() throws DatabaseException {
     String url = createDatabase();
     runSql(
@@ -259,6 +304,14 @@ class PostgresDatabaseTest extends TestServer {
       applyCatalog(first, "first", CATALOG);
 
       assertThatCode(() -> applyCatalog(second, "second", CATALOG)).doesNotThrowAnyException();
+      RowDatabase.Caller caller = new RowDatabase.Caller("second", 0, CATALOG);
+      second.write(caller, createBatch(2, 0));
+      assertThat(second.inspectTables(caller).problems()).isEmpty();
+      assertThat(runSql(url, "SELECT a FROM second.t")).containsExactly("2");
+      RowDatabase.Caller firstCaller = new RowDatabase.Caller("first", 0, CATALOG);
+      assertThat(first.read(firstCaller, List.of()).fence()).isZero();
+      assertThatThrownBy(() -> second.inspectTables(firstCaller))
+          .hasMessageContaining("connect as role twofold");
     }
   }
 
@@ -268,6 +321,35 @@ class PostgresDatabaseTest extends TestServer {
     applyCatalog(database, "founding", catalog);
     return database.openSnapshot(
         new RowDatabase.Caller("founding", 0, catalog), List.copyOf(catalog.tables().values()));
+  }
+
+  /** Returns {@link #CATALOG} with copies of its table, named t1 and so on. */
+  private static Catalog createCatalog(int tableCount) {
+    Catalog catalog = CATALOG;
+    for (int index = 1; index < tableCount; index++) {
+      catalog =
+          catalog.apply(
+              new SchemaChange.CreateTable(
+                  new TableSchema(
+                      "t" + index,
+                      List.of("id"),
+                      List.of(),
+                      CATALOG.getTable("t").schema().columns())));
+    }
+    return catalog;
+  }
+
+  private static List<Entry> scanTable(RowDatabase.Snapshot snapshot, int tableId)
+      throws DatabaseException {
+    List<Entry> rows = new ArrayList<>();
+    byte[] prefix = RowKeys.encodeTablePrefix(tableId);
+    snapshot.scan(
+        new RowRange(prefix, KeyCodec.getPrefixEnd(prefix), false),
+        10,
+        _ -> true,
+        () -> false,
+        rows::add);
+    return rows;
   }
 
   private static void setStandbyNames(String url, String names) {

@@ -13,6 +13,7 @@ import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.replication.ValueCodec;
 import io.twofold.rowstore.format.KeyCodec;
+import io.twofold.rowstore.format.RowLimits;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.transaction.BoundOperation;
@@ -63,8 +64,7 @@ final class ColumnBinder {
         partitionPrefixLength = key.size();
       }
     }
-    // The limit is on the values: the table prefix and two framing bytes a column are free.
-    if (key.size() - layout.getPrefix().bytes().length - 2 * toIndex > Limits.MAX_KEY_BYTES) {
+    if (!RowLimits.fitsKey(layout, key.size(), toIndex)) {
       throw createError(
           layout, ErrorCode.TOO_LARGE, fieldName + " exceeds " + Limits.MAX_KEY_BYTES + " bytes");
     }

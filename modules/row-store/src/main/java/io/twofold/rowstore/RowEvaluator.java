@@ -12,6 +12,7 @@ import io.twofold.rowstore.RowCommand.WriteKind;
 import io.twofold.rowstore.format.EncodedValues;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowEditor;
+import io.twofold.rowstore.format.RowLimits;
 import io.twofold.rowstore.format.TableLayout;
 import io.twofold.runtime.ByteReader;
 import java.util.List;
@@ -52,7 +53,7 @@ final class RowEvaluator {
     }
     byte[] newRow = editor.finish().toByteArray();
     if (newRow.length > Limits.MAX_ROW_BYTES
-        && !fitsRow(layout, new EncodedValues().wrapRow(newRow))) {
+        && !RowLimits.fitsRow(layout, new EncodedValues().wrapRow(newRow))) {
       throw new Rejection(
           ErrorCode.TOO_LARGE,
           describeRow(layout, write) + " would exceed " + Limits.MAX_ROW_BYTES + " bytes");
@@ -62,25 +63,7 @@ final class RowEvaluator {
 
   /** Returns whether the values of an insert, put or update are within the limit of a row. */
   static boolean fitsRow(TableLayout layout, byte[] writeCommand) {
-    return fitsRow(layout, new RowCommand().wrap(writeCommand).getValues());
-  }
-
-  /**
-   * Only strings and bytes that differ from their default count, so neither an add nor a new column
-   * can make a row impossible to write again.
-   */
-  private static boolean fitsRow(TableLayout layout, EncodedValues values) {
-    Value[] defaults = layout.createDefaultValues();
-    long rowBytes = 1;
-    for (int position = 0; position < values.count(); position++) {
-      int index = values.getColumnIndex(position);
-      Value value = values.decodeValue(position);
-      if ((value instanceof Value.Text || value instanceof Value.Bytes)
-          && (index >= defaults.length || !value.equals(defaults[index]))) {
-        rowBytes += values.getLength(position);
-      }
-    }
-    return rowBytes <= Limits.MAX_ROW_BYTES;
+    return RowLimits.fitsRow(layout, new RowCommand().wrap(writeCommand).getValues());
   }
 
   /** Returns the row after an add under an exclusive lock. */

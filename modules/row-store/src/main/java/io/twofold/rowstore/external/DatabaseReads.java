@@ -56,7 +56,7 @@ final class DatabaseReads {
   private long readStartMs;
   private long nextInspectionMs = Long.MIN_VALUE;
   private Map<Integer, RowDatabase.TableProblem> tableProblems = Map.of();
-  private SchemaState schemaState = new SchemaState(0, 0, Set.of());
+  private SchemaState schemaState = new SchemaState(0, 0, Set.of(), Set.of());
   private boolean isInspectionScheduled;
   private volatile boolean areScansCancelled;
 
@@ -65,9 +65,15 @@ final class DatabaseReads {
 
   private record Answer(RowDatabase.Rows rows, RowDatabase.@Nullable Inspection inspection) {}
 
-  /** The catalog of the latest inspection, and how far the database had applied it. */
+  /**
+   * The catalog of the latest inspection, how far the database had applied it, and the tables that
+   * others had changed or released.
+   */
   private record SchemaState(
-      long callerVersion, long storedVersion, Set<Integer> pendingTableIds) {}
+      long callerVersion,
+      long storedVersion,
+      Set<Integer> pendingTableIds,
+      Set<Integer> problemTableIds) {}
 
   private record Waiter(BooleanSupplier isNeeded, Consumer<byte @Nullable []> callback) {}
 
@@ -325,7 +331,10 @@ final class DatabaseReads {
     isCatalogSuspect = false;
     SchemaState state =
         new SchemaState(
-            catalog.version(), inspection.catalogVersion(), inspection.pendingTableIds());
+            catalog.version(),
+            inspection.catalogVersion(),
+            inspection.pendingTableIds(),
+            Set.copyOf(inspection.problems().keySet()));
     if (!state.equals(schemaState)) {
       schemaState = state;
       flusher.requestFenceAdvance();

@@ -215,12 +215,18 @@ class BackupSimulationTest {
     world.runUntil(
         "the shard has a leader", 30_000, () -> cluster.findLeader(observer, shard).isPresent());
 
-    assertThat(observer.node().cluster().getStatus().join().shards())
-        .filteredOn(status -> status.shard().equals(shard))
-        .singleElement()
-        .matches(status -> !status.isServing())
-        .asString()
-        .contains("restored documents are being loaded");
+    world.runUntil(
+        "the status names the load",
+        30_000,
+        () -> {
+          var status =
+              observer.node().cluster().getStatus().join().shards().stream()
+                  .filter(each -> each.shard().equals(shard))
+                  .findAny()
+                  .orElseThrow();
+          assertThat(status.isServing()).isFalse();
+          return status.toString().contains("restored documents are being loaded");
+        });
     cluster.waitUntilHealthy();
   }
 

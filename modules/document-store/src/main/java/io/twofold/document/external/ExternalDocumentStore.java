@@ -58,7 +58,7 @@ public final class ExternalDocumentStore
   private final ChangeFlusher flusher;
   private final ProjectionQueue projections;
   private boolean mayHaveStoredAttachments = true;
-  private @Nullable RestoreLoader loader;
+  private boolean hasRestoredRecords;
   private @Nullable String restoreFailure;
   private boolean isReady;
 
@@ -93,6 +93,11 @@ public final class ExternalDocumentStore
     loop.scheduleRepeating(REPORT_INTERVAL_MS, reportState);
     session.confirmReads(_ -> reportState.run());
     log.onClose(() -> monitor.report(log.shard(), null));
+    Runnable onRecordsFound =
+        () -> {
+          hasRestoredRecords = true;
+          reportState.run();
+        };
     Runnable onLoaded =
         () -> {
           isReady = true;
@@ -102,8 +107,9 @@ public final class ExternalDocumentStore
     changes.recover(
         () -> {
           changes.copy().values().forEach(recovered -> recovered.forEach(flusher::onDurable));
-          loader = new RestoreLoader(log, this, onLoaded, failure -> restoreFailure = failure);
-          loader.start();
+          new RestoreLoader(
+                  log, this, onRecordsFound, onLoaded, failure -> restoreFailure = failure)
+              .start();
         });
   }
 
@@ -437,7 +443,7 @@ public final class ExternalDocumentStore
   }
 
   private @Nullable String findStartProblem() {
-    if (!isReady && loader != null && loader.hasLoadedAny()) {
+    if (!isReady && hasRestoredRecords) {
       return DatabaseMonitor.LOADING_DOCUMENTS;
     }
     return isReady && session.hasRaisedFence() ? null : DatabaseMonitor.STARTING;

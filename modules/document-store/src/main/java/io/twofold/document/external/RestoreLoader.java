@@ -29,6 +29,7 @@ final class RestoreLoader {
 
   private final ReplicatedStore log;
   private final ExternalDocumentStore store;
+  private final Runnable onRecordsFound;
   private final Runnable onLoaded;
   private final Consumer<String> onFailure;
   private int pendingCount;
@@ -37,20 +38,18 @@ final class RestoreLoader {
   RestoreLoader(
       ReplicatedStore log,
       ExternalDocumentStore store,
+      Runnable onRecordsFound,
       Runnable onLoaded,
       Consumer<String> onFailure) {
     this.log = log;
     this.store = store;
+    this.onRecordsFound = onRecordsFound;
     this.onLoaded = onLoaded;
     this.onFailure = onFailure;
   }
 
   void start() {
     loadPage(DocumentKeys.MIN_KEY);
-  }
-
-  boolean hasLoadedAny() {
-    return hasLoadedAny;
   }
 
   private void loadPage(ByteKey fromKey) {
@@ -71,6 +70,7 @@ final class RestoreLoader {
       return;
     }
     hasLoadedAny = true;
+    onRecordsFound.run();
     pendingCount = page.size();
     ByteKey nextKey = DocumentKeys.getSuccessor(DocumentFormat.toDocumentKey(page.getLast().key()));
     Runnable onWritten =

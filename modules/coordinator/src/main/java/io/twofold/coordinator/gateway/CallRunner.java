@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.api.wire.OperationView;
 import io.twofold.api.wire.RequestView;
+import io.twofold.api.wire.RequestWire;
 import io.twofold.api.wire.TextView;
 import io.twofold.coordinator.Coordinator;
 import io.twofold.coordinator.CoordinatorReply;
@@ -143,23 +144,25 @@ final class CallRunner {
     }
   }
 
-  /** A request whose id has an outcome, even a pending one, gets that outcome and does not run. */
   private void refuseUnlessDecided(ClientCall call, String message) {
-    if (call.id == null) {
-      refuseAsUnavailable(call, message);
+    branchOnOutcome(call.id, () -> router.deliver(call), () -> refuseAsUnavailable(call, message));
+  }
+
+  /** A request whose id has an outcome, even a pending one, gets that outcome and does not run. */
+  private void branchOnOutcome(@Nullable String id, Runnable onDecided, Runnable otherwise) {
+    if (id == null) {
+      otherwise.run();
       return;
     }
     Consumer<CoordinatorReply> onOutcome =
         reply -> {
-          if (reply.status() == Status.COMMITTED
-              || reply.status() == Status.ABORTED
-              || (reply.error() != null && OutcomeImport.isPendingError(reply.error()))) {
-            timerLoop.execute(() -> router.deliver(call));
-          } else {
-            refuseAsUnavailable(call, message);
-          }
+          boolean isDecided =
+              reply.status() == Status.COMMITTED
+                  || reply.status() == Status.ABORTED
+                  || (reply.error() != null && OutcomeImport.isPendingError(reply.error()));
+          timerLoop.execute(isDecided ? onDecided : otherwise);
         };
-    router.deliver(RoutedCall.of(new CoordinatorRequest.GetOutcome(call.id), onOutcome));
+    router.deliver(RoutedCall.of(new CoordinatorRequest.GetOutcome(id), onOutcome));
   }
 
   /** Delivers a read with the timeout that the check of its id has left. */
@@ -260,17 +263,14 @@ final class CallRunner {
       renewLease(call, () -> responder.refuse(call, cause.getStatus(), error));
     } else if (!call.isCatalogFetched) {
       restartWithNewestCatalog(call);
+    } else if (ExtendedYears.convertRequest(request, call.catalog)
+        instanceof Request.OneShot converted) {
+      branchOnOutcome(
+          converted.id(),
+          () -> answerWithRequest(call, converted),
+          () -> refuseUnboundCall(call, error));
     } else {
-      checkId(
-          call,
-          RequestBinder.createIdCheck(call.openRequest(), call),
-          () -> responder.refuse(call, Status.INVALID, error),
-          conflict ->
-              new TransactionError(
-                  ErrorCode.ID_CONFLICT,
-                  conflict.message()
-                      + ", or for this one under earlier schemas: "
-                      + error.message()));
+      refuseUnboundCall(call, error);
     }
   }
 
@@ -283,6 +283,37 @@ final class CallRunner {
     } else {
       router.deliver(RoutedCall.of(renewal, _ -> onDone.run()));
     }
+  }
+
+  /** Answers {@code call} with the reply to another spelling of its request. */
+  private void answerWithRequest(ClientCall call, Request request) {
+    ClientCall substitute;
+    try {
+      substitute =
+          new ClientCall(RequestWire.encode(request)) {
+            @Override
+            protected void onReply(Reply reply) {
+              call.complete(reply);
+            }
+          };
+    } catch (TwofoldException e) {
+      refuseUnboundCall(call, e.getError());
+      return;
+    }
+    start(substitute, substitute.openRequest());
+  }
+
+  private void refuseUnboundCall(ClientCall call, TransactionError error) {
+    checkId(
+        call,
+        RequestBinder.createIdCheck(call.openRequest(), call),
+        () -> responder.refuse(call, Status.INVALID, error),
+        conflict ->
+            new TransactionError(
+                ErrorCode.ID_CONFLICT,
+                conflict.message()
+                    + ", or for this one under earlier schemas: "
+                    + error.message()));
   }
 
   /** Replies with what the id's outcome means for the request, unless there is no outcome. */

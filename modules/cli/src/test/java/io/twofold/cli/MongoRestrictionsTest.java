@@ -27,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,8 +38,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits, snapshots and imports that meet a restriction of MongoDB. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -120,11 +121,10 @@ final class MongoRestrictionsTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the first pass of an import does not apply the restrictions of the external store",
-      withExceptions = MultipleFailuresError.class)
-  void refusedImportWritesNothing() throws IOException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1e7000", "{\"\\u0000\":1}", "{\"$date\":\"2027-01-08T05:00:00.123456Z\"}"})
+  void refusedImportWritesNothing(String value) throws IOException {
     String validLines =
         IntStream.range(0, 1_000)
             .mapToObj("{\"key\":\"%d\",\"value\":{}}\n"::formatted)
@@ -132,7 +132,7 @@ final class MongoRestrictionsTest {
     Path file =
         Files.writeString(
             directory.resolve("c.jsonl"),
-            validLines + "{\"key\":\"last\",\"value\":{\"a\":1e7000}}\n");
+            validLines + "{\"key\":\"last\",\"value\":{\"a\":" + value + "}}\n");
     try (EmbeddedCluster cluster = startCluster(database.getName());
         TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
       client.createCollection("c");
@@ -167,6 +167,34 @@ final class MongoRestrictionsTest {
 
       assertSoftly(
           softly -> softly.assertThat(result.exitStatus()).as(result.errorOutput()).isZero());
+    }
+  }
+
+  @Test
+  void dateWithMicrosecondsInAnEarlierExportIsImportedAndCanBeWrittenBack() throws IOException {
+    String value = "{\"readings\":[{\"$date\":\"2027-01-08T05:00:00.123456+00:00\"}]}";
+    Path export = directory.resolve("export");
+    for (String name : List.of("schemas", "tables", "collections")) {
+      Files.createDirectories(export.resolve(name));
+    }
+    Files.writeString(
+        export.resolve("collections/c.jsonl"), "{\"key\":\"k\",\"value\":" + value + "}\n");
+
+    try (EmbeddedCluster cluster = startCluster(database.getName());
+        TwofoldClient client = TwofoldClient.connect(List.of(cluster.getGrpcAddress()))) {
+      CommandRun.run("import", "--connect", cluster.getGrpcAddress(), export).assertSuccess();
+
+      waitUntil(() -> database.getCollection("c").countDocuments() == 1);
+      assertThat(database.getCollection("c").find().first().getList("readings", Document.class))
+          .containsExactly(new Document("$date", "2027-01-08T05:00:00.123456+00:00"));
+      assertThat(client.transact("same", Operations.putDocument("c", "k", value)).error()).isNull();
+      for (Operation newDate :
+          List.of(
+              Operations.putDocument("c", "k", value.replace("456", "789")),
+              Operations.putDocument("c", "other", value))) {
+        assertThat(client.transact(UUID.randomUUID().toString(), newDate).error().code())
+            .isEqualTo(ErrorCode.TYPE_MISMATCH);
+      }
     }
   }
 

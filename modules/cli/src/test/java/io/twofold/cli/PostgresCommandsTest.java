@@ -3,15 +3,31 @@ package io.twofold.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.cli.local.LocalCluster;
+import io.twofold.cli.security.DatabaseUrls;
 import io.twofold.databases.PostgresServer;
+import io.twofold.model.Column;
+import io.twofold.model.ColumnType;
+import io.twofold.model.Operation;
+import io.twofold.model.Result;
+import io.twofold.model.SchemaChange;
+import io.twofold.model.ShardCounts;
+import io.twofold.model.TableSchema;
+import io.twofold.model.Value;
+import io.twofold.runtime.Settings;
 import io.twofold.runtime.process.Ports;
+import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +89,42 @@ class PostgresCommandsTest {
       ResultSet sum = sql.executeQuery("SELECT sum(id) FROM restored.depots");
       assertThat(sum.next()).isTrue();
       assertThat(sum.getLong(1)).isEqualTo(5_050);
+    }
+  }
+
+  @Test
+  void importOfAValueThatPostgresRejectsWritesNothing() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("rows.csv"),
+            IntStream.range(0, 1_000)
+                .mapToObj("%d,2026-01-01T00:00:00Z\n"::formatted)
+                .collect(
+                    Collectors.joining("", "id,time\n", "1000,2026-01-01T00:00:00.1234567Z\n")));
+    try (PostgresServer server = PostgresServer.start(directory.resolve("server"))) {
+      DatabaseUrls urls = new DatabaseUrls(List.of(server.getUrl()), List.of());
+      Path configFile =
+          EmbeddedCluster.writeConfig(
+              directory.resolve("embedded"),
+              new ShardCounts(1, 1, 1),
+              urls.addServerCounts(Settings.DEFAULTS));
+      urls.writeBeside(configFile);
+      try (EmbeddedCluster cluster = new EmbeddedCluster(configFile, true)) {
+        List<Column> columns =
+            List.of(Column.of("id", ColumnType.INT64), Column.of("time", ColumnType.TIMESTAMP));
+        cluster
+            .getService()
+            .changeSchema(
+                new SchemaChange.CreateTable(
+                    new TableSchema("t", List.of("id"), List.of(), columns)))
+            .join();
+
+        CommandRun.run("import", "--connect", cluster.getGrpcAddress(), "--table", "t", file)
+            .assertFailure("line 1002", "microseconds");
+
+        Operation get = new Operation.RowGet("t", Map.of("id", Value.of(0)), false);
+        assertThat(cluster.commit(null, get).results()).containsExactly(Result.NONE);
+      }
     }
   }
 

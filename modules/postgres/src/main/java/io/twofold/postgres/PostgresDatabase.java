@@ -76,6 +76,11 @@ public final class PostgresDatabase implements RowDatabase {
 
   @Override
   public @Nullable String findDefect(Value value) {
+    return findValueDefect(value);
+  }
+
+  /** As {@link #findDefect}, for a caller without a database URL. */
+  public static @Nullable String findValueDefect(Value value) {
     return SqlType.findDefect(value);
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
+import io.twofold.runtime.Setting;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,10 +49,13 @@ final class StatusBuilder {
 
   ClusterStatus describeCluster(ClusterConfig config) {
     Map<String, String> settings = new TreeMap<>(metadata.state().settings().overrides());
-    int mongoDbCount = config.settings().get(TopologySettings.DOCUMENT_STORE_SERVERS);
-    if (mongoDbCount > 0) {
-      // Tells a client that documents have BSON types, even while their shards have no leader.
-      settings.put(TopologySettings.DOCUMENT_STORE_SERVERS.key(), Integer.toString(mongoDbCount));
+    // Tells a client which types and limits the stores have, even while their shards have no
+    // leader.
+    for (Setting<Integer> serverCount :
+        List.of(TopologySettings.ROW_STORE_SERVERS, TopologySettings.DOCUMENT_STORE_SERVERS)) {
+      if (config.settings().get(serverCount) > 0) {
+        settings.put(serverCount.key(), config.settings().getText(serverCount));
+      }
     }
     return new ClusterStatus(
         config.shardCounts(),

@@ -216,16 +216,18 @@ record ExportImport(
   }
 
   private List<DataFile> openFiles(Catalog catalog) throws IOException {
+    ExternalLimits limits = ExternalLimits.fetchLimits(client);
     List<DataFile> files = new ArrayList<>();
     for (Map.Entry<String, Path> file : export.listFiles(TABLES, DATA_SUFFIX).entrySet()) {
       FieldParser parser = options.format().createFieldParser(true);
       ImportTarget target =
-          new ImportTarget.Table(catalog, file.getKey(), options.replaces(), parser);
+          new ImportTarget.Table(catalog, file.getKey(), options.replaces(), parser, limits);
       files.add(openFile(file.getValue(), target));
     }
     for (Map.Entry<String, Path> file : export.listFiles(COLLECTIONS, DATA_SUFFIX).entrySet()) {
       ImportTarget target =
-          ImportTarget.ofCollection(client, catalog, file.getKey(), options.replaces());
+          new ImportTarget.DocumentCollection(
+              catalog, file.getKey(), options.replaces(), true, limits);
       files.add(openFile(file.getValue(), target));
     }
     return files;

@@ -92,10 +92,13 @@ public final class ImportCommand implements Callable<Integer> {
 
   private FileImport.Counts importFile(TwofoldClient client) throws IOException {
     Catalog catalog = client.await(client.getCatalog());
+    ExternalLimits limits = ExternalLimits.fetchLimits(client);
     ImportTarget target =
         table != null
-            ? new ImportTarget.Table(catalog, table, replaces, format.createFieldParser(false))
-            : ImportTarget.ofCollection(client, catalog, requireNonNull(collection), replaces);
+            ? new ImportTarget.Table(
+                catalog, table, replaces, format.createFieldParser(false), limits)
+            : new ImportTarget.DocumentCollection(
+                catalog, requireNonNull(collection), replaces, false, limits);
     return FileImport.prepare(
             client, format.openFile(input, target), target, format.describe(input, replaces, runId))
         .writeRecords();

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.client.Snapshot;
-import io.twofold.client.TwofoldClient;
 import io.twofold.document.participant.DocumentBinder;
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -15,11 +14,9 @@ import io.twofold.model.StoreImport;
 import io.twofold.model.TwofoldException;
 import io.twofold.model.Value;
 import io.twofold.rowstore.RowBinder;
-import io.twofold.runtime.Settings;
 import io.twofold.server.json.JsonFields;
 import io.twofold.server.json.JsonInput;
 import io.twofold.server.json.ReplyJson;
-import io.twofold.topology.TopologySettings;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -34,13 +31,6 @@ import java.util.stream.Stream;
 sealed interface ImportTarget {
   /** Shard counts do not affect validation. */
   ShardCounts ONE_SHARD_EACH = new ShardCounts(1, 1, 1);
-
-  static ImportTarget ofCollection(
-      TwofoldClient client, Catalog catalog, String name, boolean replaces) {
-    Settings settings = new Settings(client.await(client.getStatus()).settings());
-    return new DocumentCollection(
-        catalog, name, replaces, settings.get(TopologySettings.DOCUMENT_STORE_SERVERS) > 0);
-  }
 
   /** Returns {@code value} as JSON on one line. */
   static String formatValue(Value value) {
@@ -77,11 +67,18 @@ sealed interface ImportTarget {
     private final Catalog.Table table;
     private final boolean replaces;
     private final FieldParser fieldParser;
+    private final ExternalLimits limits;
     private final Map<String, Column> columns = new LinkedHashMap<>();
     private final Set<String> keyNames = new HashSet<>();
     private final RowBinder binder = new RowBinder(ONE_SHARD_EACH);
 
-    Table(Catalog catalog, String name, boolean replaces, FieldParser fieldParser) {
+    Table(
+        Catalog catalog,
+        String name,
+        boolean replaces,
+        FieldParser fieldParser,
+        ExternalLimits limits) {
+      this.limits = limits;
       this.fieldParser = fieldParser;
       this.catalog = catalog;
       this.table = catalog.getTable(name);
@@ -194,6 +191,7 @@ sealed interface ImportTarget {
                   ErrorCode.BOUND_VIOLATED,
                   "value %s is outside the bounds of column %s".formatted(value.describe(), name));
             }
+            limits.checkValue(column, value);
             (keyNames.contains(name) ? key : values).put(name, normalized);
           });
       String name = table.schema().name();
@@ -216,7 +214,8 @@ sealed interface ImportTarget {
   }
 
   /** A collection, whose records have the fields {@code key} and {@code value}. */
-  record DocumentCollection(Catalog catalog, String name, boolean replaces, boolean isInMongoDb)
+  record DocumentCollection(
+      Catalog catalog, String name, boolean replaces, boolean isExport, ExternalLimits limits)
       implements ImportTarget {
     @Override
     public int getId() {
@@ -249,7 +248,8 @@ sealed interface ImportTarget {
     public Operation parseRecord(JsonInput json) {
       JsonFields fields = json.asObject().allowOnly("key", "value");
       String key = fields.getString("key");
-      String value = fields.get("value").getSourceText();
+      String text = fields.get("value").getSourceText();
+      String value = isExport ? limits.convertExportedDocument(text) : text;
       return replaces
           ? new Operation.DocumentPut(name, key, value)
           : new Operation.DocumentInsert(name, key, value);
@@ -263,6 +263,10 @@ sealed interface ImportTarget {
     @Override
     public void validateOperation(Operation operation) {
       new DocumentBinder(ONE_SHARD_EACH).bind((Operation.DocumentOperation) operation, catalog);
+      limits.checkDocument(
+          operation instanceof Operation.DocumentPut put
+              ? put.json()
+              : ((Operation.DocumentInsert) operation).json());
     }
   }
 }

@@ -112,7 +112,8 @@ final class MongoExportParser implements RecordParser {
   /** Like {@link #readFields}, and sets {@link #idType}. */
   private Map<String, String> readDocument(JsonParser parser) throws IOException {
     boolean keepsTypes =
-        target instanceof ImportTarget.DocumentCollection collection && collection.isInMongoDb();
+        target instanceof ImportTarget.DocumentCollection collection
+            && collection.limits().hasMongoDb();
     Map<String, String> fields = new LinkedHashMap<>();
     idType = "";
     for (String name; (name = parser.nextFieldName()) != null; ) {

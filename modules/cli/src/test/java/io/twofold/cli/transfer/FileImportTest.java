@@ -23,7 +23,11 @@ class FileImportTest {
     Path path = Files.writeString(directory.resolve("a.jsonl"), "{\"key\":\"k\",\"value\":1}");
     ImportTarget target =
         new ImportTarget.DocumentCollection(
-            Catalog.EMPTY.apply(new SchemaChange.CreateCollection("c")), "c", false, false);
+            Catalog.EMPTY.apply(new SchemaChange.CreateCollection("c")),
+            "c",
+            false,
+            false,
+            ExternalLimits.NONE);
     InputFile file = new InputFile(path, UTF_8, () -> new JsonLinesParser(target));
     TransactionService resending =
         request -> {

@@ -77,7 +77,8 @@ final class InputFuzzTest {
   @Test
   void readsOrRefusesMutatedCsv() throws IOException {
     ImportTarget.Table table =
-        new ImportTarget.Table(CATALOG, "t", false, new FieldParser(null, false));
+        new ImportTarget.Table(
+            CATALOG, "t", false, new FieldParser(null, false), ExternalLimits.NONE);
     fuzzImport(
         "id,f,s,b,at\n1,1.5e3,\"a,\"\"b\",AA==,2030-01-01 00:00:00Z\n-2,,,,\n",
         table,
@@ -90,7 +91,8 @@ final class InputFuzzTest {
 
   @Test
   void readsOrRefusesMutatedJsonLines() throws IOException {
-    ImportTarget target = new ImportTarget.DocumentCollection(CATALOG, "c", false, false);
+    ImportTarget target =
+        new ImportTarget.DocumentCollection(CATALOG, "c", false, false, ExternalLimits.NONE);
     fuzzImport(
         "{\"key\":\"k\",\"value\":{\"a\":[1.5,null]}}\n{\"key\":\"\\u00e9\",\"value\":0}\n",
         target,

@@ -72,10 +72,7 @@ sealed interface PatchPlan {
       List<Edit> edits = new ArrayList<>(patch.size());
       for (Edit given : patch) {
         Edit edit = normalizeEdit(mapping, given, isVote);
-        if (isVote) {
-          mapping.validateEdit(given, draft);
-        }
-        if (!draft.tryApply(edit)) {
+        if ((isVote && !mapping.validateEdit(given, draft)) || !draft.tryApply(edit)) {
           return new NeedsBody();
         }
         if (isVote && document != null && !document.isEditable() && draft.dependsOnOriginal()) {

@@ -28,8 +28,12 @@ public interface ValueMapping {
   /**
    * Throws {@link EditException} if the store refuses {@code edit} as the next edit of {@code
    * draft}. Only the vote asks, so an edit that an earlier release has accepted still applies.
+   *
+   * @return false if the answer needs {@link Draft#loadBody}
    */
-  default void validateEdit(Edit edit, Draft draft) {}
+  default boolean validateEdit(Edit edit, Draft draft) {
+    return true;
+  }
 
   /** Returns whether two texts are the same value for {@code document.check}. */
   default boolean areEqual(byte[] left, byte[] right) {

@@ -9,6 +9,8 @@ import io.twofold.document.json.EditException;
 import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.ErrorCode;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
 import org.bson.BsonJavaScriptWithScope;
@@ -24,19 +26,59 @@ public enum BsonMapping implements ValueMapping {
   }
 
   @Override
-  public void validateEdit(Edit edit, Draft draft) {
+  public boolean validateEdit(Edit edit, Draft draft) {
     if (edit instanceof Edit.WithValue write) {
-      JsonToBson.requireValidDates(write.value());
+      Set<String> dates = JsonToBson.listInvalidDates(write.value());
+      if (!dates.isEmpty() && draft.exists()) {
+        if (!draft.hasBody()) {
+          return false;
+        }
+        // A program may write back what it has read, and its encoder drops the literal spelling.
+        streamDateObjects(JsonToBson.parse(requireNonNull(draft.read("")))).forEach(dates::remove);
+      }
+      requireNoInvalidDate(dates);
     }
     String path = edit.path();
     if (!draft.hasBody()
         || !draft.exists()
         || (edit instanceof Edit.Unset && draft.measure(path) == 0)) {
-      return;
+      return true;
     }
     for (int end = path.indexOf('/'); end >= 0; end = path.indexOf('/', end + 1)) {
       requireNoWrapper(draft, path.substring(0, end));
     }
+    return true;
+  }
+
+  /** Throws {@link EditException} if a new document may not have a date of {@code value}. */
+  public static void requireValidDates(byte[] value) {
+    requireNoInvalidDate(JsonToBson.listInvalidDates(value));
+  }
+
+  /** Returns a value that a cluster has stored, in a spelling that a new document may have. */
+  public static byte[] allowInvalidDates(byte[] value) {
+    return JsonToBson.listInvalidDates(value).isEmpty() ? value : INSTANCE.normalize(value);
+  }
+
+  /** Refuses a date that would be stored as an object, which MongoDB's date queries would miss. */
+  private static void requireNoInvalidDate(Set<String> dates) {
+    if (!dates.isEmpty()) {
+      throw new EditException(
+          ErrorCode.TYPE_MISMATCH,
+          "MongoDB cannot store the $date '%.60s': expected an RFC 3339 time with an offset and whole milliseconds, such as 2027-01-08T05:00:00.120Z"
+              .formatted(dates.iterator().next()));
+    }
+  }
+
+  /** Returns the texts of the ordinary objects in {@code value} that have the form of a date. */
+  private static Stream<String> streamDateObjects(BsonValue value) {
+    return switch (value) {
+      case BsonArray array -> array.stream().flatMap(BsonMapping::streamDateObjects);
+      case BsonDocument object when ExtendedJson.hasDateForm(object) ->
+          Stream.of(object.getString("$date").getValue());
+      case BsonDocument object -> object.values().stream().flatMap(BsonMapping::streamDateObjects);
+      default -> Stream.empty();
+    };
   }
 
   @Override

@@ -11,6 +11,8 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
@@ -40,22 +42,23 @@ public final class JsonToBson {
 
   private final String text;
   private final boolean mayHaveLiteralName;
-  private final boolean refusesInvalidDates;
+  private final Set<String> invalidDates = new LinkedHashSet<>();
 
-  private JsonToBson(byte[] text, boolean refusesInvalidDates) {
+  private JsonToBson(byte[] text) {
     this.text = new String(text, UTF_8);
     this.mayHaveLiteralName = this.text.contains(LITERAL_NAME_PREFIX);
-    this.refusesInvalidDates = refusesInvalidDates;
   }
 
   /** Throws {@link EditException} if BSON cannot represent the value. */
   public static BsonValue parse(byte[] text) {
-    return new JsonToBson(text, false).parseText();
+    return new JsonToBson(text).parseText();
   }
 
-  /** Refuses a date that would be stored as an object, which MongoDB's date queries would miss. */
-  static void requireValidDates(byte[] text) {
-    new JsonToBson(text, true).parseText();
+  /** Returns each date that would be stored as an object, unless it is spelled as one. */
+  static Set<String> listInvalidDates(byte[] text) {
+    JsonToBson converter = new JsonToBson(text);
+    converter.parseText();
+    return converter.invalidDates;
   }
 
   private BsonValue parseText() {
@@ -111,11 +114,8 @@ public final class JsonToBson {
       return object;
     }
     BsonValue value = ExtendedJson.unwrap(object);
-    if (refusesInvalidDates && value.isDocument() && ExtendedJson.hasDateForm(object)) {
-      throw new EditException(
-          ErrorCode.TYPE_MISMATCH,
-          "MongoDB cannot store the $date '%.60s': expected an RFC 3339 time with an offset and whole milliseconds, such as 2027-01-08T05:00:00.120Z"
-              .formatted(object.getString("$date").getValue()));
+    if (value.isDocument() && ExtendedJson.hasDateForm(object)) {
+      invalidDates.add(object.getString("$date").getValue());
     }
     return value;
   }

@@ -22,4 +22,4 @@ Skipping the finished batches in a rerun with `--replace` was rejected: it still
 **Tests.** `ImportLockTest`. Two tests of `ImportedOutcomeTest` stopped an import with an existing key, which is now refused before any change. They repeat a line instead.
 
 **Cost.** A stopped import keeps its stores closed to writers until it is finished, taken over or dropped. Merging an export into a table with other keys needs `--keep-extra-keys`, and reads the table's keys.
-Transaction ids that start with `twofold-import/` are reserved. Commands of 0.3.0 or earlier take no lock, nor does the resumption of a run that they began.
+Transaction ids that start with `twofold-import/` are reserved. Commands of 0.3.0 or earlier take no lock.

@@ -125,6 +125,28 @@ class ImportLockTest {
   }
 
   @Test
+  void resumedImportOfAnEarlierReleaseAlsoTakesTheLock() throws IOException {
+    Directories.deleteRecursively(export.resolve("outcomes"));
+    // Earlier releases gave an export's file the batch ids of a single file.
+    createTable(target, "stock", "amount");
+    runImport(target, export.resolve("tables/stock.jsonl"), "--table", "stock", "--replace")
+        .assertSuccess();
+    target.commit("deposit", ADD);
+    String handle = lockDocument();
+    long version = getCatalogVersion();
+
+    CompletableFuture<CommandRun> importRun = startImport(export, "--replace");
+
+    assertThat(Waiting.waitUntil(Duration.ofSeconds(50), () -> getCatalogVersion() > version))
+        .isTrue();
+    assertThat(target.submit("second-deposit", ADD).join().status()).isEqualTo(Status.RETRY);
+    submit(target, new Request.Rollback(handle));
+    importRun.join().assertSuccess();
+    runImport(target, export, "--replace").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
   void refusedImportWritesNothingAndLeavesNoLock() {
     changeSchema(target, new SchemaChange.CreateCollection("trips"));
     target.commit("own", PUT_DOCUMENT);

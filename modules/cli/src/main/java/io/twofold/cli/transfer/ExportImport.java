@@ -39,6 +39,17 @@ record ExportImport(
   /** {@code commitStatuses} are those that the export's commits had here before this run. */
   private record Run(
       String exportDigest, String digest, long backupTimeMs, Set<Status> commitStatuses) {
+    private static final String LEGACY_SUFFIX = "-legacy";
+
+    /** Returns this run as the resumption of one that an earlier release began. */
+    Run toLegacyRun() {
+      return new Run(exportDigest, digest + LEGACY_SUFFIX, backupTimeMs, commitStatuses);
+    }
+
+    boolean isLegacyRun() {
+      return digest.endsWith(LEGACY_SUFFIX);
+    }
+
     boolean hasBegun(StoreImport state) {
       return state.runDigest().equals(digest);
     }
@@ -76,11 +87,10 @@ record ExportImport(
     }
     Run run = describeRun();
     catalog = client.await(client.getCatalog());
-    if (isRunOfEarlierRelease(run, catalog, imports)) {
-      prepareCluster(catalog);
-      FileImport.Counts counts = writeFiles(imports.values());
-      importOutcomes(true);
-      return counts;
+    List<StoreImport> states = imports.keySet().stream().map(catalog::getImport).toList();
+    boolean adoptsLegacyRun = isRunOfEarlierRelease(run, states, imports.values());
+    if (adoptsLegacyRun || states.stream().anyMatch(run.toLegacyRun()::hasBegun)) {
+      run = run.toLegacyRun();
     }
 
     long finishedCount = 0;
@@ -90,7 +100,7 @@ record ExportImport(
       }
     }
     ImportLock lock = new ImportLock(client, catalog, List.copyOf(imports.keySet()));
-    checkAndPrepare(run, lock, files);
+    checkAndPrepare(run, lock, adoptsLegacyRun ? List.of() : files);
     return writeUnderLock(run, lock, imports).addCounts(new FileImport.Counts(0, finishedCount));
   }
 
@@ -107,17 +117,17 @@ record ExportImport(
 
   /**
    * Releases up to 0.3.0 stored all outcomes first, took no lock, and gave an export's files the
-   * batch ids of single files. Such a run must resume under those ids.
+   * batch ids of single files. Such a run resumes without the checks, and skips those batches.
    */
-  private boolean isRunOfEarlierRelease(Run run, Catalog catalog, Map<String, FileImport> imports)
-      throws IOException {
+  private boolean isRunOfEarlierRelease(
+      Run run, List<StoreImport> states, Collection<FileImport> imports) throws IOException {
     boolean isLegacyFormat =
         export.findOutcomes().map(present -> present.readSource().isLegacyFormat()).orElse(true);
     if (isLegacyFormat
         && !run.commitStatuses().contains(Status.UNDECIDED)
-        && Collections.disjoint(catalog.imports().keySet(), imports.keySet())) {
-      for (FileImport fileImport : imports.values()) {
-        if (fileImport.hasCommittedBatch(lookup)) {
+        && states.stream().allMatch(state -> state.runDigest().isEmpty())) {
+      for (FileImport fileImport : imports) {
+        if (!fileImport.listCommittedBatches(lookup).isEmpty()) {
           return true;
         }
       }
@@ -179,15 +189,17 @@ record ExportImport(
       Run run, ImportLock lock, Map<String, FileImport> imports) throws IOException {
     try {
       lock.beginWrites(run.digest(), run.backupTimeMs());
-      List<FileImport> boundImports = new ArrayList<>();
+      FileImport.Counts counts = new FileImport.Counts(0, 0);
       for (DataFile data : openFiles(client.await(client.getCatalog()))) {
         String storeKey = data.target().getStoreKey();
-        if (imports.containsKey(storeKey)) {
-          boundImports.add(
-              imports.get(storeKey).withTarget(data.target(), lock.getBatchIdPrefix(storeKey)));
+        FileImport checked = imports.get(storeKey);
+        if (checked != null) {
+          Set<String> doneBatches =
+              run.isLegacyRun() ? checked.listCommittedBatches(lookup) : Set.of();
+          FileImport bound = checked.withTarget(data.target(), lock.getBatchIdPrefix(storeKey));
+          counts = counts.addCounts(bound.writeRecordsExcept(doneBatches));
         }
       }
-      FileImport.Counts counts = writeFiles(boundImports);
       lock.requireHeld();
       importOutcomes(true);
       lock.finishWrites();
@@ -196,14 +208,6 @@ record ExportImport(
       reportLock();
       throw e;
     }
-  }
-
-  private static FileImport.Counts writeFiles(Collection<FileImport> imports) throws IOException {
-    FileImport.Counts counts = new FileImport.Counts(0, 0);
-    for (FileImport fileImport : imports) {
-      counts = counts.addCounts(fileImport.writeRecords());
-    }
-    return counts;
   }
 
   private void importOutcomes(boolean isDataImported) {

@@ -115,24 +115,43 @@ final class FileImport {
     return recordCount;
   }
 
-  /** Returns whether an earlier run of this import has written any record. */
-  boolean hasCommittedBatch(OutcomeLookup lookup) throws IOException {
+  /**
+   * Returns the {@link #getPosition} of each batch that an earlier run of this import has written.
+   */
+  Set<String> listCommittedBatches(OutcomeLookup lookup) throws IOException {
     List<String> baseIds = new ArrayList<>();
     readBatches((baseId, _) -> baseIds.add(baseId));
+    Set<String> positions = new HashSet<>();
     for (String baseId : baseIds) {
       Status status = Status.ABORTED;
       for (int abortCount = 0; status == Status.ABORTED; abortCount++) {
         status = lookup.getStatus(baseId + "#" + abortCount).join();
       }
       if (status == Status.COMMITTED) {
-        return true;
+        positions.add(getPosition(baseId));
       }
     }
-    return false;
+    return positions;
+  }
+
+  /** Returns the part of a batch's id that says where in the file the batch starts. */
+  private static String getPosition(String baseId) {
+    return baseId.substring(baseId.lastIndexOf('/') + 1);
   }
 
   Counts writeRecords() throws IOException {
-    readBatches(this::sendBatch);
+    return writeRecordsExcept(Set.of());
+  }
+
+  Counts writeRecordsExcept(Set<String> batchPositions) throws IOException {
+    readBatches(
+        (baseId, batch) -> {
+          if (batchPositions.contains(getPosition(baseId))) {
+            skippedCount += batch.size();
+          } else {
+            sendBatch(baseId, batch);
+          }
+        });
     while (!sentBatches.isEmpty()) {
       awaitOldestBatch();
     }

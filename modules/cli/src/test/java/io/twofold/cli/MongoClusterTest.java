@@ -177,7 +177,8 @@ class MongoClusterTest {
       getTrips("feed").deleteOne(new BsonDocument());
       MongoCollection<Document> metadata =
           client.getDatabase("feed").getCollection("twofold.metadata");
-      BsonDocument finding = BsonDocument.parse("{_id: 'changed/trips'}");
+      // A finding starts as a placeholder without this field.
+      BsonDocument finding = BsonDocument.parse("{_id: 'changed/trips', accepted: false}");
       waitUntil(() -> metadata.countDocuments(finding) == 1);
       metadata.updateOne(finding, BsonDocument.parse("{$set: {accepted: true}}"));
       waitUntil(() -> cluster.submit(null, GET).join().results().equals(List.of(Result.NONE)));

@@ -594,6 +594,21 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void readFailureEndsAfterTheRepairAlthoughItsRequestHasEnded() {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    replaceUndetected("trips", original.clone().append("_twofold", parseBody("version: 'x'")));
+    startLeader();
+    long deadlineMs = world.nowMs() + 1_000;
+    store.getIfNeeded(KEY, "", () -> world.nowMs() < deadlineMs, _ -> {});
+    awaitProblem("1234567/12");
+
+    replaceUndetected("trips", original);
+
+    world.runUntil("the problem ends", 5_000, () -> store.findOutage(KEY) == null);
+  }
+
+  @Test
   void preparedPatchThatNoLongerAppliesWaitsForTheRepair() {
     writeAndFlushArray();
     BsonDocument original = trips.find().first();

@@ -96,9 +96,13 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             () -> catalog,
             worker,
             attachment -> Objects.checkIndex(attachment.length, 2));
+    ExternalDocumentStore opened = external;
+    // A deposed leader keeps reporting, and its state must not pass for its successor's.
     return await(
         callback ->
-            external.start((_, reported) -> state = reported, () -> callback.accept(external)));
+            opened.start(
+                (_, reported) -> state = opened.equals(external) ? reported : state,
+                () -> callback.accept(opened)));
   }
 
   @Test

@@ -41,6 +41,10 @@ final class DataProblems {
     readFailures.put(key, "cannot read " + describeDocument(key) + ": " + cause);
   }
 
+  boolean hasReadFailure(ByteKey key) {
+    return readFailures.containsKey(key);
+  }
+
   void recordReadSuccess(ByteKey key) {
     readFailures.remove(key);
   }

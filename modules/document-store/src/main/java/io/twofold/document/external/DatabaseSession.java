@@ -162,7 +162,7 @@ final class DatabaseSession {
   /** A {@link #read} that is dropped, without a callback, once it is not needed. */
   void readIfNeeded(
       ByteKey key, boolean needsBody, BooleanSupplier isNeeded, Consumer<RecordState> callback) {
-    if (!isNeeded.getAsBoolean()) {
+    if (canDropRead(key, isNeeded)) {
       return;
     }
     RecordState state = needsBody ? cache.findWithBody(key) : cache.find(key);
@@ -178,6 +178,11 @@ final class DatabaseSession {
           .add(new QueuedRead(needsBody, isNeeded, callback));
       scheduleCalls();
     }
+  }
+
+  /** A failed read stops its collection until it succeeds, so it must outlive its request. */
+  private boolean canDropRead(ByteKey key, BooleanSupplier isNeeded) {
+    return !isNeeded.getAsBoolean() && !problems.hasReadFailure(key);
   }
 
   /** Reads a record from the database again, after a delay in which it may be repaired. */
@@ -310,7 +315,7 @@ final class DatabaseSession {
     var entries = reads.entrySet().iterator();
     while (entries.hasNext() && keys.size() < loop.getLimit(MAX_BATCH_COUNT)) {
       Map.Entry<ByteKey, List<QueuedRead>> entry = entries.next();
-      entry.getValue().removeIf(read -> !read.isNeeded.getAsBoolean());
+      entry.getValue().removeIf(read -> canDropRead(entry.getKey(), read.isNeeded));
       if (entry.getValue().isEmpty()) {
         entries.remove();
       } else {

@@ -171,15 +171,26 @@ public abstract class ServerProcess implements AutoCloseable {
         .toList();
   }
 
-  /** A process that has exited is alive until its parent reaps it, but has no command. */
   private void awaitExit(List<ProcessHandle> processes) {
     if (!Waiting.waitUntil(
         TIMEOUT,
         () ->
             processes.isEmpty()
-                || (Ports.isFree(port)
-                    && processes.stream().allMatch(each -> each.info().command().isEmpty())))) {
+                || (Ports.isFree(port) && processes.stream().allMatch(ServerProcess::hasExited)))) {
       throw new IllegalStateException(this + " still runs after " + TIMEOUT.toSeconds() + " s");
+    }
+  }
+
+  /**
+   * A process that has exited is alive until its parent reaps it, but has no command. On Linux it
+   * loses that before it detaches its shared memory, which keeps PostgreSQL from starting.
+   */
+  private static boolean hasExited(ProcessHandle process) {
+    try {
+      return !process.isAlive()
+          || Files.readString(Path.of("/proc/" + process.pid() + "/status")).contains("State:\tZ");
+    } catch (IOException _) {
+      return process.info().command().isEmpty();
     }
   }
 }

@@ -288,7 +288,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     leaders = Leaders.of(leadersByShard);
     resubmitUnroutedCalls();
     for (NodeStream stream : ready) {
-      stream.unsentCalls.removeIf(call -> chooseStream(call) != stream).forEach(this::enqueue);
+      stream.removeUnsentCalls(
+          queue -> queue.removeIf(call -> chooseStream(call) != stream), this::enqueue);
     }
   }
 
@@ -319,7 +320,7 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
         complete(call, call.toFailureReply());
       }
     }
-    stream.unsentCalls.removeIf(call -> true).forEach(this::enqueue);
+    stream.removeUnsentCalls(queue -> queue.removeIf(call -> true), this::enqueue);
   }
 
   private @Nullable NodeStream chooseStream(Call call) {
@@ -353,10 +354,8 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     unroutedCalls.removeIf(call -> !call.canSendAt(nowNanos) && expiredCalls.add(call));
     expiredCalls.forEach(call -> failUnsent(call, lastFailure.getError()));
     for (NodeStream stream : List.copyOf(streams.values())) {
-      stream
-          .unsentCalls
-          .removeExpired(nowNanos)
-          .forEach(call -> failUnsent(call, TIMED_OUT_UNSENT));
+      stream.removeUnsentCalls(
+          queue -> queue.removeExpired(nowNanos), call -> failUnsent(call, TIMED_OUT_UNSENT));
       for (Call call : stream.removeExpiredCalls(nowNanos)) {
         call.recordLostReply(
             new TransactionError(

@@ -25,14 +25,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * One connection to one node, from its first ping until it fails. Confined to its dispatcher's
  * thread.
  *
- * <p>gRPC would buffer any backlog in order. New transactions therefore wait here while the
- * connection is congested or at the node's request limit, where steps pass them and their timeout
- * can end them unsent.
+ * <p>gRPC would buffer any backlog in order. All calls but steps therefore wait here while the
+ * connection is congested, and new transactions also at the node's request limit. Steps pass them,
+ * and their timeout can end them unsent.
  *
  * <p>A paused node causes no TCP error, so silence while requests are in flight counts as failure.
  * Silence is counted in ticks, not in time, so that a pause of this process is not taken for one of
@@ -64,6 +66,10 @@ final class NodeStream {
   }
 
   final UnsentCalls unsentCalls = new UnsentCalls();
+
+  /** Resolves, snapshot reads and other calls that neither start nor continue a transaction. */
+  private final UnsentCalls unsentQueries = new UnsentCalls();
+
   private final String address;
   private final EventLoop loop;
   private final Listener listener;
@@ -106,7 +112,7 @@ final class NodeStream {
   }
 
   boolean isIdle() {
-    return calls.isEmpty() && unsentCalls.isEmpty();
+    return calls.isEmpty() && unsentCalls.isEmpty() && unsentQueries.isEmpty();
   }
 
   Set<Integer> getLedShards() {
@@ -124,19 +130,23 @@ final class NodeStream {
   void add(Call call) {
     if (call.startsTransaction) {
       unsentCalls.add(call);
-    } else {
+    } else if (call.isStep) {
       write(call, System.nanoTime());
+    } else {
+      unsentQueries.add(call);
     }
   }
 
-  /** Sends the added calls, except for new transactions that must wait. Returns whether any. */
+  /** Sends the added calls, except for those that must wait. Returns whether any. */
   boolean flush() {
     boolean hasSent = false;
     while (!isClosed) {
-      if (canSendTransaction() && sender.isReady()) {
+      if (hasSendableCall() && sender.isReady()) {
         long nowNanos = System.nanoTime();
-        while (batch.size() < Batcher.TARGET_MESSAGE_BYTES && canSendTransaction()) {
-          write(unsentCalls.removeNext(nowNanos), nowNanos);
+        while (batch.size() < Batcher.TARGET_MESSAGE_BYTES && hasSendableCall()) {
+          write(
+              (unsentQueries.isEmpty() ? unsentCalls : unsentQueries).removeNext(nowNanos),
+              nowNanos);
         }
       }
       if (batch.size() == 0) {
@@ -146,6 +156,12 @@ final class NodeStream {
       hasSent = true;
     }
     return hasSent;
+  }
+
+  /** Removes the unsent calls that {@code remover} selects, and passes them to {@code action}. */
+  void removeUnsentCalls(Function<UnsentCalls, List<Call>> remover, Consumer<Call> action) {
+    remover.apply(unsentQueries).forEach(action);
+    remover.apply(unsentCalls).forEach(action);
   }
 
   /** Removes and returns the calls whose deadline has passed. */
@@ -191,8 +207,8 @@ final class NodeStream {
     }
   }
 
-  private boolean canSendTransaction() {
-    return !unsentCalls.isEmpty() && sentCount < requestLimit;
+  private boolean hasSendableCall() {
+    return !unsentQueries.isEmpty() || (!unsentCalls.isEmpty() && sentCount < requestLimit);
   }
 
   private void write(Call call, long nowNanos) {

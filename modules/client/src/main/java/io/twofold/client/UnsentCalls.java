@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * The new transactions that wait for one stream to accept them.
+ * Calls that wait for one stream to accept them.
  *
  * <p>They leave in order, until the oldest has used half of its timeout. Then the newest go first:
  * in order, a long backlog would send only calls that are about to time out.

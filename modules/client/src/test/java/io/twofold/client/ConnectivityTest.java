@@ -4,18 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
+import io.twofold.model.Limits;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Status;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The client with unusual host names and outdated nodes. */
+/** The client with unusual host names, outdated nodes and congested connections. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class ConnectivityTest {
   private static final Operation PUT = Operations.putDocument("c", "k", "1");
@@ -63,6 +67,28 @@ final class ConnectivityTest {
         assertThat(client.getStatus().join().nodes())
             .map(ClusterStatus.NodeStatus::grpcPort)
             .contains(added.getPort());
+      }
+    }
+  }
+
+  @Test
+  void resolvesThatTimeOutOnACongestedConnectionAreNotSent() throws IOException {
+    int callCount = 100_000; // 13 MB, which is more than the largest flow control window.
+    try (FakeNode node = new FakeNode()) {
+      node.readGate = new CompletableFuture<>();
+      try (TwofoldClient client =
+          node.createClientBuilder().timeout(Duration.ofSeconds(2)).connect()) {
+        Request resolve = new Request.Resolve("x".repeat(Limits.MAX_ID_BYTES));
+        List<CompletableFuture<Reply>> replies =
+            Stream.generate(() -> client.submit(resolve)).limit(callCount).toList();
+        long unknownCount =
+            replies.stream().filter(reply -> reply.join().status() == Status.UNKNOWN).count();
+        node.readGate.complete(null);
+        assertThat(client.call(new Request.OneShot("id", List.of(PUT), 30_000)).error()).isNull();
+
+        assertThat(node.received.stream().filter(resolve::equals).count())
+            .isLessThan(callCount * 3L / 4)
+            .isLessThanOrEqualTo(unknownCount);
       }
     }
   }

@@ -55,6 +55,9 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   /** Requests for change tokens are answered once this completes. */
   volatile CompletableFuture<?> tokenGate = CompletableFuture.completedFuture(null);
 
+  /** Streams read no batch until this completes. */
+  volatile CompletableFuture<?> readGate = CompletableFuture.completedFuture(null);
+
   final AtomicInteger tokenRequestCount = new AtomicInteger();
   final AtomicInteger pingCount = new AtomicInteger();
   volatile Function<Request, CompletableFuture<Reply>> script = FakeNode::succeed;
@@ -214,7 +217,13 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
 
   @Override
   public StreamObserver<Proto.RequestBatch> stream(StreamObserver<Proto.ReplyBatch> sender) {
-    ((ServerCallStreamObserver<Proto.ReplyBatch>) sender).setOnCancelHandler(() -> {});
+    ServerCallStreamObserver<Proto.ReplyBatch> call =
+        (ServerCallStreamObserver<Proto.ReplyBatch>) sender;
+    call.setOnCancelHandler(() -> {});
+    if (!readGate.isDone()) {
+      call.disableAutoRequest();
+      readGate.thenRun(() -> call.request(Integer.MAX_VALUE));
+    }
     Stream stream = new Stream(sender);
     streams.add(stream);
     Proto.ReplyBatch.Builder greeting =

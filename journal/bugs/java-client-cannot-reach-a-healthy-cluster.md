@@ -8,9 +8,10 @@
 showed that an IPv6 address threw too, because its brackets were not escaped in the target.
 
 **Fix.** `Channels` escapes the target, and gives the names that `java.net.URI` rejects to `HostNameResolver`. A stream that cannot be opened counts as
-a failed connection.
+a failed connection. That was not enough with TLS, where the JDK rejects such a name before it compares it. With `caFile`, `ExactHostVerifier` now checks the chain and
+requires the exact name in the certificate.
 
-**Tests.** `ConnectivityTest.callIsAnsweredIfAnAdvertisedHostIsNotValidInAUri` and `connectSkipsAnUnusableAddress`.
+**Tests.** `ConnectivityTest.callIsAnsweredIfAnAdvertisedHostIsNotValidInAUri` and `connectSkipsAnUnusableAddress`, and `ExactHostVerifierTest`.
 
 ## The node list of a removed node (`leads-6`)
 

@@ -52,8 +52,12 @@ final class Channels {
       return NettyChannelBuilder.forTarget(
           new URI("dns", "", "/" + address, null, null).toString(), credentials);
     } catch (URISyntaxException invalidHost) {
-      return NettyChannelBuilder.forTarget("dns:///unused", credentials)
-          .nameResolverFactory(HostNameResolver.createFactory(address));
+      int colonIndex = address.lastIndexOf(':');
+      String host = address.substring(0, colonIndex);
+      int port = Integer.parseInt(address.substring(colonIndex + 1));
+      return NettyChannelBuilder.forTarget(
+              "dns:///unused", ExactHostVerifier.createCredentials(credentials, host))
+          .nameResolverFactory(HostNameResolver.createFactory(host, port));
     }
   }
 }

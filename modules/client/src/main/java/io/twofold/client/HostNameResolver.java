@@ -23,19 +23,18 @@ final class HostNameResolver extends NameResolver {
   private final int port;
   private final Executor executor;
 
-  private HostNameResolver(String address, Executor executor) {
-    int colonIndex = address.lastIndexOf(':');
-    host = address.substring(0, colonIndex);
-    port = Integer.parseInt(address.substring(colonIndex + 1));
+  private HostNameResolver(String host, int port, Executor executor) {
+    this.host = host;
+    this.port = port;
     this.executor = executor;
   }
 
-  /** Returns a factory that resolves every target to {@code address}, which is host:port. */
-  static NameResolver.Factory createFactory(String address) {
+  /** Returns a factory that resolves every target to {@code host} and {@code port}. */
+  static NameResolver.Factory createFactory(String host, int port) {
     return new NameResolver.Factory() {
       @Override
       public NameResolver newNameResolver(URI target, NameResolver.Args arguments) {
-        return new HostNameResolver(address, requireNonNull(arguments.getOffloadExecutor()));
+        return new HostNameResolver(host, port, requireNonNull(arguments.getOffloadExecutor()));
       }
 
       @Override

@@ -51,7 +51,8 @@ public final class TopologyProtos {
             .addAllReplicas(status.replicas())
             .addAllMovingTo(status.movingTo())
             .addAllWarnings(status.warnings())
-            .setStalled(status.isStalled());
+            .setStalled(status.isStalled())
+            .setNeedsFullNode(status.needsFullNode());
     if (status.database() != null) {
       proto.setDatabase(toProto(status.database()));
     }
@@ -149,7 +150,8 @@ public final class TopologyProtos {
         List.copyOf(proto.getMovingToList()),
         List.copyOf(proto.getWarningsList()),
         proto.hasDatabase() ? fromProto(proto.getDatabase()) : null,
-        proto.getStalled());
+        proto.getStalled(),
+        proto.getNeedsFullNode());
   }
 
   private static ClusterStatus.DatabaseState fromProto(Proto.DatabaseState proto) {

@@ -50,6 +50,7 @@ public record ClusterStatus(
    * @param warnings why a replica waits or lags, as its node or its leader reports it
    * @param database null unless the shard has a leader and keeps its data in an external database
    * @param isStalled whether the shard has a leader that has been unable to commit for seconds
+   * @param needsFullNode whether the replicas with disk space are too far behind to form a quorum
    */
   public record ShardStatus(
       ShardId shard,
@@ -58,8 +59,9 @@ public record ClusterStatus(
       List<String> movingTo,
       List<String> warnings,
       @Nullable DatabaseState database,
-      boolean isStalled) {
-    /** Creates the status of a shard that is not stalled. */
+      boolean isStalled,
+      boolean needsFullNode) {
+    /** Creates the status of a shard that is not stalled and needs no full node. */
     public ShardStatus(
         ShardId shard,
         @Nullable String leader,
@@ -67,7 +69,7 @@ public record ClusterStatus(
         List<String> movingTo,
         List<String> warnings,
         @Nullable DatabaseState database) {
-      this(shard, leader, replicas, movingTo, warnings, database, false);
+      this(shard, leader, replicas, movingTo, warnings, database, false, false);
     }
 
     /** Creates the status of a shard without an external database. */
@@ -152,11 +154,12 @@ public record ClusterStatus(
             .map(NodeStatus::name)
             .collect(Collectors.toSet());
     return shards.stream()
-        .filter(shard -> shard.replicas.stream().anyMatch(fullNames::contains))
         .filter(
             shard ->
-                shard.replicas.stream().filter(writableNames::contains).count()
-                    <= shard.replicas.size() / 2)
+                shard.needsFullNode
+                    || (shard.replicas.stream().anyMatch(fullNames::contains)
+                        && shard.replicas.stream().filter(writableNames::contains).count()
+                            <= shard.replicas.size() / 2))
         .map(ShardStatus::shard)
         .toList();
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ShardId;
 import io.twofold.raft.KnownPlacement;
+import io.twofold.raft.LogPosition;
 import io.twofold.raft.RaftGroup;
 import io.twofold.raft.RaftStatus;
 import io.twofold.raft.VouchResult;
@@ -70,7 +71,10 @@ final class ReplicaAgent {
         });
   }
 
-  /** Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. */
+  /**
+   * Completes with the result of {@link RaftGroup#vouchForDisk}, once the group has started. It
+   * skips a replica of a shard that has moved, which would become a rival.
+   */
   CompletableFuture<VouchResult> vouchForDisk(boolean isOriginalDestroyed) {
     CompletableFuture<VouchResult> result = new CompletableFuture<>();
     // The vouch runs outside the future, which would swallow an exception.
@@ -80,7 +84,7 @@ final class ReplicaAgent {
                 loop.execute(
                     () ->
                         result.complete(
-                            !isStarted
+                            !isStarted || topology.getMetadata().hasMovedFrom(shard, loop.nodeId())
                                 ? VouchResult.ACCEPTED
                                 : getRaft()
                                     .vouchForDisk(
@@ -104,9 +108,10 @@ final class ReplicaAgent {
   }
 
   private void poll() {
-    if (topology.isReportedRemoved()) {
+    String stopReason = topology.findStopReason();
+    if (stopReason != null) {
       getRaft().close();
-      topology.setWarning(shard, "stopped: this node was removed from the cluster");
+      topology.setWarning(shard, "stopped: " + stopReason);
       return;
     }
     ClusterMetadata metadata = topology.getMetadata();
@@ -123,6 +128,9 @@ final class ReplicaAgent {
     }
     RaftStatus status = getRaft().getStatus();
     boolean leads = status.leaderNodeId() == loop.nodeId();
+    if (leads && status.voters().size() == 1 && placement.move() == null) {
+      topology.checkLeaderPosition(shard, new LogPosition(status.term(), status.commitIndex()));
+    }
     topology.setWarning(shard, leads ? describeLaggingVoters(status) : status.stallReason());
     fullQuorumPolls = leads && needsFullNode(status) ? fullQuorumPolls + 1 : 0;
     topology.setNeedsFullNode(shard, fullQuorumPolls > MAX_FULL_QUORUM_POLLS);

@@ -74,6 +74,7 @@ final class DiskRecovery {
     this.state = state;
     this.onProbingResumed = onProbingResumed;
     this.probe = createProbe();
+    state.reportOpened(findOtherVoters().isEmpty());
     this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
   }
 

@@ -177,11 +177,18 @@ final class ReplicaState {
   @Nullable String findRollbackWaitReason(boolean isOnlyVoter) {
     return isEmpty()
         ? null
-        : options
-            .rollbackCheck()
-            .findWaitReason(
-                new RollbackCheck.StoredReplica(
-                    getLastPosition(), isOnlyVoter, log.isProvenIntact()));
+        : options.rollbackCheck().findWaitReason(describeStoredReplica(isOnlyVoter));
+  }
+
+  void reportOpened(boolean isOnlyVoter) {
+    options.rollbackCheck().onOpened(describeStoredReplica(isOnlyVoter));
+  }
+
+  private RollbackCheck.StoredReplica describeStoredReplica(boolean isOnlyVoter) {
+    return new RollbackCheck.StoredReplica(
+        LogPosition.max(getLastPosition(), getDiscardedPosition()),
+        isOnlyVoter,
+        log.isProvenIntact());
   }
 
   void reportCommitIfOnlyVoter() {

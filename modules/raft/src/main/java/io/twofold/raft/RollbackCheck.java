@@ -7,11 +7,14 @@ public interface RollbackCheck {
   /**
    * What the replica found on its disk.
    *
-   * @param last the end of its log
+   * @param last the end of its log, or of the log that it discarded with a lost checkpoint
    * @param isOnlyVoter whether it has no peer to probe
    * @param isProvenIntact whether the witness shows that this host wrote nothing newer
    */
   record StoredReplica(LogPosition last, boolean isOnlyVoter, boolean isProvenIntact) {}
+
+  /** Reports each start of a replica, also of one that is empty or has lost its checkpoint. */
+  default void onOpened(StoredReplica replica) {}
 
   /** Returns why the replica must keep probing, or null. Called on its loop at each tick. */
   @Nullable String findWaitReason(StoredReplica replica);

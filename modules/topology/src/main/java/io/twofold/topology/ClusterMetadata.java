@@ -107,6 +107,22 @@ public record ClusterMetadata(
     return requireNonNull(placement.get(shard));
   }
 
+  /** Returns whether a replica of {@code shard} on {@code nodeId} is obsolete. */
+  public boolean hasMovedFrom(ShardId shard, int nodeId) {
+    return version > 0 && !getPlacement(shard).getHolders().contains(nodeId);
+  }
+
+  boolean holdsReplica(int nodeId) {
+    return placement.values().stream().anyMatch(shard -> shard.getHolders().contains(nodeId));
+  }
+
+  /** Returns whether {@code nodeId} is a member that holds no replica and may not receive one. */
+  boolean isEvacuated(int nodeId) {
+    return !holdsReplica(nodeId)
+        && members.stream()
+            .anyMatch(member -> member.id() == nodeId && member.state() != NodeState.ACTIVE);
+  }
+
   /** Returns the node ids of a shard's replicas; the first is the preferred leader. */
   public List<Integer> getReplicas(ShardId shard) {
     return getPlacement(shard).replicas();

@@ -85,14 +85,14 @@ final class PeerDirectory {
     return peers.keySet().stream().anyMatch(this::isFull);
   }
 
-  List<ShardId> listShardsThatNeedFullNode() {
-    return peers.keySet().stream()
-        .map(this::findHeartbeat)
-        .filter(Objects::nonNull)
-        .flatMap(heartbeat -> heartbeat.leaderships().stream())
-        .filter(Heartbeat.Leadership::needsFullNode)
-        .map(Heartbeat.Leadership::shard)
-        .toList();
+  /**
+   * Returns whether {@code leaderNodeId} reports that {@code shard} commits only with a full node.
+   */
+  boolean needsFullNode(int leaderNodeId, ShardId shard) {
+    Heartbeat heartbeat = findHeartbeat(leaderNodeId);
+    return heartbeat != null
+        && heartbeat.leaderships().stream()
+            .anyMatch(leadership -> leadership.needsFullNode() && leadership.shard().equals(shard));
   }
 
   boolean isWarmingUp(int nodeId) {

@@ -1,7 +1,6 @@
 package io.twofold.topology;
 
 import io.twofold.model.ShardId;
-import io.twofold.raft.LogPosition;
 import io.twofold.raft.RollbackCheck;
 import io.twofold.raft.RollbackCheck.StoredReplica;
 import java.util.List;
@@ -21,7 +20,7 @@ final class RollbackDetector {
 
   private final int nodeId;
   private final MetadataSurvey survey;
-  private final CommitWatermarks watermarks;
+  private final OlderCopyDetector olderCopyDetector;
   private final Supplier<ClusterMetadata> newestMetadata;
 
   /** Counted in heartbeat intervals, so that a pause does not use up the timeout. */
@@ -32,11 +31,11 @@ final class RollbackDetector {
   RollbackDetector(
       int nodeId,
       MetadataSurvey survey,
-      CommitWatermarks watermarks,
+      OlderCopyDetector olderCopyDetector,
       Supplier<ClusterMetadata> newestMetadata) {
     this.nodeId = nodeId;
     this.survey = survey;
-    this.watermarks = watermarks;
+    this.olderCopyDetector = olderCopyDetector;
     this.newestMetadata = newestMetadata;
   }
 
@@ -66,7 +65,13 @@ final class RollbackDetector {
       }
     }
     if (reason == null && replica.isOnlyVoter()) {
-      reason = findWatermarkReason(shard, replica, metadata, silentNodes);
+      reason = olderCopyDetector.findWaitReason(shard, replica, metadata);
+      if (reason == null) {
+        reason = findSilenceReason(replica, metadata, isMetadataCurrent, silentNodes);
+      }
+      if (reason == null) {
+        olderCopyDetector.acceptDirectory();
+      }
     }
     if (reason != null) {
       needsAnswers.set(true);
@@ -80,7 +85,7 @@ final class RollbackDetector {
       ClusterMetadata metadata,
       boolean isMetadataCurrent,
       List<NodeConfig> silentNodes) {
-    if (metadata.version() > 0 && !metadata.getPlacement(shard).getHolders().contains(nodeId)) {
+    if (metadata.hasMovedFrom(shard, nodeId)) {
       return "the shard has moved to nodes " + metadata.getReplicas(shard);
     }
     if (isMetadataCurrent) {
@@ -90,34 +95,32 @@ final class RollbackDetector {
         silentNodes.stream()
             .filter(node -> node.canHold(shard.role()))
             .map(NodeConfig::id)
+            // With one replica, the rollback of a single disk would hide such a node's return.
+            .filter(id -> metadata.getReplicationFactor() == 1 || !metadata.isEvacuated(id))
             .toList();
     return candidateIds.size() > metadata.getReplicationFactor() / 2
         ? MetadataSurvey.describeSilence(candidateIds)
         : null;
   }
 
-  /** With a witness only a run on another host can be newer, so silent nodes merely delay. */
-  private @Nullable String findWatermarkReason(
-      ShardId shard,
+  /**
+   * Awaits the nodes that may have higher watermarks. Metadata that is not current may be as old as
+   * the disk, and so excludes none. With a witness only a run on another host can be newer, so
+   * silent nodes merely delay.
+   */
+  private @Nullable String findSilenceReason(
       StoredReplica replica,
       ClusterMetadata metadata,
+      boolean isMetadataCurrent,
       List<NodeConfig> silentNodes) {
-    LogPosition watermark = watermarks.getPosition(shard);
-    if (!replica.last().reaches(watermark)) {
-      return "the data directory is an older copy: its log ends at %s, but the shard has committed %s"
-          .formatted(replica.last(), watermark);
-    }
-    List<Integer> holderIds =
+    List<Integer> awaitedIds =
         silentNodes.stream()
             .map(NodeConfig::id)
-            .filter(
-                id ->
-                    metadata.placement().values().stream()
-                        .anyMatch(placement -> placement.replicas().contains(id)))
+            .filter(id -> !isMetadataCurrent || metadata.holdsReplica(id))
             .toList();
-    return holderIds.isEmpty() || (replica.isProvenIntact() && !isAwaitingContact())
+    return awaitedIds.isEmpty() || (replica.isProvenIntact() && !isAwaitingContact())
         ? null
-        : "waiting for nodes %s to confirm that this disk has lost nothing".formatted(holderIds);
+        : "waiting for nodes %s to confirm that this disk has lost nothing".formatted(awaitedIds);
   }
 
   boolean isAwaitingContact() {

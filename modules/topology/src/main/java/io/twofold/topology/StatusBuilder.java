@@ -108,7 +108,8 @@ final class StatusBuilder {
         moving ? getNames(placement.desired()) : List.of(),
         warnings,
         databasesByShard.get(shard),
-        isStalled);
+        isStalled,
+        peers.needsFullNode(leaders.getLiveLeaderNodeId(shard), shard));
   }
 
   private ClusterStatus.NodeStatus describeNode(Member member) {

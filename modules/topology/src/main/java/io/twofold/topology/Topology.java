@@ -28,7 +28,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,6 +77,7 @@ public final class Topology {
   private final VouchChannel vouchChannel;
   private final MetadataSurvey survey;
   private final CommitWatermarks watermarks;
+  private final OlderCopyDetector olderCopyDetector;
   private final RollbackDetector rollbackDetector;
   private final SharedSettings sharedSettings;
   private final NodeIdentity identity;
@@ -133,8 +133,9 @@ public final class Topology {
     survey =
         new MetadataSurvey(
             loop, config, SURVEY_ADDRESS, SURVEY_RESPONSE_ADDRESS, watermarks, this::adoptIfNewer);
+    olderCopyDetector = new OlderCopyDetector(runtime.nodeId(), watermarks);
     rollbackDetector =
-        new RollbackDetector(runtime.nodeId(), survey, watermarks, this::getMetadata);
+        new RollbackDetector(runtime.nodeId(), survey, olderCopyDetector, this::getMetadata);
     copy =
         new MetadataCopy(
             runtime,
@@ -192,24 +193,39 @@ public final class Topology {
    * Returns the check for this node's replica of {@code shard}, which runs on {@code replicaLoop}.
    */
   public RollbackCheck createRollbackCheck(ShardId shard, EventLoop replicaLoop) {
+    olderCopyDetector.onReplicaStarting(shard);
     return new RollbackCheck() {
       @Override
+      public void onOpened(StoredReplica replica) {
+        olderCopyDetector.recordReplica(shard, replica);
+      }
+
+      @Override
       public @Nullable String findWaitReason(StoredReplica replica) {
-        return identity.isRemoved()
-            ? "this node was removed from the cluster"
+        String stopReason = findStopReason();
+        return stopReason != null
+            ? stopReason
             : rollbackDetector.findWaitReason(shard, replica, isMetadataCurrent);
       }
 
       @Override
       public void onUnreplicatedCommit(LogPosition position) {
+        olderCopyDetector.onLocalCommit(shard);
         watermarks.announcePosition(shard, position, replicaLoop, getMetadata());
       }
     };
   }
 
-  /** Returns whether a peer says that this node was removed, whatever its own metadata says. */
-  public boolean isReportedRemoved() {
-    return identity.isRemoved();
+  /** Returns why this node's replicas must stop, according to its peers, or null. */
+  public @Nullable String findStopReason() {
+    return identity.isRemoved()
+        ? "this node was removed from the cluster"
+        : olderCopyDetector.getStopReason();
+  }
+
+  /** Reports the term and commit index of a shard's only voter, for {@link #findStopReason}. */
+  public void checkLeaderPosition(ShardId shard, LogPosition position) {
+    olderCopyDetector.checkLeaderPosition(shard, position);
   }
 
   /** Returns the newest metadata that this node has seen, which may be stale. */
@@ -272,6 +288,7 @@ public final class Topology {
         MetadataService.start(
             store,
             ClusterMetadata.createInitial(config),
+            this::getMetadata,
             stored -> loop.execute(() -> adoptIfNewer(stored)));
   }
 
@@ -462,13 +479,7 @@ public final class Topology {
     hasRequestedMetadata = false;
     directory.onHeartbeatInterval();
     localLeaderships.forEach(CommitProbe::onHeartbeatInterval);
-    directory.setFullShards(
-        peers.hasFullNode()
-            ? Stream.concat(
-                    getStatus().listFullShards().stream(),
-                    peers.listShardsThatNeedFullNode().stream())
-                .toList()
-            : List.of());
+    directory.setFullShards(peers.hasFullNode() ? getStatus().listFullShards() : List.of());
     links.onHeartbeatInterval();
     databaseReachability.onHeartbeatInterval(loop.nowMs(), databaseReports.listReports());
     queueHeartbeat();

@@ -121,10 +121,13 @@ final class FullDiskTest extends ScriptedCluster {
 
     assertThat(waitFor(submit(createId(), first.increment())).toString())
         .contains("OVERLOADED", "are full");
+    assertThat(getStatus().listFullShards()).containsExactly(shard);
+    assertThat(getStatus().isHealthy()).isFalse();
     commit(second.delete());
 
     lag.cancel();
     world.runFor(REACTION_MS);
+    assertThat(getStatus().isHealthy()).isTrue();
     commit(first.increment());
   }
 

@@ -10,6 +10,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.simulation.CrashMode;
@@ -65,6 +66,127 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
 
     rebootOnImage(host, current);
     assertThat(tryReadCounts(first, document)).containsExactly(1L, 1L);
+    cluster.waitUntilHealthy();
+  }
+
+  @Test
+  void idleShardOfAnOlderCopyWaitsForTheCurrentDirectory() {
+    startUnreplicatedCluster();
+    Host rowHost = getLeader(first.shard());
+    world.runFor(1_000);
+    Host.Image image = rowHost.takeImage();
+    commit(first.increment());
+    world.runFor(200);
+    Host.Image current = rowHost.takeImage();
+
+    rebootOnImage(rowHost, image);
+    assertThat(tryReadCounts(second)).isEmpty();
+    assertThat(getWarnings(getGateway(), second.shard())).contains("is an older copy");
+
+    rebootOnImage(rowHost, current);
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  void onlyReplicaOnAnImageFromBeforeANodeWasAddedWaitsForThatNode() {
+    Tally document = addRowNodeAndRollBackFounder();
+    Host founder = cluster.hosts().getFirst();
+    founder.setClusterConfig(cluster.config());
+
+    founder.machine().start();
+    world.runFor(5_000);
+    assertThat(tryReadCounts(document)).isEmpty();
+
+    cluster.hosts().getLast().machine().start();
+    world.runFor(5_000);
+    assertThat(tryReadCounts(document)).isEmpty();
+    assertThat(getWarnings(founder, document.shard())).contains("is an older copy");
+  }
+
+  @Test
+  void olderCopyWithItsOldFileStopsServingOnceTheAddedNodeReachesIt() {
+    Tally document = addRowNodeAndRollBackFounder();
+    Host founder = cluster.hosts().getFirst();
+    founder.machine().start();
+    world.runFor(5_000);
+
+    cluster.hosts().getLast().machine().start();
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(document)).isEmpty();
+    assertThat(getWarnings(founder, document.shard())).contains("is an older copy");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with its old file, the founder observes a plain reboot of a cluster of one node",
+      withExceptions = MultipleFailuresError.class)
+  void olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped() {
+    Tally document = addRowNodeAndRollBackFounder();
+
+    cluster.hosts().getFirst().machine().start();
+    world.runFor(5_000);
+
+    List<Long> counts = tryReadCounts(document);
+    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+  }
+
+  @Test
+  void vouchForAnOlderCopyPreservesLaterMovesAndMetadata() {
+    addRowNodeAndRollBackFounder();
+    Host founder = cluster.hosts().getFirst();
+    Host rowHost = cluster.hosts().getLast();
+    founder.setClusterConfig(cluster.config());
+    cluster.hosts().forEach(host -> host.machine().start());
+    world.runFor(5_000);
+
+    waitFor(
+        founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(founder.toString())));
+    cluster.waitUntilHealthy();
+    cluster.changeSchema(new SchemaChange.CreateCollection("notes"));
+    rowHost.machine().restart(CrashMode.POWER_LOSS);
+    world.runFor(5_000);
+
+    cluster.waitUntilHealthy();
+    Tally moved = getLeader(first.shard()).equals(rowHost) ? first : second;
+    assertThat(readCounts(moved)).containsExactly(1L);
+  }
+
+  @Test
+  void rebootedClusterResumesWithoutItsDrainedNodes() {
+    startClusterWithTwoDrainedNodes();
+    commit(first.increment());
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+
+    cluster.hosts().subList(0, 3).forEach(host -> host.machine().start());
+    world.runFor(5_000);
+
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 0L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the images observe a plain reboot of a cluster with two drained nodes",
+      withExceptions = MultipleFailuresError.class)
+  void imagesOfAllReplicasFromADrainServeNothingWhileTheReturnedNodesAreStopped() {
+    startClusterWithTwoDrainedNodes();
+
+    rollBackToDrain(3);
+
+    List<Long> counts = tryReadCounts(first);
+    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+  }
+
+  @Test
+  void onlyReplicaOnAnImageFromADrainWaitsForTheDrainedNode() {
+    nodeRoles = Collections.nCopies(2, ROLES);
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    changeClusterAndSettle(new ClusterChange.DrainNodes(List.of("node-1")));
+
+    rollBackToDrain(1);
+
+    assertThat(tryReadCounts(first)).isEmpty();
   }
 
   @Test
@@ -238,6 +360,58 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     replicationFactor = 1;
     startCluster(StoreKind.ROWS);
     return createTallyInOtherStore();
+  }
+
+  /**
+   * Leaves a founder and a row node stopped, the former on an image from before the latter was
+   * added. Returns a document's tally. The image lacks one increment of each tally.
+   */
+  private Tally addRowNodeAndRollBackFounder() {
+    nodeRoles = List.of(ROLES);
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    Host founder = getGateway();
+    Host.Image image = founder.takeImage();
+    restartNodes(Role.ROW);
+    addNodes(1, List.of(Role.ROW));
+    commit(first.increment(), second.increment(), document.increment());
+    world.runFor(1_000);
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    founder.restoreImage(image);
+    return document;
+  }
+
+  private void startClusterWithTwoDrainedNodes() {
+    nodeRoles = Collections.nCopies(5, ROLES);
+    startCluster(StoreKind.ROWS);
+    changeClusterAndSettle(new ClusterChange.DrainNodes(List.of("node-3", "node-4")));
+  }
+
+  /**
+   * Returns the drained nodes to service and commits. Then stops all nodes, and starts the first
+   * {@code activeCount} on images from before that.
+   */
+  private void rollBackToDrain(int activeCount) {
+    List<Host> activeHosts = cluster.hosts().subList(0, activeCount);
+    List<Host.Image> images = activeHosts.stream().map(Host::takeImage).toList();
+    changeClusterAndSettle(
+        new ClusterChange.AddNodes(
+            cluster.hosts().stream()
+                .skip(activeCount)
+                .map(host -> host.config().toNewNode())
+                .toList()));
+    commit(first.increment());
+    cluster.hosts().forEach(host -> host.machine().crash(CrashMode.POWER_LOSS));
+    activeHosts.forEach(host -> host.restoreImage(images.get(host.id())));
+    activeHosts.forEach(host -> host.machine().start());
+    world.runFor(5_000);
+  }
+
+  private void changeClusterAndSettle(ClusterChange change) {
+    waitFor(getGateway().node().cluster().changeCluster(change));
+    cluster.waitUntilSettled();
+    world.runFor(1_000);
   }
 
   /** Returns the stopped founders, whose directories predate the addition of their successors. */

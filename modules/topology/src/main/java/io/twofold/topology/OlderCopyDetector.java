@@ -1,0 +1,103 @@
+package io.twofold.topology;
+
+import io.twofold.model.ShardId;
+import io.twofold.raft.LogPosition;
+import io.twofold.raft.RollbackCheck.StoredReplica;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compares a data directory's only replicas with the {@link CommitWatermarks}. Thread-safe.
+ *
+ * <p>A rollback affects the whole directory. If a shard that was idle since the copy committed on
+ * it, neither directory would contain all commits. So one outdated replica blocks all.
+ */
+final class OlderCopyDetector {
+  private final int nodeId;
+  private final CommitWatermarks watermarks;
+  private final Set<ShardId> startedShards = ConcurrentHashMap.newKeySet();
+  private final Map<ShardId, StoredReplica> openedReplicas = new ConcurrentHashMap<>();
+  private final Set<ShardId> committingShards = ConcurrentHashMap.newKeySet();
+  private volatile boolean isDirectoryAccepted;
+  private volatile @Nullable String stopReason;
+
+  OlderCopyDetector(int nodeId, CommitWatermarks watermarks) {
+    this.nodeId = nodeId;
+    this.watermarks = watermarks;
+  }
+
+  void onReplicaStarting(ShardId shard) {
+    startedShards.add(shard);
+  }
+
+  void recordReplica(ShardId shard, StoredReplica replica) {
+    openedReplicas.put(shard, replica);
+  }
+
+  /** Called before this node raises the watermark of {@code shard}. */
+  void onLocalCommit(ShardId shard) {
+    if (!isDirectoryAccepted) {
+      committingShards.add(shard);
+    }
+  }
+
+  /** Records that an only replica has passed all checks, and so may commit on this directory. */
+  void acceptDirectory() {
+    isDirectoryAccepted = true;
+  }
+
+  /** Returns why the only replica of {@code shard} must wait, or null. */
+  @Nullable String findWaitReason(ShardId shard, StoredReplica replica, ClusterMetadata metadata) {
+    recordReplica(shard, replica);
+    String reason = compareWithWatermark(shard, replica.last());
+    for (ShardId otherShard : metadata.placement().keySet()) {
+      if (reason == null && !isDirectoryAccepted) {
+        reason = checkPlacedShard(otherShard, metadata.getPlacement(otherShard).getHolders());
+      }
+    }
+    return reason;
+  }
+
+  /** Detects a watermark that arrived after the probe of an only voter, which now leads. */
+  void checkLeaderPosition(ShardId shard, LogPosition position) {
+    if (stopReason == null) {
+      String reason = compareWithWatermark(shard, position);
+      if (reason != null) {
+        stopReason = reason;
+      }
+    }
+  }
+
+  /** Returns why all replicas must stop until the node restarts, or null. */
+  @Nullable String getStopReason() {
+    return stopReason;
+  }
+
+  private @Nullable String checkPlacedShard(ShardId shard, List<Integer> holderIds) {
+    if (!holderIds.contains(nodeId)
+        || committingShards.contains(shard)
+        || watermarks.getPosition(shard).equals(LogPosition.ORIGIN)) {
+      return null;
+    }
+    StoredReplica replica = openedReplicas.get(shard);
+    if (replica == null && startedShards.contains(shard)) {
+      return "waiting for %s to open its data".formatted(shard);
+    }
+    // During a move, the other holder may have committed without this node.
+    if (holderIds.size() > 1 && (replica == null || !replica.isOnlyVoter())) {
+      return null;
+    }
+    return compareWithWatermark(shard, replica == null ? LogPosition.ORIGIN : replica.last());
+  }
+
+  private @Nullable String compareWithWatermark(ShardId shard, LogPosition last) {
+    LogPosition watermark = watermarks.getPosition(shard);
+    return last.reaches(watermark)
+        ? null
+        : "the data directory is an older copy: its log of %s ends at %s, but that shard has committed %s"
+            .formatted(shard, last, watermark);
+  }
+}

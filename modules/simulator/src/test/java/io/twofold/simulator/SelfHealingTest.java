@@ -281,6 +281,20 @@ class SelfHealingTest {
   }
 
   @Test
+  void removedNodeWithAnEmptyDiskReportsItsRemoval() {
+    start(4);
+    change(0, new ClusterChange.RemoveNodes(List.of("node-2")));
+    cluster.waitUntil("node-2 has left", 30_000, () -> getStatus(0).nodes().size() == 3);
+    world.runFor(1_000);
+
+    restartWithEmptyDisks(2);
+    world.runFor(5_000);
+
+    assertThat(getStatus(2).nodes().get(2).warnings())
+        .anyMatch(warning -> warning.contains("this node was removed"));
+  }
+
+  @Test
   void statusNamesTheNodesToStart() {
     start(3);
     getMachine(2).crash(POWER_LOSS);

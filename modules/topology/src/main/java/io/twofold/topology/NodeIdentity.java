@@ -155,13 +155,16 @@ final class NodeIdentity {
             (peerId, peer) -> {
               if (isRemovedBy(peer)
                   && !removedIds.contains(peerId)
-                  && lineage.toIdentity(Map.of()).matches(peer)) {
+                  && (lineage.toIdentity(Map.of()).matches(peer)
+                      || (!lineage.hasFoundingId() && lineage.findAdoptable(peer).isPresent()))) {
                 isRemoved = true;
               }
             });
   }
 
-  /** Returns whether a peer of the same lineage has presented this node as removed. */
+  /**
+   * Returns whether a peer of the same or an adoptable lineage has presented this node as removed.
+   */
   boolean isRemoved() {
     return isRemoved;
   }
@@ -283,6 +286,9 @@ final class NodeIdentity {
   }
 
   private String describeWait() {
+    if (isRemoved) {
+      return "stopped: this node was removed from the cluster. Its data directory belongs to none, and cannot rejoin";
+    }
     return hasFoundingRequest
         ? "waiting for nodes %s to found the cluster".formatted(listMissingFounderIds())
         : ("waiting to hear from the cluster, because the data directory belongs to none. If it should hold data,"

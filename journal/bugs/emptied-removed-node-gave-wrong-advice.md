@@ -1,0 +1,11 @@
+# An emptied, removed node gave wrong advice
+
+Found by the simulator (seed 224 at 26c46661). No release had it.
+
+**Symptom.** A removed node lost its disk and started again. It waited for ever, and its status said to reconnect running nodes, or to found the cluster. The members served throughout.
+
+**Cause.** Such a node must not take the cluster's lineage, since removed founders could then form a rival. But only a node with that lineage believed a report of its removal.
+
+**Fix.** It says that it was removed. The simulated operator stops a node with that warning, as the manual says, instead of waiting for it to settle.
+
+**Test.** `SelfHealingTest.removedNodeWithAnEmptyDiskReportsItsRemoval`.

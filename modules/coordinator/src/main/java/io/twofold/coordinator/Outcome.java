@@ -142,6 +142,10 @@ public record Outcome(
       if (digests.containsStep(step)) {
         return new CoordinatorReply(Status.COMMITTED, null, null, true, null, null);
       }
+      if (digests.containsStepNumber(step)) {
+        // The digest of a resend differs once one of its names refers to a new schema object.
+        return createConflict(request, ", or for this one under earlier schemas");
+      }
       return CoordinatorReply.ofError(
           Status.INVALID,
           ErrorCode.MALFORMED,
@@ -158,12 +162,16 @@ public record Outcome(
   }
 
   private CoordinatorReply createConflict(CoordinatorRequest request) {
+    return createConflict(request, "");
+  }
+
+  private CoordinatorReply createConflict(CoordinatorRequest request, String messageSuffix) {
     String message =
         "id " + request.id() + " was used for a different request, which ended as " + getStatus();
     return new CoordinatorReply(
         Status.ID_CONFLICT,
         List.of(),
-        new TransactionError(ErrorCode.ID_CONFLICT, message),
+        new TransactionError(ErrorCode.ID_CONFLICT, message + messageSuffix),
         false,
         null,
         getStatus());

@@ -50,6 +50,11 @@ record StepDigests(List<Integer> values) {
         .contains(computeStepDigest(step.number(), step.work().fingerprint()));
   }
 
+  /** Returns whether a step with the number of {@code step} is known to have run. */
+  boolean containsStepNumber(CoordinatorRequest.Step step) {
+    return step.number() <= (hasHeader() ? values.get(STEP_NUMBER_INDEX) - 1 : values.size());
+  }
+
   /**
    * Returns whether {@code request} has the number of a step that ran, but cannot be compared with
    * it, because it no longer fits the schemas or the step's digest was not retained.

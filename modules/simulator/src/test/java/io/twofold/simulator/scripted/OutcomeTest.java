@@ -242,7 +242,9 @@ final class OutcomeTest extends ScriptedCluster {
     Reply repeated = call(createStep(handle, 1, first.increment()));
 
     assertThat(repeated.isCommitted() && repeated.duplicate()).as("%s", repeated).isTrue();
-    assertThat(call(createStep(handle, 1, second.increment())).status()).isEqualTo(Status.INVALID);
+    Reply different = call(createStep(handle, 1, second.increment()));
+    assertThat(different.status()).isEqualTo(Status.ID_CONFLICT);
+    assertThat(different.outcome()).isEqualTo(Status.COMMITTED);
     assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
     assertThat(readCounts(first, second)).containsExactly(1L, 0L);
   }

@@ -25,7 +25,7 @@ final class UncomparableResendTest extends ScriptedCluster {
     call(createCommit(handle));
 
     assertThat(call(createStep(handle, 2, first.increment())).isCommitted()).isTrue();
-    assertThat(call(createStep(handle, 2, first.delete())).status()).isEqualTo(Status.INVALID);
+    assertReportsCommit(call(createStep(handle, 2, first.delete())));
     assertReportsCommit(call(createStep(handle, 1, first.increment())));
   }
 
@@ -35,6 +35,18 @@ final class UncomparableResendTest extends ScriptedCluster {
     String handle = beginWith(ID, first.increment());
     call(createCommit(handle));
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertReportsCommit(call(createStep(handle, 1, first.increment())));
+    assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);
+  }
+
+  @Test
+  void stepWhoseCollectionWasRecreatedReportsTheCommit() {
+    startCluster(StoreKind.DOCUMENTS);
+    String handle = beginWith(ID, first.increment());
+    call(createCommit(handle));
+    cluster.changeSchema(new SchemaChange.DropCollection(StoreKind.COLLECTION));
+    cluster.changeSchema(new SchemaChange.CreateCollection(StoreKind.COLLECTION));
 
     assertReportsCommit(call(createStep(handle, 1, first.increment())));
     assertThat(call(createStep(handle, 2, first.increment())).status()).isEqualTo(Status.INVALID);

@@ -8,16 +8,22 @@ public final class RaftSettings {
   public static final Setting<Long> HEARTBEAT_INTERVAL =
       Setting.addMaximum(
           "10s",
-          Setting.ofDuration(
-              "heartbeat_interval", "50ms", "Time between a leader's heartbeats to a follower."));
+          Setting.addMinimum(
+              "5ms",
+              Setting.ofDuration(
+                  "heartbeat_interval",
+                  "50ms",
+                  "Time between a leader's heartbeats to a follower.")));
   public static final Setting<Long> ELECTION_TIMEOUT =
       Setting.addMaximum(
           "10m",
-          Setting.ofDuration(
-              "election_timeout",
-              "300ms",
-              "Shortest silence of a leader that starts an election; the longest is 5/3 of it. Keep it"
-                  + " above four heartbeat intervals and two round trips."));
+          Setting.addMinimum(
+              "100ms",
+              Setting.ofDuration(
+                  "election_timeout",
+                  "300ms",
+                  "Shortest silence of a leader that starts an election; the longest is 5/3 of it. Keep it"
+                      + " above four heartbeat intervals and two round trips.")));
   public static final Setting<Long> CATCH_UP_RATE =
       Setting.addMaximum(
           "1024GiB",

@@ -6,10 +6,12 @@ import java.util.List;
 /** The settings of where replicas and their data are placed. */
 public final class TopologySettings {
   public static final Setting<Long> DEAD_NODE_TIMEOUT =
-      Setting.ofDuration(
-          "dead_node_timeout",
-          "5m",
-          "Silence after which a node's replicas are rebuilt on the other nodes of its role.");
+      Setting.addMinimum(
+          "500ms",
+          Setting.ofDuration(
+              "dead_node_timeout",
+              "5m",
+              "Silence after which a node's replicas are rebuilt on the other nodes of its role."));
   public static final Setting<Integer> MOVES_PER_NODE =
       Setting.ofCount(
           "moves_per_node",

@@ -141,7 +141,7 @@ public final class ShardViews implements LeaderService {
         ReplicatedStore store = requireRoom(body.readBoolean());
         yield resources.isWarm().getAndSet(true) ? confirmLeadership(store) : warmUp();
       }
-      case OPEN -> openSession(request.cutId());
+      case OPEN -> openSession(request.cutId(), false);
       case RELEASE -> {
         Session session = getOpenedSession(request);
         requireNonNull(session.feed).raiseWatermark(body.readLong());
@@ -211,7 +211,7 @@ public final class ShardViews implements LeaderService {
   /** Opens and closes a view, so that no cut holds decisions back while that code is linked. */
   private CompletableFuture<Message> warmUp() {
     long cutId = loop.random().nextLong();
-    return openSession(cutId)
+    return openSession(cutId, true)
         .thenApply(
             body -> {
               Session session = requireNonNull(sessions.get(cutId));
@@ -221,7 +221,7 @@ public final class ShardViews implements LeaderService {
   }
 
   /** A duplicate request gets no response. */
-  private CompletableFuture<Message> openSession(long cutId) {
+  private CompletableFuture<Message> openSession(long cutId, boolean isWarmUp) {
     CompletableFuture<Message> opened = new CompletableFuture<>();
     if (sessions.containsKey(cutId)) {
       return opened;
@@ -239,7 +239,8 @@ public final class ShardViews implements LeaderService {
                     session.catalog,
                     resources,
                     context.budgets().participants());
-            session.pinnedBytes = session.reader.getCost().pinnedBytes();
+            // A warm-up must not count against the probes of the same snapshot on other shards.
+            session.pinnedBytes = isWarmUp ? 0 : session.reader.getCost().pinnedBytes();
             resources.pinnedBytes().addAndGet(session.pinnedBytes);
             resources.viewCount().incrementAndGet();
             Message feedState = session.feed == null ? NO_BODY : session.feed.getState();

@@ -9,6 +9,7 @@ import io.twofold.model.SchemaChange;
 import io.twofold.node.Node;
 import io.twofold.runtime.Settings;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,6 +27,9 @@ final class SettingRangeTest {
     "catch_up_rate, 0B, 4KiB",
     "catch_up_rate, 999999999GiB, 1024GiB",
     "heartbeat_interval, 1d, 10s",
+    "heartbeat_interval, 0ms, 5ms",
+    "election_timeout, 0ms, 100ms",
+    "dead_node_timeout, 0s, 500ms",
     "election_timeout, 1d, 10m",
     "backup_hold_timeout, 0ms, 10ms",
     "snapshot_write_limit, 0B, 4KiB"
@@ -39,5 +43,14 @@ final class SettingRangeTest {
     node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
     Request put = new Request.OneShot("id", List.of(new Operation.DocumentPut("c", "k", "1")));
     assertThat(node.call(put).isCommitted()).isTrue();
+  }
+
+  @Test
+  void firstSnapshotOpensWithoutSnapshotMemory() {
+    OneNodeCluster node = new OneNodeCluster(1, Settings.DEFAULTS.with("snapshot_memory", "0B"));
+    node.cluster.changeSchema(new SchemaChange.CreateCollection("c"));
+    node.call(new Request.OneShot("id", List.of(new Operation.DocumentPut("c", "k", "1"))));
+
+    assertThat(node.call(new Request.OpenSnapshot(0)).error()).isNull();
   }
 }

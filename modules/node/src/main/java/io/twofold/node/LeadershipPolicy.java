@@ -58,6 +58,7 @@ final class LeadershipPolicy {
   private final RaftGroup raft;
   private final AtomicLong nextSheddingMs;
   private final long startMs;
+  private final ReturnBackoff returnBackoff = new ReturnBackoff();
 
   private List<Integer> leaderOrder = List.of();
   private long returnOffsetMs;
@@ -89,6 +90,7 @@ final class LeadershipPolicy {
   /** Called every {@link #POLL_INTERVAL_MS}. */
   void poll(RaftStatus status, boolean isMoving) {
     lastLeaderNodeId = status.leaderNodeId() >= 0 ? status.leaderNodeId() : lastLeaderNodeId;
+    returnBackoff.observeLeader(lastLeaderNodeId, topology.getLinks()::isSlow, loop.nowMs());
     raft.setCampaignDelay(computeCampaignDelay(status));
     if (status.leaderNodeId() != loop.nodeId()) {
       returnProgressMs = 0;
@@ -232,6 +234,7 @@ final class LeadershipPolicy {
     int successorId =
         status.caughtUpNodeIds().stream()
             .filter(nodeId -> status.voters().contains(nodeId) && rateCandidate(nodeId) == 2)
+            .filter(nodeId -> !returnBackoff.isDelayed(nodeId, loop.nowMs()))
             .min(Comparator.comparingInt(topology::getCpuPercent))
             .orElse(loop.nodeId());
     if (cpuPercent < SATURATED_CPU_PERCENT
@@ -258,7 +261,9 @@ final class LeadershipPolicy {
   private int findPreferredReadyNode(RaftStatus status) {
     for (int nodeId : leaderOrder) {
       if (nodeId == loop.nodeId()
-          || (status.caughtUpNodeIds().contains(nodeId) && topology.canLead(nodeId))) {
+          || (status.caughtUpNodeIds().contains(nodeId)
+              && topology.canLead(nodeId)
+              && !returnBackoff.isDelayed(nodeId, loop.nowMs()))) {
         return nodeId;
       }
     }

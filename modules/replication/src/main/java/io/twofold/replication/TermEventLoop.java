@@ -80,6 +80,11 @@ final class TermEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean hasBulkBacklog(int peerNodeId) {
+    return loop.hasBulkBacklog(peerNodeId);
+  }
+
+  @Override
   public long getLinkOverloadMs(int peerNodeId) {
     return loop.getLinkOverloadMs(peerNodeId);
   }

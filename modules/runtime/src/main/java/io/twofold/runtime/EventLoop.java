@@ -55,6 +55,9 @@ public interface EventLoop extends Executor {
    */
   long getLinkOverloadMs(int peerNodeId);
 
+  /** Returns whether a series of bulk transfers to a peer keeps the link saturated. */
+  boolean hasBulkBacklog(int peerNodeId);
+
   /**
    * Returns how long to wait now, in the unit of {@code timeout}, before a message to or from a
    * peer counts as lost. On a saturated link it is probably queued, and a copy would lengthen the

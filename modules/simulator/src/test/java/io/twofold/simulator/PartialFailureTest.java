@@ -82,6 +82,60 @@ class PartialFailureTest {
   }
 
   @Test
+  void nodeWithABulkBacklogForBothFollowersLosesItsLeaderships() {
+    world.network().setBulkBacklogs((senderId, receiverId) -> senderId == 6 && receiverId > 6);
+    world.runFor(RECOVERY_MS);
+
+    assertThat(listLeaders()).doesNotContainNull().doesNotContain("node-6");
+  }
+
+  @Test
+  void bulkBacklogOnOneLinkMovesNothing() {
+    world.network().setBulkBacklogs((senderId, receiverId) -> senderId == 6 && receiverId == 0);
+    world.runFor(5_000);
+
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
+  @Test
+  void overloadThatRotatesAmongSaturatedNodesMovesNothing() {
+    world.network().setSaturated(true);
+    for (int nodeId : DOCUMENT_NODES) {
+      world.network().setOverloadMs(nodeId, 1_000);
+      world.runFor(3_000);
+      world.network().setOverloadMs(nodeId, 0);
+    }
+
+    assertThat(world.getCounter("twofold.raft.takeovers")).isZero();
+  }
+
+  @Test
+  void backlogThatMovesToTheSuccessorCausesNoFurtherTakeover() {
+    world.network().setBulkBacklogs((senderId, receiverId) -> senderId == 6 && receiverId > 6);
+    world.runFor(RECOVERY_MS);
+    long takeoverCount = world.getCounter("twofold.raft.takeovers");
+    world.network().setBulkBacklogs((senderId, receiverId) -> senderId == 7 && receiverId >= 6);
+    world.runFor(30_000);
+
+    assertThat(world.getCounter("twofold.raft.takeovers")).isPositive().isEqualTo(takeoverCount);
+  }
+
+  @Test
+  void nodeThatIsSlowOnlyAsALeaderRegainsItsLeadershipsWithABackoff() {
+    int returnCount = 0;
+    boolean wasLeader = true;
+    for (int elapsedMs = 0; elapsedMs < 40_000; elapsedMs += 250) {
+      boolean isLeader = listLeaders().contains("node-6");
+      returnCount += isLeader && !wasLeader ? 1 : 0;
+      wasLeader = isLeader;
+      world.network().setSendDelayMs(6, isLeader ? 150 : 0);
+      world.runFor(250);
+    }
+
+    assertThat(returnCount).isEqualTo(1);
+  }
+
+  @Test
   void nodeThatReconnectsLastAfterAnOutageKeepsItsShards() {
     long electionCount = world.getCounter("twofold.raft.elections");
     world.network().partition(COORDINATORS, List.of(3, 4, 5, 6, 7, 8));

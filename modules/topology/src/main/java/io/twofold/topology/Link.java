@@ -1,6 +1,5 @@
 package io.twofold.topology;
 
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +37,7 @@ final class Link {
   private long roundTripMs;
   private long peakRoundTripMs;
   private long overloadMs;
+  private long overloadedIntervalCount;
   private long slowIntervalCount;
 
   /** The consecutive slow intervals that the queues of neither end explain. */
@@ -72,6 +72,10 @@ final class Link {
     slowIntervalCount = getDelayMs() > maxRoundTripMs ? slowIntervalCount + 1 : 0;
     LinkReport recent = findReport();
     long queueMs = Math.max(ownRoundTripMs, recent == null ? 0 : recent.ownRoundTripMs());
+    // A peer that has stopped answering has a backlog at any bandwidth.
+    boolean hasOverload =
+        !isSilent() && overloadMs > Math.max(maxRoundTripMs, QUEUE_FACTOR * queueMs);
+    overloadedIntervalCount = hasOverload ? overloadedIntervalCount + 1 : 0;
     faultyIntervalCount =
         slowIntervalCount > 0 && getDelayMs() > QUEUE_FACTOR * queueMs
             ? faultyIntervalCount + 1
@@ -83,29 +87,26 @@ final class Link {
     this.overloadMs = overloadMs;
   }
 
-  /**
-   * Returns the longest of the last round trip, the overload, and the lateness of the next echo.
-   */
+  /** Returns whether ordinary messages have had a backlog for longer than a pause explains. */
+  boolean isOverloaded() {
+    return overloadedIntervalCount >= IMPAIRED_AFTER_INTERVALS;
+  }
+
+  /** Returns the longer of the last round trip and the lateness of the next echo. */
   long getDelayMs() {
     return Math.max(
-        Math.max(roundTripMs, overloadMs),
-        (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
+        roundTripMs, (intervalsSinceEcho - EXPECTED_ECHO_INTERVALS) * Heartbeat.INTERVAL_MS);
   }
 
   LinkReport createReport(
-      long nowMs,
-      long medianRoundTripMs,
-      long ownRoundTripMs,
-      List<Integer> impairedPeerIds,
-      List<Integer> silentPeerIds) {
+      long nowMs, long medianRoundTripMs, long ownRoundTripMs, LinkReport.PeerStates peers) {
     return new LinkReport(
         nowMs,
         report == null ? Long.MIN_VALUE : report.sendTimeMs(),
         nowMs - reportArrivalMs,
         medianRoundTripMs,
         ownRoundTripMs,
-        impairedPeerIds,
-        silentPeerIds);
+        peers);
   }
 
   /** Returns the peer's last report, unless that is too old to describe its links. */
@@ -144,7 +145,12 @@ final class Link {
 
   /** Returns whether the peer completes round trips with this node and with {@code nodeId}. */
   boolean canRelayTo(int nodeId) {
-    return !needsRelay() && report != null && !report.silentPeerIds().contains(nodeId);
+    return !needsRelay() && report != null && !report.peers().silentIds().contains(nodeId);
+  }
+
+  /** Returns whether the peer reports its own link to {@code nodeId} as saturated. */
+  boolean reportsSaturation(int nodeId) {
+    return report != null && report.peers().saturatedIds().contains(nodeId);
   }
 
   private void raisePeak(long delayMs) {

@@ -1,6 +1,7 @@
 package io.twofold.topology;
 
 import io.twofold.runtime.EventLoop;
+import io.twofold.topology.LinkReport.PeerStates;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,8 +55,10 @@ public final class LinkMonitor {
   private final Map<Integer, Long> lastImpairedIntervals = new ConcurrentHashMap<>();
   private final Map<Integer, Long> peakRoundTripsMs = new ConcurrentHashMap<>();
   private final RelayRoutes relayRoutes = new RelayRoutes();
+  private final BackloggedLinks backlogs = new BackloggedLinks();
   private final AtomicLong intervalCount = new AtomicLong();
   private volatile Set<Integer> impairedNodeIds = Set.of();
+  private volatile Set<Integer> slowNodeIds = Set.of();
   private volatile boolean isCutOff;
 
   LinkMonitor(EventLoop loop, int address) {
@@ -67,6 +72,11 @@ public final class LinkMonitor {
   /** Returns whether transactions would suffer if this node led a shard. Thread-safe. */
   public boolean isImpaired(int nodeId) {
     return impairedNodeIds.contains(nodeId);
+  }
+
+  /** Returns whether a node is impaired although none of its links is silent. Thread-safe. */
+  public boolean isSlow(int nodeId) {
+    return slowNodeIds.contains(nodeId);
   }
 
   /** Returns whether a node has been unimpaired for long enough to take more load. Thread-safe. */
@@ -96,6 +106,11 @@ public final class LinkMonitor {
     return relayRoutes.getNextHopId(nodeId);
   }
 
+  /** See {@link RelayRoutes#isSecondHopSaturated}. */
+  boolean isSecondHopSaturated(int nodeId) {
+    return relayRoutes.isSecondHopSaturated(nodeId);
+  }
+
   /** Returns whether a node is a peer that has not been removed. */
   boolean isMonitored(int nodeId) {
     return links.containsKey(nodeId);
@@ -119,28 +134,56 @@ public final class LinkMonitor {
     long ownRoundTripMs = ownLink.getDelayMs();
     links.forEach((nodeId, link) -> link.setOverloadMs(loop.getLinkOverloadMs(nodeId)));
     links.values().forEach(link -> link.onInterval(maxRoundTripMs, ownRoundTripMs));
-    loop.send(
-        loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, List.of(), List.of()));
+    loop.send(loop.nodeId(), address, ownLink.createReport(loop.nowMs(), 0, 0, PeerStates.HEALTHY));
     links.forEach((nodeId, link) -> peakRoundTripsMs.put(nodeId, link.getPeakRoundTripMs()));
-    List<Integer> impairedPeerIds = listImpairedPeers();
-    List<Integer> silentPeerIds =
-        links.entrySet().stream()
-            .filter(entry -> entry.getValue().isSilent())
-            .map(Map.Entry::getKey)
-            .toList();
+    List<Integer> saturatedIds = listPeers((nodeId, _) -> loop.isLinkSaturated(nodeId));
+    List<Integer> overloadedIds =
+        listPeers((nodeId, link) -> link.isOverloaded() || loop.hasBulkBacklog(nodeId));
+    backlogs.startInterval();
+    backlogs.addLinks(loop.nodeId(), saturatedIds, overloadedIds);
+    forEachReport(
+        (nodeId, peers) -> backlogs.addLinks(nodeId, peers.saturatedIds(), peers.overloadedIds()));
+    PeerStates ownPeers =
+        new PeerStates(
+            listImpairedPeers(),
+            listPeers((_, link) -> link.isSilent()),
+            saturatedIds,
+            overloadedIds);
     links.forEach(
         (nodeId, link) ->
             loop.send(
                 nodeId,
                 address,
-                link.createReport(
-                    loop.nowMs(),
-                    medianRoundTripMs,
-                    ownRoundTripMs,
-                    impairedPeerIds,
-                    silentPeerIds)));
+                link.createReport(loop.nowMs(), medianRoundTripMs, ownRoundTripMs, ownPeers)));
     relayRoutes.selectRelays(loop.nodeId(), nodes.values(), links);
-    publishVerdict(findImpairedNodes(collectImpairedLinks(impairedPeerIds)), impairedPeerIds);
+    publishVerdict(
+        findImpairedNodes(collectImpairedLinks(ownPeers.impairedIds())), ownPeers.impairedIds());
+    publishSlowNodes(ownPeers);
+  }
+
+  private List<Integer> listPeers(BiPredicate<Integer, Link> filter) {
+    return links.entrySet().stream()
+        .filter(entry -> filter.test(entry.getKey(), entry.getValue()))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Calls {@code action} with the sender and the content of each recent report. */
+  private void forEachReport(BiConsumer<Integer, PeerStates> action) {
+    links.forEach(
+        (nodeId, link) -> {
+          LinkReport report = link.findReport();
+          if (report != null) {
+            action.accept(nodeId, report.peers());
+          }
+        });
+  }
+
+  private void publishSlowNodes(PeerStates ownPeers) {
+    Set<Integer> nodeIds = new TreeSet<>(impairedNodeIds);
+    ownPeers.silentIds().forEach(nodeIds::remove);
+    forEachReport((_, peers) -> peers.silentIds().forEach(nodeIds::remove));
+    slowNodeIds = nodeIds;
   }
 
   private void onReport(int senderNodeId, LinkReport report) {
@@ -169,7 +212,7 @@ public final class LinkMonitor {
       Link link = links.get(peer.id());
       if (self != null
           && link != null
-          && link.isImpaired()
+          && (link.isImpaired() || (link.isOverloaded() && !isBacklogWidespread(peer.id())))
           && ImpairedLinks.carriesTransactions(self, peer)) {
         peerIds.add(peer.id());
       }
@@ -177,16 +220,16 @@ public final class LinkMonitor {
     return peerIds;
   }
 
+  private boolean isBacklogWidespread(int peerId) {
+    return backlogs.hasOtherBacklog(peerId, loop.nodeId())
+        && backlogs.hasOtherBacklog(loop.nodeId(), peerId);
+  }
+
   private ImpairedLinks collectImpairedLinks(List<Integer> impairedPeerIds) {
     ImpairedLinks graph = new ImpairedLinks(nodes);
     impairedPeerIds.forEach(peerId -> graph.addLink(loop.nodeId(), peerId));
-    links.forEach(
-        (nodeId, link) -> {
-          LinkReport report = link.findReport();
-          if (report != null) {
-            report.impairedPeerIds().forEach(peerId -> graph.addLink(nodeId, peerId));
-          }
-        });
+    forEachReport(
+        (nodeId, peers) -> peers.impairedIds().forEach(peerId -> graph.addLink(nodeId, peerId)));
     return graph;
   }
 
@@ -194,6 +237,7 @@ public final class LinkMonitor {
     long interval = intervalCount.get();
     suspicionEndIntervals.values().removeIf(endInterval -> endInterval <= interval);
     Set<Integer> cover = graph.findCover(suspicionEndIntervals.keySet());
+    cover.addAll(backlogs.findBottlenecks());
     coverDurations.keySet().retainAll(cover);
     Set<Integer> verdict = new TreeSet<>();
     for (int nodeId : cover) {

@@ -13,8 +13,6 @@ import java.util.List;
  * @param echoDelayMs how long ago that report arrived
  * @param medianRoundTripMs over the sender's links
  * @param ownRoundTripMs from the sender to itself, through its queues but not the network
- * @param impairedPeerIds the nodes whose links to the sender carry transactions and are impaired
- * @param silentPeerIds the nodes to which the sender cannot relay
  */
 record LinkReport(
     long sendTimeMs,
@@ -22,9 +20,38 @@ record LinkReport(
     long echoDelayMs,
     long medianRoundTripMs,
     long ownRoundTripMs,
-    List<Integer> impairedPeerIds,
-    List<Integer> silentPeerIds)
+    PeerStates peers)
     implements Message {
+  /**
+   * The sender's peers by the state of their links.
+   *
+   * @param impairedIds those whose links carry transactions and are impaired
+   * @param silentIds those to which the sender cannot relay
+   * @param saturatedIds those whose links are saturated in either direction
+   * @param overloadedIds those for which the sender has a lasting backlog
+   */
+  record PeerStates(
+      List<Integer> impairedIds,
+      List<Integer> silentIds,
+      List<Integer> saturatedIds,
+      List<Integer> overloadedIds) {
+    static final PeerStates HEALTHY = new PeerStates(List.of(), List.of(), List.of(), List.of());
+
+    static PeerStates decode(ByteReader reader) {
+      return new PeerStates(
+          reader.readList(ByteReader::readVarintAsInt),
+          reader.readList(ByteReader::readVarintAsInt),
+          reader.readList(ByteReader::readVarintAsInt),
+          reader.readList(ByteReader::readVarintAsInt));
+    }
+
+    void encode(ByteWriter writer) {
+      for (List<Integer> nodeIds : List.of(impairedIds, silentIds, saturatedIds, overloadedIds)) {
+        writer.writeList(nodeIds, (nodeId, output) -> output.writeVarint(nodeId));
+      }
+    }
+  }
+
   static LinkReport decode(ByteReader reader) {
     return new LinkReport(
         reader.readLong(),
@@ -32,8 +59,7 @@ record LinkReport(
         reader.readVarint(),
         reader.readVarint(),
         reader.readVarint(),
-        reader.readList(ByteReader::readVarintAsInt),
-        reader.readList(ByteReader::readVarintAsInt));
+        PeerStates.decode(reader));
   }
 
   @Override
@@ -43,8 +69,7 @@ record LinkReport(
         .writeLong(echoedSendTimeMs)
         .writeVarint(echoDelayMs)
         .writeVarint(medianRoundTripMs)
-        .writeVarint(ownRoundTripMs)
-        .writeList(impairedPeerIds, (nodeId, output) -> output.writeVarint(nodeId))
-        .writeList(silentPeerIds, (nodeId, output) -> output.writeVarint(nodeId));
+        .writeVarint(ownRoundTripMs);
+    peers.encode(writer);
   }
 }

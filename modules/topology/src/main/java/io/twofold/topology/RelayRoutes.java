@@ -19,11 +19,17 @@ final class RelayRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(RelayRoutes.class);
 
   private volatile Map<Integer, Integer> relayIdsByPeerId = Map.of();
+  private volatile List<Integer> saturatedPeerIds = List.of();
 
   /** Returns the relay for {@code nodeId}, or else that node. Thread-safe. */
   int getNextHopId(int nodeId) {
     Map<Integer, Integer> relayIds = relayIdsByPeerId;
     return relayIds.isEmpty() ? nodeId : relayIds.getOrDefault(nodeId, nodeId);
+  }
+
+  /** Returns whether {@code nodeId} has a relay whose link to it is saturated. Thread-safe. */
+  boolean isSecondHopSaturated(int nodeId) {
+    return saturatedPeerIds.contains(nodeId);
   }
 
   /** {@code links} has all of {@code nodes} except the local one. A working relay is kept. */
@@ -41,6 +47,13 @@ final class RelayRoutes {
                 .ifPresent(relayId -> relayIds.put(peerId, relayId));
           }
         });
+    saturatedPeerIds =
+        relayIds.entrySet().stream()
+            .filter(
+                route ->
+                    requireNonNull(links.get(route.getValue())).reportsSaturation(route.getKey()))
+            .map(Map.Entry::getKey)
+            .toList();
     if (!relayIds.equals(relayIdsByPeerId)) {
       LOG.info(
           "node {} bypasses cut links through these relays, by peer: {}", localNodeId, relayIds);

@@ -31,7 +31,13 @@ final class RelayingLoop implements EventLoop {
 
   @Override
   public boolean isLinkSaturated(int peerNodeId) {
-    return loop.isLinkSaturated(links.getNextHopId(peerNodeId));
+    return loop.isLinkSaturated(links.getNextHopId(peerNodeId))
+        || links.isSecondHopSaturated(peerNodeId);
+  }
+
+  @Override
+  public boolean hasBulkBacklog(int peerNodeId) {
+    return loop.hasBulkBacklog(peerNodeId);
   }
 
   @Override

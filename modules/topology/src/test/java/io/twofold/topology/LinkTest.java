@@ -2,7 +2,6 @@ package io.twofold.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,7 +18,7 @@ class LinkTest {
     for (; !link.isImpaired() && intervalCount < 100; intervalCount++) {
       long sendTimeMs = (long) intervalCount * Heartbeat.INTERVAL_MS;
       link.onReport(
-          new LinkReport(0, sendTimeMs, 0, 0, peerQueueMs, List.of(), List.of()),
+          new LinkReport(0, sendTimeMs, 0, 0, peerQueueMs, LinkReport.PeerStates.HEALTHY),
           sendTimeMs + ROUND_TRIP_MS);
       link.onInterval(MAX_ROUND_TRIP_MS, localQueueMs);
     }

@@ -118,7 +118,12 @@ final class SimulatedLoop implements EventLoop {
 
   @Override
   public boolean isLinkSaturated(int peerNodeId) {
-    return peerNodeId != nodeId() && network.isSaturated();
+    return peerNodeId != nodeId() && network.isSaturated(nodeId(), peerNodeId);
+  }
+
+  @Override
+  public boolean hasBulkBacklog(int peerNodeId) {
+    return network.hasBulkBacklog(nodeId(), peerNodeId);
   }
 
   @Override

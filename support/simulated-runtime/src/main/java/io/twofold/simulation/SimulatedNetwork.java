@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.zip.CRC32C;
@@ -34,7 +35,8 @@ public final class SimulatedNetwork {
   private NetworkFaults faults = NetworkFaults.NONE;
   private long minLatencyUs = 100;
   private long maxLatencyUs = 500;
-  private boolean isSaturated;
+  private BiPredicate<Integer, Integer> saturatedLinks = (_, _) -> false;
+  private BiPredicate<Integer, Integer> bulkBacklogLinks = (_, _) -> false;
   private long deliveredCount;
   private long traceHash;
 
@@ -62,11 +64,25 @@ public final class SimulatedNetwork {
 
   /** Sets whether all links report that they are saturated. It delays no message. */
   public void setSaturated(boolean isSaturated) {
-    this.isSaturated = isSaturated;
+    setSaturatedLinks((_, _) -> isSaturated);
   }
 
-  boolean isSaturated() {
-    return isSaturated;
+  /** Selects the saturated links by sender and receiver id. Both ends report them. */
+  public void setSaturatedLinks(BiPredicate<Integer, Integer> links) {
+    saturatedLinks = links;
+  }
+
+  boolean isSaturated(int nodeId, int peerNodeId) {
+    return saturatedLinks.test(nodeId, peerNodeId) || saturatedLinks.test(peerNodeId, nodeId);
+  }
+
+  /** Selects the links with a bulk backlog by sender and receiver id. It delays no message. */
+  public void setBulkBacklogs(BiPredicate<Integer, Integer> links) {
+    bulkBacklogLinks = links;
+  }
+
+  boolean hasBulkBacklog(int senderNodeId, int receiverNodeId) {
+    return bulkBacklogLinks.test(senderNodeId, receiverNodeId);
   }
 
   /** Sets the overload that the links of one node report. It delays no message. */

@@ -23,6 +23,16 @@ final class FragmentQueue {
   /** A link is overloaded while ordinary runs of more than this size wait. */
   private static final int OVERLOAD_BYTES = 256 << 10;
 
+  /**
+   * Fewer bulk transfers are no backlog, however long they take: a new leader would repeat them.
+   */
+  private static final int MIN_COMPLETED_BULK_TRANSFERS = 2;
+
+  private static final long MIN_BULK_BACKLOG_NS = MILLISECONDS.toNanos(1_000);
+
+  /** A series of bulk transfers ends once none has advanced in a saturated queue for this long. */
+  private static final long MAX_BULK_GAP_NS = MILLISECONDS.toNanos(500);
+
   private record Entry(Fragments fragments, long sequence) {}
 
   /** The streams that are not empty, the next to be served first. */
@@ -35,6 +45,10 @@ final class FragmentQueue {
   private long ordinaryRunBytes;
   private long lastEmptyTimeNs;
   private long overloadStartNs;
+  private long bulkSeriesStartNs;
+  private long bulkSeriesEndNs = Long.MIN_VALUE;
+  private long completedBulkCount;
+  private boolean isBulkSeriesLong;
 
   boolean isEmpty() {
     return streams.isEmpty();
@@ -82,6 +96,9 @@ final class FragmentQueue {
         Fragments fragments = stream.getFirst().fragments;
         countBytes(
             fragments, -fragments.writeNext(frame, endIndex - frame.writerIndex(), isSaturated));
+        if (isSaturated && isBulk(fragments)) {
+          recordBulkProgress(fragments, nowNs);
+        }
         if (fragments.getRemainingBytes() == 0) {
           stream.removeFirst();
         }
@@ -98,11 +115,32 @@ final class FragmentQueue {
     return ordinaryRunBytes > OVERLOAD_BYTES ? nowNs - overloadStartNs : 0;
   }
 
+  /** Returns whether a series of bulk transfers keeps the queue saturated. */
+  boolean hasBulkBacklog(long nowNs) {
+    return isBulkSeriesLong && nowNs < bulkSeriesEndNs;
+  }
+
   void clear() {
     streams.clear();
     largeMessageBytes = 0;
     runBytes = 0;
     ordinaryRunBytes = 0;
+  }
+
+  private static boolean isBulk(Fragments fragments) {
+    return fragments.length > MAX_ORDINARY_RUN_BYTES;
+  }
+
+  private void recordBulkProgress(Fragments fragments, long nowNs) {
+    if (nowNs >= bulkSeriesEndNs) {
+      bulkSeriesStartNs = nowNs;
+      completedBulkCount = 0;
+    }
+    bulkSeriesEndNs = nowNs + MAX_BULK_GAP_NS;
+    isBulkSeriesLong =
+        completedBulkCount >= MIN_COMPLETED_BULK_TRANSFERS
+            && nowNs - bulkSeriesStartNs >= MIN_BULK_BACKLOG_NS;
+    completedBulkCount += fragments.getRemainingBytes() == 0 ? 1 : 0;
   }
 
   /** A large message must not overtake an earlier run for its address. */
@@ -114,7 +152,7 @@ final class FragmentQueue {
   private void countBytes(Fragments fragments, int byteCount) {
     if (fragments.isRun) {
       runBytes += byteCount;
-      ordinaryRunBytes += fragments.length <= MAX_ORDINARY_RUN_BYTES ? byteCount : 0;
+      ordinaryRunBytes += isBulk(fragments) ? 0 : byteCount;
     } else {
       largeMessageBytes += byteCount;
     }

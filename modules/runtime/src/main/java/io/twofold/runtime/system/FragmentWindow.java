@@ -1,6 +1,7 @@
 package io.twofold.runtime.system;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.twofold.runtime.ByteReader;
@@ -16,6 +17,10 @@ import java.util.ArrayDeque;
  * other messages wait for about two such intervals at any bandwidth. A peer that is busy, and not
  * behind a slow link, reads a whole window at once, which nearly doubles the limit.
  *
+ * <p>Doubling takes too long on a link with a long round trip. So the limit also rises to what the
+ * spacing of the last few frames predicts, but only up to a limit that the link has sustained
+ * before.
+ *
  * <p>Each frame with fragments is acknowledged by a frame whose body, shorter than any run, is the
  * receiver's clock (8 bytes). Rates are measured by that clock, because acknowledgements that wait
  * behind data in the opposite direction arrive in bursts.
@@ -29,18 +34,41 @@ final class FragmentWindow {
   /** A limit that no acknowledgements have confirmed for this long may predate a slower link. */
   private static final long LIMIT_LIFETIME_NS = MILLISECONDS.toNanos(500);
 
+  /** A link of 5 Mbit/s delivers this much in a millisecond. */
+  private static final int MIN_BYTES_PER_MS = 625;
+
+  private static final long BURST_INTERVAL_NS = MILLISECONDS.toNanos(1);
+
+  /** A predicted limit is sent at once, so it must drain within this time. */
+  private static final long MAX_BURST_DELAY_NS = MILLISECONDS.toNanos(40);
+
+  private static final int INITIAL_BURST_LIMIT_BYTES = 1 << 20;
+
+  /** Each delayed byte lowers {@link #burstLimitBytes} by this many. */
+  private static final int BURST_LIMIT_DECAY_FACTOR = 4;
+
   private record Sample(long timeNs, int byteCount) {}
 
   private final ArrayDeque<Sample> unacknowledgedFrames = new ArrayDeque<>();
   private final SlidingSum intervalBytes = new SlidingSum();
   private final SlidingSum roundTripBytes = new SlidingSum();
+  private final SlidingSum burstBytes = new SlidingSum();
+
+  /** The largest limit that the rate within {@link #BURST_INTERVAL_NS} can justify. */
+  private long burstLimitBytes = INITIAL_BURST_LIMIT_BYTES;
+
+  private final SlidingSum unfragmentedBytes = new SlidingSum();
+
+  /** The unfragmented bytes of the last round trip and two sampling intervals. */
+  private long recentUnfragmentedBytes;
+
   private int unacknowledgedBytes;
   private int limitBytes = MIN_BYTES;
   private int frameBytes = MIN_FRAME_BYTES;
   private long limitTimeNs;
   private long minRoundTripNs = Long.MAX_VALUE;
 
-  /** The recently acknowledged bytes. */
+  /** The bytes of the recent samples. */
   private static final class SlidingSum {
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
     private long byteCount;
@@ -75,7 +103,17 @@ final class FragmentWindow {
   }
 
   boolean isOpen() {
-    return unacknowledgedBytes < limitBytes;
+    return unacknowledgedBytes < Math.max(limitBytes, getMinLimitBytes());
+  }
+
+  /**
+   * Counts the runs of a frame that bypass the window; {@code byteCount} may be 0. The window is as
+   * large as that traffic, which would otherwise queue behind each of its rare larger runs.
+   */
+  void onUnfragmentedRunsSent(int byteCount, long nowNs) {
+    recentUnfragmentedBytes =
+        unfragmentedBytes.addSample(
+            new Sample(nowNs, byteCount), getMinRoundTripNs() + 2 * SAMPLING_INTERVAL_NS);
   }
 
   /** Returns about how many bytes of fragments the next frame may have. */
@@ -105,6 +143,11 @@ final class FragmentWindow {
     long bytesPerInterval = intervalBytes.addSample(sample, SAMPLING_INTERVAL_NS);
     long targetBytes =
         bytesPerInterval + roundTripBytes.addSample(sample, minRoundTripNs + SAMPLING_INTERVAL_NS);
+    if (roundTripNs > minRoundTripNs + SAMPLING_INTERVAL_NS) {
+      burstLimitBytes -= (long) BURST_LIMIT_DECAY_FACTOR * sent.byteCount;
+    }
+    burstLimitBytes = Math.max(burstLimitBytes, targetBytes);
+    targetBytes = Math.clamp(predictLimitBytes(sample), targetBytes, burstLimitBytes);
     // Without a delay, a low rate shows only that there was little to send.
     boolean isDelayed = roundTripNs > minRoundTripNs + 2 * SAMPLING_INTERVAL_NS;
     if (targetBytes >= limitBytes || isDelayed || isLimitExpired(nowNs)) {
@@ -112,6 +155,24 @@ final class FragmentWindow {
       frameBytes = Math.clamp(bytesPerInterval / 4, MIN_FRAME_BYTES, Fragments.FRAGMENT_BYTES);
       limitTimeNs = nowNs;
     }
+  }
+
+  /** Extrapolates the last burst, without the two frames that arrive together on any link. */
+  private long predictLimitBytes(Sample acknowledged) {
+    long byteCount = burstBytes.addSample(acknowledged, BURST_INTERVAL_NS) - 2 * MIN_FRAME_BYTES;
+    return byteCount * Math.min(minRoundTripNs, MAX_BURST_DELAY_NS) / BURST_INTERVAL_NS;
+  }
+
+  private long getMinLimitBytes() {
+    return Math.min(
+        MAX_BYTES,
+        Math.max(
+            recentUnfragmentedBytes, MIN_BYTES_PER_MS * NANOSECONDS.toMillis(getMinRoundTripNs())));
+  }
+
+  /** Returns 0 before the first acknowledgement. */
+  private long getMinRoundTripNs() {
+    return minRoundTripNs == Long.MAX_VALUE ? 0 : minRoundTripNs;
   }
 
   private boolean isLimitExpired(long nowNs) {

@@ -119,6 +119,10 @@ final class PeerLink implements FlushScheduler.Link {
         fragmentQueue.getOverloadDurationNs(LoopThread.readClockNs()));
   }
 
+  synchronized boolean hasBulkBacklog() {
+    return fragmentQueue.hasBulkBacklog(LoopThread.readClockNs());
+  }
+
   private void beginFrame(int expectedSize) {
     frame = Frames.begin(expectedSize);
     transport.markPending(this);
@@ -200,10 +204,11 @@ final class PeerLink implements FlushScheduler.Link {
 
   private synchronized @Nullable ByteBuf takeFrameWithFragments(FragmentWindow window) {
     ByteBuf taken = takeFrame();
+    long nowNs = LoopThread.readClockNs();
+    window.onUnfragmentedRunsSent(taken == null ? 0 : taken.readableBytes(), nowNs);
     if (!canSendFragments(window)) {
       return taken;
     }
-    long nowNs = LoopThread.readClockNs();
     if (fragmentQueue.isSaturated(nowNs)) {
       markSaturated();
     }

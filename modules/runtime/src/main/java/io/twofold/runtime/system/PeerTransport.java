@@ -244,6 +244,11 @@ final class PeerTransport {
     return link == null ? 0 : link.getOverloadDurationMs();
   }
 
+  boolean hasBulkBacklog(int nodeId) {
+    PeerLink link = links.get(nodeId);
+    return link != null && link.hasBulkBacklog();
+  }
+
   PeerLink getOrCreateLink(int nodeId) {
     return links.computeIfAbsent(nodeId, _ -> new PeerLink(this, options.nodeId(), nodeId));
   }

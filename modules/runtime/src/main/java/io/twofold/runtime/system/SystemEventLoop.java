@@ -135,6 +135,11 @@ final class SystemEventLoop implements EventLoop {
   }
 
   @Override
+  public boolean hasBulkBacklog(int peerNodeId) {
+    return outbox.getTransport().hasBulkBacklog(peerNodeId);
+  }
+
+  @Override
   public long getLinkOverloadMs(int peerNodeId) {
     return outbox.getTransport().getOverloadDurationMs(peerNodeId);
   }

@@ -11,6 +11,8 @@ import io.twofold.runtime.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FragmentQueueTest {
   private static final long SECOND_NS = 1_000_000_000;
@@ -50,6 +52,21 @@ class FragmentQueueTest {
     assertThat(receiveLengths()).hasSize(101);
     assertThat(queue.isSaturated(SECOND_NS)).isFalse();
     assertThat(queue.getOverloadDurationNs(SECOND_NS)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 6000000, false", "2, 3000000, false", "4, 1500000, true", "60, 100000, true"})
+  void onlyASeriesOfBulkTransfersIsABacklog(int runCount, int length, boolean isExpected) {
+    for (int index = 0; index < runCount; index++) {
+      offerRun(1, length);
+    }
+    long nowNs = 0;
+    for (; !queue.isEmpty(); nowNs += SECOND_NS / 100) {
+      queue.writeFragments(Unpooled.buffer(), 10_000, nowNs);
+    }
+
+    assertThat(queue.hasBulkBacklog(nowNs)).isEqualTo(isExpected);
+    assertThat(queue.hasBulkBacklog(nowNs + SECOND_NS)).isFalse();
   }
 
   @Test

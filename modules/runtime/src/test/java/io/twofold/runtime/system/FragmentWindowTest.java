@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An endless transfer over a model of a link, in simulated time. */
 class FragmentWindowTest {
@@ -72,27 +73,88 @@ class FragmentWindowTest {
     assertThat(transferFor(10, 10, 1).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
   }
 
+  @ParameterizedTest
+  @CsvSource({"20, 3", "60, 1"})
+  void megabyteOnAnIdleLinkWaitsForFewRoundTrips(int roundTripMs, int maxRoundTripCount) {
+    long roundTripNs = MILLISECONDS.toNanos(roundTripMs);
+    assertThat(sendMessage(1_000_000, 10_000, roundTripMs) / roundTripNs)
+        .as("on a new connection")
+        .isLessThanOrEqualTo(maxRoundTripCount + 1);
+    advanceTime(SECONDS.toNanos(5));
+
+    assertThat(sendMessage(1_000_000, 10_000, roundTripMs) / roundTripNs)
+        .isLessThanOrEqualTo(maxRoundTripCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5, 20, 60})
+  void occasionalLargeBatchesOfOrdinaryTrafficDoNotWait(int roundTripMs) {
+    long maxWaitNs = 0;
+    for (int elapsedMs = 0; elapsedMs < 10_000; elapsedMs++) {
+      window.onUnfragmentedRunsSent(4_000, nowNs);
+      if (elapsedMs % 700 == 0) {
+        long waitNs = sendMessage(60_000, 1_000, roundTripMs);
+        maxWaitNs = elapsedMs == 0 ? 0 : Math.max(maxWaitNs, waitNs);
+      }
+      advanceTime(MILLISECONDS.toNanos(1));
+    }
+
+    assertThat(maxWaitNs).isZero();
+  }
+
+  @Test
+  void transferAfterAPauseOnALongLinkDoesNotRelyOnTheEarlierBandwidth() {
+    transferFor(2, 1_000, 60);
+    advanceTime(SECONDS.toNanos(1));
+
+    assertThat(transferFor(2, 10, 60).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
+  }
+
+  /** Returns for how long the last frame of the message waited for the window. */
+  private long sendMessage(int byteCount, int megabitsPerSecond, int roundTripMs) {
+    long startNs = nowNs;
+    for (int sentBytes = 0; sentBytes < byteCount; ) {
+      if (window.isOpen()) {
+        sentBytes += sendFrame(megabitsPerSecond, roundTripMs);
+      } else {
+        receiveAcknowledgements();
+      }
+    }
+    return nowNs - startNs;
+  }
+
+  private void advanceTime(long durationNs) {
+    long endNs = nowNs + durationNs;
+    while (!acknowledgements.isEmpty() && acknowledgements.getFirst().arrivalNs <= endNs) {
+      receiveAcknowledgements();
+    }
+    nowNs = endNs;
+  }
+
   private Measurement transferFor(int durationSeconds, int megabitsPerSecond, int roundTripMs) {
     long endNs = nowNs + SECONDS.toNanos(durationSeconds);
     long sentBytes = 0;
     long maxQueueDelayNs = 0;
     while (nowNs < endNs) {
       while (window.isOpen()) {
-        int byteCount = window.getFrameBytes(nowNs);
-        window.onFrameSent(byteCount, nowNs);
-        sentBytes += byteCount;
-        linkIdleNs = Math.max(linkIdleNs, nowNs) + 8_000L * byteCount / megabitsPerSecond;
+        sentBytes += sendFrame(megabitsPerSecond, roundTripMs);
         maxQueueDelayNs = Math.max(maxQueueDelayNs, linkIdleNs - nowNs);
-        long pollCount =
-            Math.ceilDiv(linkIdleNs + MILLISECONDS.toNanos(roundTripMs), pollIntervalNs);
-        long peerTimeNs = pollCount * pollIntervalNs;
-        acknowledgements.add(
-            new Acknowledgement(
-                Math.ceilDiv(peerTimeNs, burstIntervalNs) * burstIntervalNs, peerTimeNs));
       }
       receiveAcknowledgements();
     }
     return new Measurement(8e-6 * sentBytes / durationSeconds, maxQueueDelayNs);
+  }
+
+  private int sendFrame(int megabitsPerSecond, int roundTripMs) {
+    int byteCount = window.getFrameBytes(nowNs);
+    window.onFrameSent(byteCount, nowNs);
+    linkIdleNs = Math.max(linkIdleNs, nowNs) + 8_000L * byteCount / megabitsPerSecond;
+    long pollCount = Math.ceilDiv(linkIdleNs + MILLISECONDS.toNanos(roundTripMs), pollIntervalNs);
+    long peerTimeNs = pollCount * pollIntervalNs;
+    acknowledgements.add(
+        new Acknowledgement(
+            Math.ceilDiv(peerTimeNs, burstIntervalNs) * burstIntervalNs, peerTimeNs));
+    return byteCount;
   }
 
   private void receiveAcknowledgements() {

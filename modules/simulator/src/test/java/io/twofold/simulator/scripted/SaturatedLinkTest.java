@@ -13,6 +13,7 @@ import io.twofold.replication.Endpoint;
 import io.twofold.simulation.Envelope;
 import io.twofold.simulation.Interceptor;
 import io.twofold.simulator.Host;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -64,6 +65,32 @@ final class SaturatedLinkTest extends ScriptedCluster {
     assertSentOnce(
         FORWARDED_REQUESTS.and(matchSender(findFollowerGateway())),
         new Request.ReadFeed(start.cursor(), 0, 0, 0));
+  }
+
+  @Test
+  void feedReadOutlastsItsUsualTimeoutIfOnlyTheFarHopOfARelayIsSaturated() {
+    startCluster(StoreKind.ROWS);
+    Result.Feed start = (Result.Feed) call(new Request.EnableFeed(null)).results().getFirst();
+    Host gateway = findFollowerGateway();
+    Host leader = getLeader(COORDINATOR);
+    network.partition(List.of(gateway.id()), List.of(leader.id()));
+    world.runFor(8_000);
+    network.setSaturatedLinks(
+        (senderId, receiverId) -> senderId == leader.id() && receiverId != gateway.id());
+    // A relayed message starts with the ids of its sender and receiver, and its address.
+    Interceptor queue =
+        network.hold(
+            envelope ->
+                envelope.address() == Endpoint.FIRST_RELAY_NODE_ADDRESS
+                    && ByteBuffer.wrap(envelope.payload()).getInt(2 * Integer.BYTES)
+                        == Endpoint.FIRST_GATEWAY_NODE_ADDRESS);
+    CompletableFuture<Reply> reply =
+        gateway.node().transactions().submit(new Request.ReadFeed(start.cursor(), 0, 0, 0));
+    world.runFor(10_000);
+
+    assertThat(queue.messages()).filteredOn(matchSender(gateway)).hasSize(1);
+    queue.release();
+    assertThat(waitFor(reply).error()).isNull();
   }
 
   @Test

@@ -7,11 +7,13 @@ import static io.twofold.cli.ImportedOutcomeTest.getStatus;
 import static io.twofold.cli.ImportedOutcomeTest.readAmount;
 import static io.twofold.cli.ImportedOutcomeTest.runImport;
 import static io.twofold.cli.ImportedOutcomeTest.sendBatch;
+import static io.twofold.cli.ImportedOutcomeTest.sendOutcomes;
 import static io.twofold.cli.ImportedOutcomeTest.startCluster;
 import static io.twofold.cli.ImportedOutcomeTest.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Column;
@@ -22,6 +24,8 @@ import io.twofold.model.Request;
 import io.twofold.model.Result;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
+import io.twofold.model.StoreImport;
+import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
@@ -32,12 +36,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
@@ -216,6 +222,169 @@ class ImportLockTest {
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
     runImport(target, later, "--replace", "--run-id", "again").assertSuccess();
     runImport(target, exportSource("unchanged"), "--replace").assertSuccess();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void earlierExportWithAnIdenticalFileIsRefusedAfterALegacyImport(boolean replaces)
+      throws IOException {
+    Path earlier = exportInFormat3(source, directory.resolve("earlier"));
+    source.commit("deposit", ADD);
+    Path later = exportInFormat3(source, directory.resolve("later"));
+    importWithLegacyBatchIds(later, "--replace=" + replaces);
+
+    runImport(target, earlier).assertFailure("Nothing was imported");
+    target.commit("own", ADD);
+    runImport(target, earlier, "--replace").assertFailure("later export");
+    runImport(target, later, "--replace=" + replaces).assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(7));
+  }
+
+  @Test
+  void legacyImportCanBeReloadedUnderANewRunId() throws IOException {
+    Path legacy = exportInFormat3(source, directory.resolve("legacy"));
+    importWithLegacyBatchIds(legacy, "--replace=false");
+    target.commit("own", ADD);
+
+    runImport(target, legacy, "--replace", "--run-id", "second").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  void legacyImportResumesOnlyIfTheKeysOfItsRemainingBatchesAreAbsent() throws IOException {
+    source.commit(
+        "fill",
+        IntStream.rangeClosed(2, 251).mapToObj(id -> createPut(id)).toArray(Operation[]::new));
+    Path data = exportSource("large");
+    Directories.deleteRecursively(data.resolve("outcomes"));
+    createTable(target, "stock", "amount");
+    target.commit("obstacle", createPut(251));
+    runImport(target, data.resolve("tables/stock.jsonl"), "--table", "stock")
+        .assertFailure("line 251");
+
+    runImport(target, data).assertFailure("id=251", "Nothing was imported");
+
+    target.commit("own", ADD, new Operation.RowDelete("stock", Map.of("id", Value.of(251))));
+    runImport(target, data).assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void rerunAfterAnotherRunIdOverwritesNoCommit() {
+    List<String> runIds = List.of("", "second", "third");
+    for (String runId : runIds) {
+      runImport(target, export, "--replace", "--run-id", runId).assertSuccess();
+      target.commit("deposit-" + runId, ADD);
+      assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    }
+
+    for (String runId : runIds) {
+      runImport(target, export, "--replace", "--run-id", runId).assertSuccess();
+      assertThat(readAmount(target)).as("run id '%s'", runId).isEqualTo(Value.of(6));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void outcomesAreAddedToTheirDataWithoutOverwritingACommit(boolean isLegacy, boolean replaces)
+      throws IOException {
+    String option = "--replace=" + replaces;
+    Path data = copyWithoutOutcomes();
+    if (isLegacy) {
+      importWithLegacyBatchIds(data, option);
+    } else {
+      runImport(target, data, option).assertSuccess();
+    }
+    target.commit("deposit", ADD, createPut(2));
+    runImport(target, export, option).assertFailure("--keep-extra-keys");
+    target.commit("cleanup", new Operation.RowDelete("stock", Map.of("id", Value.of(2))));
+
+    for (Path input : List.of(export, data, export)) {
+      runImport(target, input, option).assertSuccess();
+      assertThat(readAmount(target)).isEqualTo(Value.of(6));
+      assertThat(getStatus(target, "setup")).isEqualTo(Status.COMMITTED);
+    }
+    target.commit("later", ADD, PUT_DOCUMENT);
+  }
+
+  @Test
+  void dropEndsTheLockOfAStoreThatTheImportHadNotCreated() {
+    long version = getCatalogVersion();
+    StoreImport locked = StoreImport.NONE.withCheckVersion(version + 1);
+    DriverRequest request =
+        new DriverRequest.SetImports(
+            version, Map.of("table stock", locked, "collection trips", locked));
+    try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+      client.await(client.exchangeBackupMessage(request.toBytes()));
+    }
+
+    changeSchema(target, new SchemaChange.DropTable("stock"));
+    changeSchema(target, new SchemaChange.DropCollection("trips"));
+
+    assertThatThrownBy(() -> changeSchema(target, new SchemaChange.DropTable("stock")))
+        .hasMessageContaining("unknown table");
+    createStores();
+    target.commit("own", createPut(1), PUT_DOCUMENT);
+  }
+
+  @Test
+  void emptiedCopyDoesNotChangeWhichExportIsTheLatest() throws IOException {
+    source.commit("deposit", ADD);
+    Path later = exportSource("second");
+    runImport(target, later).assertSuccess();
+    Path emptied = copyWithoutOutcomes();
+    Files.writeString(emptied.resolve("tables/stock.jsonl"), "");
+    Files.writeString(emptied.resolve("collections/trips.jsonl"), "");
+    runImport(target, emptied, "--replace", "--keep-extra-keys").assertSuccess();
+    target.commit("own", ADD);
+
+    runImport(target, export, "--replace").assertFailure("later export");
+    runImport(target, later, "--replace").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void keyWithAnExtendedYearIsComparedWithTheExport() {
+    List<Column> columns = List.of(Column.of("time", ColumnType.TIMESTAMP));
+    changeSchema(
+        source,
+        new SchemaChange.CreateTable(
+            new TableSchema("events", List.of("time"), List.of(), columns)));
+    Value time = Value.of("+12345-01-01T00:00:00Z[extended-year]");
+    source.commit("event", new Operation.RowPut("events", Map.of("time", time), Map.of()));
+    Path second = exportSource("second");
+
+    runImport(source, second, "--replace").assertSuccess();
+    runImport(source, second).assertFailure("+12345", "already exists");
+  }
+
+  /** Imports as earlier releases did, which gave an export's file the ids of a single file. */
+  private void importWithLegacyBatchIds(Path input, String option) throws IOException {
+    createStores();
+    runImport(target, input.resolve("tables/stock.jsonl"), "--table", "stock", option)
+        .assertSuccess();
+    runImport(target, input.resolve("collections/trips.jsonl"), "--collection", "trips", option)
+        .assertSuccess();
+    if (Files.exists(input.resolve("outcomes"))) {
+      try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+        sendOutcomes(client, input.resolveSibling("backup"));
+      }
+    }
+  }
+
+  private void createStores() {
+    createTable(target, "stock", "amount");
+    changeSchema(target, new SchemaChange.CreateCollection("trips"));
+  }
+
+  private Path copyWithoutOutcomes() throws IOException {
+    Path copy = directory.resolve("copy");
+    Directories.copyRecursively(export, copy);
+    Directories.deleteRecursively(copy.resolve("outcomes"));
+    return copy;
   }
 
   /** Returns the handle of a transaction that blocks the import after its table. */

@@ -8,6 +8,7 @@ import io.twofold.backup.Backup;
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
@@ -19,13 +20,16 @@ import io.twofold.model.Status;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.runtime.Settings;
+import io.twofold.runtime.process.Waiting;
 import io.twofold.storage.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -350,12 +354,16 @@ class ImportedOutcomeTest {
   @Test
   void stoppedImportResumesAfterAColumnIsAdded() throws IOException {
     try (EmbeddedCluster cluster = startCluster(directory)) {
-      runFailingImport(cluster);
+      stopImportWithATemporaryBound(cluster);
+      assertAddIsUnknown(cluster);
       Column added = Column.of("added", INT64).withNullable();
       cluster.getService().changeSchema(new SchemaChange.AddColumn("wide", added)).join();
 
-      runImport(cluster, export, "--replace").assertSuccess();
+      // A run that did not resume would be refused at this row.
+      assertThat(readAmount(cluster)).isEqualTo(Value.of(5));
+      runImport(cluster, export).assertSuccess();
       assertResendsAreDuplicates(cluster);
+      cluster.commit("new", ADD_AND_GET);
     }
   }
 
@@ -395,6 +403,11 @@ class ImportedOutcomeTest {
     try (EmbeddedCluster source = startCluster(directory.resolve("source"));
         EmbeddedCluster target = startCluster(directory.resolve("target"))) {
       createTable(source, "stock", "amount");
+      source.commit("earlier", createPut("stock"));
+      exportCluster(source, directory.resolve("earlier"));
+      try (TwofoldClient client = TwofoldClient.connect(List.of(target.getGrpcAddress()))) {
+        sendOutcomes(client, directory.resolve("earlier/backup"));
+      }
       source.commit("put", createPut("stock"));
       Path legacyExport = exportInFormat3(source, directory.resolve("legacy"));
       // Commits the batch id that an earlier release gave an equal file of another export.
@@ -421,6 +434,27 @@ class ImportedOutcomeTest {
     runImport(cluster, copy).assertFailure("stock.jsonl, line 2", "--replace");
   }
 
+  /** Fails the import of the intact export at {@code wide}, after it has written {@code stock}. */
+  private static void stopImportWithATemporaryBound(EmbeddedCluster cluster) {
+    ClusterService service = cluster.getService();
+    createTable(cluster, "stock", "amount");
+    String handle = submit(cluster, new Request.Begin("holder", 60_000, null)).handle();
+    Request lockRow = new Request.Execute(handle, 1, List.of(createPut("stock")), 0);
+    assertThat(submit(cluster, lockRow).error()).isNull();
+    CompletableFuture<CommandRun> blockedRun =
+        CompletableFuture.supplyAsync(
+            () -> runImport(cluster, export), Thread.ofPlatform().daemon()::start);
+    assertThat(
+            Waiting.waitUntil(
+                Duration.ofMinutes(1),
+                () -> service.getCatalog().join().getImport("table wide").isWriting()))
+        .isTrue();
+    service.changeSchema(new SchemaChange.SetBounds("wide", "last", null, Value.of(0))).join();
+    submit(cluster, new Request.Rollback(handle));
+    blockedRun.join().assertFailure("wide.jsonl, line 1");
+    service.changeSchema(new SchemaChange.SetBounds("wide", "last", null, Value.of(3))).join();
+  }
+
   static CommandRun runImport(EmbeddedCluster cluster, Object... arguments) {
     return run(
         Stream.concat(
@@ -442,7 +476,7 @@ class ImportedOutcomeTest {
     return exported;
   }
 
-  private static void sendOutcomes(TwofoldClient client, Path backupDirectory) throws IOException {
+  static void sendOutcomes(TwofoldClient client, Path backupDirectory) throws IOException {
     Backup backup = Backup.open(backupDirectory);
     List<OutcomeBatch.Entry> entries = new ArrayList<>();
     backup.readOutcomes((id, outcome) -> entries.add(new OutcomeBatch.Entry(id, outcome)));

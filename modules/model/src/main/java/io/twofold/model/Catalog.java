@@ -294,6 +294,17 @@ public record Catalog(
    * Returns the next version, or this one if it already has the change; throws if it is invalid.
    */
   public Catalog apply(SchemaChange change) {
+    // An import locks a store before it creates it, and a drop also ends that lock.
+    String absentStoreKey = null;
+    if (change instanceof SchemaChange.DropTable drop && !tables.containsKey(drop.name())) {
+      absentStoreKey = StoreImport.getTableKey(drop.name());
+    } else if (change instanceof SchemaChange.DropCollection drop
+        && !collections.containsKey(drop.name())) {
+      absentStoreKey = StoreImport.getCollectionKey(drop.name());
+    }
+    if (absentStoreKey != null && imports.containsKey(absentStoreKey)) {
+      return withImports(Map.of(absentStoreKey, StoreImport.NONE));
+    }
     Map<String, Table> newTables = new LinkedHashMap<>(tables);
     Map<String, DocumentCollection> newCollections = new LinkedHashMap<>(collections);
     Map<String, StoreImport> newImports = new LinkedHashMap<>(imports);

@@ -3,7 +3,9 @@ package io.twofold.cli.transfer;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.cli.CommandException;
 import io.twofold.client.Snapshot;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.Set;
 import java.util.stream.LongStream;
 
 /** Compares a store's keys with those of an export's file. Keeps a 64-bit hash of each key. */
@@ -12,11 +14,15 @@ final class ExistingKeyCheck {
   private final ImportTarget target;
   private final long[] keyHashes;
 
-  ExistingKeyCheck(InputFile file, ImportTarget target) {
+  /** The keys of {@code doneBatches} do not count as the file's. */
+  ExistingKeyCheck(
+      InputFile file, ImportTarget target, FileImport fileImport, Set<String> doneBatches)
+      throws IOException {
     this.file = file;
     this.target = target;
     LongStream.Builder hashes = LongStream.builder();
-    file.readRecords(input -> hashes.add(hashKey(target.formatKey(input.operation()))));
+    fileImport.readRecordsExcept(
+        doneBatches, input -> hashes.add(hashKey(target.formatKey(input.operation()))));
     keyHashes = hashes.build().sorted().toArray();
   }
 

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 
 /** The files of an export that is about to be imported. */
 record ExportDirectory(Path path) {
+  private static final int DIGEST_BYTES = 16;
+
   /** Throws {@link CommandException} unless the export is complete. */
   void validate() throws IOException {
     if (!Stream.of(SCHEMAS, TABLES, COLLECTIONS).map(path::resolve).allMatch(Files::isDirectory)) {
@@ -127,18 +129,22 @@ record ExportDirectory(Path path) {
     return files;
   }
 
-  /** Returns a digest of all data and outcomes. */
-  String computeDigest() throws IOException {
-    List<Path> files = new ArrayList<>();
-    for (String subdirectory : List.of(TABLES, COLLECTIONS, OUTCOMES)) {
-      files.addAll(listFiles(subdirectory, DATA_SUFFIX).values());
-    }
-    findOutcomes().ifPresent(outcomes -> files.add(outcomes.getSourceFile()));
-    String digest = "";
+  String computeDataDigest() throws IOException {
+    List<Path> files = new ArrayList<>(listFiles(TABLES, DATA_SUFFIX).values());
+    files.addAll(listFiles(COLLECTIONS, DATA_SUFFIX).values());
+    return computeDigest(files, "data");
+  }
+
+  /** Returns a digest of the whole export, whose data files have {@code dataDigest}. */
+  String computeOutcomesDigest(OutcomeFiles outcomes, String dataDigest) throws IOException {
+    return computeDigest(List.of(outcomes.getIdsFile(), outcomes.getSourceFile()), dataDigest);
+  }
+
+  private String computeDigest(List<Path> files, String seed) throws IOException {
+    String digest = seed;
     for (Path file : files) {
-      digest =
-          HexFormat.of()
-              .formatHex(InputFile.computeDigest(file, digest + path.relativize(file) + "\n"));
+      byte[] bytes = InputFile.computeDigest(file, digest + path.relativize(file) + "\n");
+      digest = HexFormat.of().formatHex(bytes, 0, DIGEST_BYTES);
     }
     return digest;
   }

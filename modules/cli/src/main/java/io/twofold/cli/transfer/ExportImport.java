@@ -13,12 +13,10 @@ import io.twofold.model.Catalog;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.Status;
 import io.twofold.model.StoreImport;
-import io.twofold.model.TwofoldException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,40 +34,8 @@ record ExportImport(
 
   private record DataFile(InputFile file, ImportTarget target, String options) {}
 
-  /** {@code commitStatuses} are those that the export's commits had here before this run. */
-  private record Run(
-      String exportDigest, String digest, long backupTimeMs, Set<Status> commitStatuses) {
-    private static final String LEGACY_SUFFIX = "-legacy";
-
-    /** Returns this run as the resumption of one that an earlier release began. */
-    Run toLegacyRun() {
-      return new Run(exportDigest, digest + LEGACY_SUFFIX, backupTimeMs, commitStatuses);
-    }
-
-    boolean isLegacyRun() {
-      return digest.endsWith(LEGACY_SUFFIX);
-    }
-
-    boolean hasBegun(StoreImport state) {
-      return state.runDigest().equals(digest);
-    }
-
-    boolean hasFinished(StoreImport state) {
-      return hasBegun(state) && !state.isLocked() && !commitStatuses.contains(Status.UNKNOWN);
-    }
-
-    /** Returns whether the store was filled from a later export of the same history. */
-    boolean isOlderThan(StoreImport state) {
-      if (state.runDigest().isEmpty()
-          || state.runDigest().startsWith(exportDigest)
-          || Collections.disjoint(commitStatuses, Set.of(Status.COMMITTED, Status.EXPIRED))) {
-        return false;
-      }
-      return (backupTimeMs == 0 || state.backupTimeMs() == 0)
-          ? Collections.disjoint(commitStatuses, Set.of(Status.UNDECIDED, Status.UNKNOWN))
-          : backupTimeMs < state.backupTimeMs();
-    }
-  }
+  /** {@code hasAllRecords} is true if a finished run has written the file. */
+  private record StorePlan(DataFile data, FileImport fileImport, boolean hasAllRecords) {}
 
   FileImport.Counts importAll() throws IOException {
     export.validate();
@@ -85,84 +51,134 @@ record ExportImport(
           data.target().getStoreKey(),
           FileImport.prepare(client, data.file(), data.target(), data.options()));
     }
-    Run run = describeRun();
+    ImportRun run = describeRun();
     catalog = client.await(client.getCatalog());
-    List<StoreImport> states = imports.keySet().stream().map(catalog::getImport).toList();
-    boolean adoptsLegacyRun = isRunOfEarlierRelease(run, states, imports.values());
-    if (adoptsLegacyRun || states.stream().anyMatch(run.toLegacyRun()::hasBegun)) {
+    boolean hasRecordedRun =
+        imports.keySet().stream()
+            .map(catalog::getImport)
+            .anyMatch(state -> !state.runDigest().isEmpty());
+    if (!hasRecordedRun && createLegacyImports().isResumedBy(run, catalog, imports.values())) {
       run = run.toLegacyRun();
     }
 
+    // A run of an earlier release has left only its batch ids.
+    boolean hasLegacyRun = hasRecordedRun && createLegacyImports().hasAllBatches(imports.values());
     long finishedCount = 0;
-    for (String storeKey : List.copyOf(imports.keySet())) {
-      if (run.hasFinished(catalog.getImport(storeKey))) {
-        finishedCount += requireNonNull(imports.remove(storeKey)).getRecordCount();
+    Map<String, StorePlan> plans = new LinkedHashMap<>();
+    for (DataFile data : files) {
+      String storeKey = data.target().getStoreKey();
+      StoreImport state = catalog.getImport(storeKey);
+      FileImport fileImport = requireNonNull(imports.get(storeKey));
+      boolean hasAllRecords = hasAllRecords(run, data.target(), state, hasLegacyRun);
+      finishedCount += hasAllRecords ? fileImport.getRecordCount() : 0;
+      if (!hasAllRecords || state.isLocked() || run.addsOutcomes(state)) {
+        plans.put(storeKey, new StorePlan(data, fileImport, hasAllRecords));
       }
     }
-    ImportLock lock = new ImportLock(client, catalog, List.copyOf(imports.keySet()));
-    checkAndPrepare(run, lock, adoptsLegacyRun ? List.of() : files);
-    return writeUnderLock(run, lock, imports).addCounts(new FileImport.Counts(0, finishedCount));
+    return importStores(run, catalog, plans).addCounts(new FileImport.Counts(0, finishedCount));
   }
 
-  private Run describeRun() throws IOException {
-    String exportDigest = export.computeDigest();
+  private ImportRun describeRun() throws IOException {
+    String dataDigest = export.computeDataDigest();
     long optionsHash = Hashing.xxh3_64().hashCharsToLong(options.replaces() + options.runId());
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
-    return new Run(
-        exportDigest,
-        exportDigest + Long.toHexString(optionsHash),
+    return new ImportRun(
+        new RunDigest(
+            dataDigest,
+            Long.toHexString(optionsHash),
+            outcomes.isPresent() ? export.computeOutcomesDigest(outcomes.get(), dataDigest) : "",
+            outcomes.isPresent(),
+            false),
         outcomes.map(present -> present.readSource().backupTimeMs()).orElse(0L),
         outcomes.map(present -> present.checkCommits(client, lookup)).orElse(Set.of()));
   }
 
-  /**
-   * Releases up to 0.3.0 stored all outcomes first, took no lock, and gave an export's files the
-   * batch ids of single files. Such a run resumes without the checks, and skips those batches.
-   */
-  private boolean isRunOfEarlierRelease(
-      Run run, List<StoreImport> states, Collection<FileImport> imports) throws IOException {
-    boolean isLegacyFormat =
-        export.findOutcomes().map(present -> present.readSource().isLegacyFormat()).orElse(true);
-    if (isLegacyFormat
-        && !run.commitStatuses().contains(Status.UNDECIDED)
-        && states.stream().allMatch(state -> state.runDigest().isEmpty())) {
-      for (FileImport fileImport : imports) {
-        if (!fileImport.listCommittedBatches(lookup).isEmpty()) {
-          return true;
-        }
-      }
-    }
-    return false;
+  private LegacyImports createLegacyImports() {
+    return new LegacyImports(
+        client, lookup, export.findOutcomes().map(OutcomeFiles::readSource), options);
   }
 
-  /** Locks the stores, and unlocks them again if the export is refused. */
-  private void checkAndPrepare(Run run, ImportLock lock, List<DataFile> files) throws IOException {
-    Catalog catalog = lock.beginCheck();
+  /** Returns whether this run, or a later one of the same export, has finished the store. */
+  private boolean hasAllRecords(
+      ImportRun run, ImportTarget target, StoreImport state, boolean hasLegacyRun) {
+    return !state.isWriting()
+        && run.digest().hasSameExport(RunDigest.parseText(state.runDigest()))
+        && (run.hasBegun(state)
+            || new SupersededRuns(client, lookup).containsRun(run.digest(), target)
+            || hasLegacyRun);
+  }
+
+  /** Reports a lock that a failure or a signal leaves behind. */
+  private FileImport.Counts importStores(
+      ImportRun run, Catalog catalog, Map<String, StorePlan> plans) throws IOException {
+    ImportLock lock =
+        new ImportLock(
+            () -> client.await(client.getCatalog()),
+            request -> client.await(client.exchangeBackupMessage(request.toBytes())),
+            catalog,
+            List.copyOf(plans.keySet()));
+    Thread shutdownHook = new Thread(() -> reportLock(lock));
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
-      for (DataFile data : files) {
-        StoreImport state = catalog.getImport(data.target().getStoreKey());
-        if (data.target().isListedIn(catalog) && !run.hasBegun(state)) {
-          checkStore(run, data, state);
-        }
-      }
-      prepareCluster(catalog);
-    } catch (IOException | RuntimeException e) {
+      lock.runCheck(lockedCatalog -> checkAndPrepare(run, lockedCatalog, plans.values()));
+      return writeUnderLock(run, lock, plans);
+    } finally {
       try {
-        lock.cancelCheck();
-      } catch (CommandException | TwofoldException _) {
-        reportLock();
+        Runtime.getRuntime().removeShutdownHook(shutdownHook);
+        reportLock(lock);
+      } catch (IllegalStateException _) {
+        // The JVM is shutting down, so the hook reports the lock.
       }
-      throw e;
     }
   }
 
-  private void checkStore(Run run, DataFile data, StoreImport state) {
+  private void checkAndPrepare(ImportRun run, Catalog catalog, Collection<StorePlan> plans)
+      throws IOException {
+    for (StorePlan plan : plans) {
+      if (plan.data().target().isListedIn(catalog)) {
+        checkStore(run, catalog, plan);
+      }
+    }
+    for (StorePlan plan : plans) {
+      ImportTarget target = plan.data().target();
+      StoreImport state = catalog.getImport(target.getStoreKey());
+      if (!state.runDigest().isEmpty() && !plan.hasAllRecords() && !run.hasBegun(state)) {
+        new SupersededRuns(client, lookup).addRun(RunDigest.parseText(state.runDigest()), target);
+      }
+    }
+    prepareCluster(catalog);
+  }
+
+  private void checkStore(ImportRun run, Catalog catalog, StorePlan plan) throws IOException {
+    StoreImport state = catalog.getImport(plan.data().target().getStoreKey());
+    if (!plan.hasAllRecords() && !run.hasBegun(state)) {
+      boolean isLegacy = run.digest().isLegacy();
+      Set<String> doneBatches =
+          isLegacy ? plan.fileImport().listCommittedBatches(lookup) : Set.of();
+      boolean isUnwritten = doneBatches.isEmpty() && plan.fileImport().getRecordCount() > 0;
+      if (!isLegacy || (isUnwritten && !createLegacyImports().mayHaveStopped(run))) {
+        checkNewRun(run, catalog, plan);
+        return;
+      }
+      checkKeys(plan, doneBatches, options.replaces(), true);
+    }
+    // Data without outcomes may have been merged with keys that the new commits deleted.
+    if (run.commitStatuses().contains(Status.UNDECIDED) && run.addsOutcomes(state)) {
+      checkKeys(plan, Set.of(), true, options.keepsExtraKeys());
+    }
+  }
+
+  private void checkNewRun(ImportRun run, Catalog catalog, StorePlan plan) throws IOException {
+    DataFile data = plan.data();
     String storeKey = data.target().getStoreKey();
+    StoreImport state = catalog.getImport(storeKey);
     if (state.isWriting() && !options.replaces()) {
       throw new CommandException(
           StoreImport.describeLock(storeKey) + ", or use --replace to take over from it");
     }
-    if (options.replaces() && run.isOlderThan(state)) {
+    if (options.replaces()
+        && (run.isOlderThan(state)
+            || createLegacyImports().hasLaterExport(run, catalog, data.file(), data.target()))) {
       throw new CommandException(
           "%s was imported from a later export, whose ids would stay COMMITTED without their writes. Nothing was imported. To return to this export, import it into a new cluster"
               .formatted(storeKey));
@@ -170,10 +186,18 @@ record ExportImport(
     // An extra key may be one half of a commit that this run adds or overwrites.
     boolean allowsExtraKeys =
         options.keepsExtraKeys() || (export.findOutcomes().isEmpty() && !options.replaces());
-    if (!options.replaces() || !allowsExtraKeys) {
-      ExistingKeyCheck check = new ExistingKeyCheck(data.file(), data.target());
+    checkKeys(plan, Set.of(), options.replaces(), allowsExtraKeys);
+  }
+
+  private void checkKeys(
+      StorePlan plan, Set<String> doneBatches, boolean allowsSharedKeys, boolean allowsExtraKeys)
+      throws IOException {
+    if (!allowsSharedKeys || !allowsExtraKeys) {
+      ExistingKeyCheck check =
+          new ExistingKeyCheck(
+              plan.data().file(), plan.data().target(), plan.fileImport(), doneBatches);
       try (Snapshot snapshot = client.openSnapshot()) {
-        check.checkKeys(snapshot, options.replaces(), allowsExtraKeys);
+        check.checkKeys(snapshot, allowsSharedKeys, allowsExtraKeys);
       }
     }
   }
@@ -186,37 +210,40 @@ record ExportImport(
   }
 
   private FileImport.Counts writeUnderLock(
-      Run run, ImportLock lock, Map<String, FileImport> imports) throws IOException {
-    try {
-      lock.beginWrites(run.digest(), run.backupTimeMs());
-      FileImport.Counts counts = new FileImport.Counts(0, 0);
-      for (DataFile data : openFiles(client.await(client.getCatalog()))) {
-        String storeKey = data.target().getStoreKey();
-        FileImport checked = imports.get(storeKey);
-        if (checked != null) {
-          Set<String> doneBatches =
-              run.isLegacyRun() ? checked.listCommittedBatches(lookup) : Set.of();
-          FileImport bound = checked.withTarget(data.target(), lock.getBatchIdPrefix(storeKey));
-          counts = counts.addCounts(bound.writeRecordsExcept(doneBatches));
-        }
+      ImportRun run, ImportLock lock, Map<String, StorePlan> plans) throws IOException {
+    Catalog catalog =
+        lock.beginWrites(
+            (storeKey, state) ->
+                run.createWritingState(state, requireNonNull(plans.get(storeKey)).hasAllRecords()));
+    FileImport.Counts counts = new FileImport.Counts(0, 0);
+    for (DataFile data : openFiles(catalog)) {
+      String storeKey = data.target().getStoreKey();
+      StorePlan plan = plans.get(storeKey);
+      if (plan != null && !plan.hasAllRecords()) {
+        StoreImport state = catalog.getImport(storeKey);
+        Set<String> doneBatches =
+            RunDigest.parseText(state.runDigest()).isLegacy()
+                ? plan.fileImport().listCommittedBatches(lookup)
+                : Set.of();
+        FileImport bound = plan.fileImport().withTarget(data.target(), state.getBatchIdPrefix());
+        counts = counts.addCounts(bound.writeRecordsExcept(doneBatches));
       }
-      lock.requireHeld();
-      importOutcomes(true);
-      lock.finishWrites();
-      return counts;
-    } catch (IOException | RuntimeException e) {
-      reportLock();
-      throw e;
     }
+    lock.requireHeld();
+    importOutcomes(true);
+    lock.finishWrites();
+    return counts;
   }
 
   private void importOutcomes(boolean isDataImported) {
     export.findOutcomes().ifPresent(present -> present.importInto(client, lookup, isDataImported));
   }
 
-  private static void reportLock() {
-    System.err.println(
-        "The export's tables and collections may refuse other writers until this import has been run to its end.");
+  private static void reportLock(ImportLock lock) {
+    if (lock.mayBeLocked()) {
+      System.err.println(
+          "The export's tables and collections may refuse other writers until their import has been run to its end. To unlock them and keep their data, see 'Other writers' in docs/backup.md.");
+    }
   }
 
   private List<DataFile> openFiles(Catalog catalog) throws IOException {

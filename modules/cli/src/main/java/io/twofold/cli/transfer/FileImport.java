@@ -21,7 +21,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Imports one file: a first pass validates every record, and a second writes them in batches.
@@ -119,24 +121,43 @@ final class FileImport {
    * Returns the {@link #getPosition} of each batch that an earlier run of this import has written.
    */
   Set<String> listCommittedBatches(OutcomeLookup lookup) throws IOException {
+    return listBaseIds().stream()
+        .filter(baseId -> isCommitted(baseId, lookup))
+        .map(FileImport::getPosition)
+        .collect(Collectors.toSet());
+  }
+
+  boolean isEachBatchCommitted(OutcomeLookup lookup) throws IOException {
+    return listBaseIds().stream().allMatch(baseId -> isCommitted(baseId, lookup));
+  }
+
+  private List<String> listBaseIds() throws IOException {
     List<String> baseIds = new ArrayList<>();
     readBatches((baseId, _) -> baseIds.add(baseId));
-    Set<String> positions = new HashSet<>();
-    for (String baseId : baseIds) {
-      Status status = Status.ABORTED;
-      for (int abortCount = 0; status == Status.ABORTED; abortCount++) {
-        status = lookup.getStatus(baseId + "#" + abortCount).join();
-      }
-      if (status == Status.COMMITTED) {
-        positions.add(getPosition(baseId));
-      }
+    return baseIds;
+  }
+
+  private static boolean isCommitted(String baseId, OutcomeLookup lookup) {
+    Status status = Status.ABORTED;
+    for (int abortCount = 0; status == Status.ABORTED; abortCount++) {
+      status = lookup.getStatus(baseId + "#" + abortCount).join();
     }
-    return positions;
+    return status == Status.COMMITTED;
   }
 
   /** Returns the part of a batch's id that says where in the file the batch starts. */
   private static String getPosition(String baseId) {
     return baseId.substring(baseId.lastIndexOf('/') + 1);
+  }
+
+  void readRecordsExcept(Set<String> batchPositions, Consumer<InputRecord> consumer)
+      throws IOException {
+    readBatches(
+        (baseId, batch) -> {
+          if (!batchPositions.contains(getPosition(baseId))) {
+            batch.forEach(consumer);
+          }
+        });
   }
 
   Counts writeRecords() throws IOException {

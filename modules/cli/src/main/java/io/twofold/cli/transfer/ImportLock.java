@@ -1,16 +1,17 @@
 package io.twofold.cli.transfer;
 
-import static java.util.Objects.requireNonNull;
-
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.cli.CommandException;
-import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
 import io.twofold.model.StoreImport;
+import io.twofold.model.TwofoldException;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * One run's lock on the stores of an export. Each step is a compare-and-set of their {@link
@@ -20,58 +21,79 @@ final class ImportLock {
   /** An attempt fails if any other change of the catalog precedes it. */
   private static final int MAX_ATTEMPT_COUNT = 100;
 
-  private final TwofoldClient client;
-  private final Map<String, StoreImport> states = new TreeMap<>();
+  /** Runs with a catalog in which the stores admit no writer. */
+  interface Check {
+    void run(Catalog catalog) throws IOException;
+  }
 
-  ImportLock(TwofoldClient client, Catalog catalog, List<String> storeKeys) {
-    this.client = client;
+  private interface Transition {
+    StoreImport apply(String storeKey, StoreImport state, long nextCatalogVersion);
+  }
+
+  private final Supplier<Catalog> catalogFetcher;
+  private final Consumer<DriverRequest.SetImports> sender;
+  private Map<String, StoreImport> states = new TreeMap<>();
+
+  /** The states of the last request, which may have applied even if it failed. */
+  private Map<String, StoreImport> requestedStates = Map.of();
+
+  private volatile boolean mayBeLocked;
+
+  ImportLock(
+      Supplier<Catalog> catalogFetcher,
+      Consumer<DriverRequest.SetImports> sender,
+      Catalog catalog,
+      List<String> storeKeys) {
+    this.catalogFetcher = catalogFetcher;
+    this.sender = sender;
     storeKeys.forEach(key -> states.put(key, catalog.getImport(key)));
   }
 
-  /** Excludes every writer, and returns a catalog that has the lock. */
-  Catalog beginCheck() {
-    return updateStates(StoreImport::withCheckVersion);
+  /** Locks the stores. If that or {@code check} fails, tries to restore their earlier state. */
+  void runCheck(Check check) throws IOException {
+    try {
+      check.run(updateStates((_, state, version) -> state.withCheckVersion(version)));
+    } catch (IOException | RuntimeException e) {
+      try {
+        states = requestedStates;
+        updateStates((_, state, _) -> state.withCheckVersion(0));
+      } catch (CommandException | TwofoldException cancelFailure) {
+        e.addSuppressed(cancelFailure);
+      }
+      throw e;
+    }
   }
 
-  /** Returns the stores to their state before {@link #beginCheck}. */
-  void cancelCheck() {
-    updateStates((state, _) -> state.withCheckVersion(0));
-  }
-
-  /** Admits the batches of a run. They keep their ids in each store that it has written before. */
-  void beginWrites(String runDigest, long backupTimeMs) {
-    updateStates(
-        (state, _) ->
-            state.runDigest().equals(runDigest)
-                ? state.withWriting(true)
-                : new StoreImport(runDigest, state.checkVersion(), backupTimeMs, true, 0));
+  /** Applies {@code transition} to each store's key and state, and returns the new catalog. */
+  Catalog beginWrites(BiFunction<String, StoreImport, StoreImport> transition) {
+    return updateStates((storeKey, state, _) -> transition.apply(storeKey, state));
   }
 
   void finishWrites() {
-    updateStates((state, _) -> state.withWriting(false));
+    updateStates((_, state, _) -> state.withWriting(false));
   }
 
   void requireHeld() {
-    updateStates((state, _) -> state);
+    updateStates((_, state, _) -> state);
   }
 
-  String getBatchIdPrefix(String storeKey) {
-    return requireNonNull(states.get(storeKey)).getBatchIdPrefix();
+  /** May be called from any thread. */
+  boolean mayBeLocked() {
+    return mayBeLocked;
   }
 
-  /** {@code transition} also gets the version of the catalog that will have its result. */
-  private Catalog updateStates(BiFunction<StoreImport, Long, StoreImport> transition) {
-    Catalog catalog = client.await(client.getCatalog());
+  private Catalog updateStates(Transition transition) {
+    Catalog catalog = catalogFetcher.get();
     for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && hasStates(catalog, states); attempt++) {
       long version = catalog.version();
-      Map<String, StoreImport> nextStates = new TreeMap<>(states);
-      nextStates.replaceAll((_, state) -> transition.apply(state, version + 1));
-      client.await(
-          client.exchangeBackupMessage(
-              new DriverRequest.SetImports(version, nextStates).toBytes()));
-      catalog = client.await(client.getCatalog());
-      if (hasStates(catalog, nextStates)) {
-        states.putAll(nextStates);
+      requestedStates = new TreeMap<>(states);
+      requestedStates.replaceAll((key, state) -> transition.apply(key, state, version + 1));
+      mayBeLocked = !states.isEmpty();
+      sender.accept(new DriverRequest.SetImports(version, requestedStates));
+      catalog = catalogFetcher.get();
+      if (hasStates(catalog, requestedStates)) {
+        states = requestedStates;
+        mayBeLocked = states.values().stream().anyMatch(StoreImport::isLocked);
         return catalog;
       }
     }

@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -105,22 +106,30 @@ sealed interface ImportTarget {
 
     @Override
     public String formatKey(Operation operation) {
-      return formatRowKey(((Operation.RowOperation) operation).key());
+      return formatRowKey(((Operation.RowOperation) operation).key(), Column::convert);
     }
 
     @Override
     public Stream<String> streamKeys(Snapshot snapshot) {
       String name = table.schema().name();
-      return snapshot.streamRows(name).map(this::formatRowKey);
+      return snapshot.streamRows(name).map(row -> formatRowKey(row, Table::convertStoredValue));
     }
 
-    private String formatRowKey(Map<String, Value> row) {
+    private String formatRowKey(
+        Map<String, Value> row, BiFunction<Column, Value, Value> converter) {
       return keyNames.stream()
           .sorted()
           .map(
               name ->
-                  name + "=" + formatValue(getColumn(name).convert(requireNonNull(row.get(name)))))
+                  name
+                      + "="
+                      + formatValue(
+                          converter.apply(getColumn(name), requireNonNull(row.get(name)))))
           .collect(Collectors.joining(", "));
+    }
+
+    private static Value convertStoredValue(Column column, Value value) {
+      return column.convert(column.type().allowExtendedYear(value));
     }
 
     List<String> listColumnNames() {

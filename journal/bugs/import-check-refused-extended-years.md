@@ -1,0 +1,13 @@
+# An import's check failed on a stored key with an extended year
+
+`recheck-imports-5`, found by a tester of the import's checks.
+
+**Symptom.** `import --replace` failed with "column k expects timestamp" if the table had a key in the year 12345.
+
+**Cause.** The check converted stored keys by the rules for new input, which need the suffix `[extended-year]`.
+
+**Fix.** `ImportTarget.Table` allows any year in a stored key.
+
+**Test.** `ImportLockTest.keyWithAnExtendedYearIsComparedWithTheExport`. A first fix also added the suffix to the export's keys, which have it already.
+
+**Cost.** None.

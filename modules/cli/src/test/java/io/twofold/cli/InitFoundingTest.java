@@ -7,6 +7,7 @@ import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.DataDirectory;
 import io.twofold.runtime.system.SystemDisk;
 import io.twofold.storage.Directories;
+import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.FoundingRequest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +16,7 @@ import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The founding request that {@code init} leaves. */
+/** The founding request that {@code init} and {@code restore} leave. */
 class InitFoundingTest {
   @TempDir Path directory;
 
@@ -43,6 +44,18 @@ class InitFoundingTest {
 
     Files.delete(request);
     assertThat(activateRequest(original)).doesNotExist();
+  }
+
+  @Test
+  void restoreLeavesARequestInTheDirectoryOfEachFounder() throws IOException {
+    run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
+    ClusterConfig config = ConfigFile.read(directory.resolve("cluster.yaml"));
+    DataDirectory restored =
+        new DataDirectory(directory.resolve("restored"), config, config.nodes().getLast());
+
+    restored.recordRestore("backup");
+
+    assertThat(activateRequest(restored)).exists();
   }
 
   private static Object getChangeTime(Path dataDirectory) throws IOException {

@@ -60,6 +60,10 @@ final class DatabaseWorker {
         });
   }
 
+  void close(String name) {
+    submit("close", name, () -> closeDatabase(name));
+  }
+
   void quarantine(String name) {
     quarantineCounter.increment();
     submit(

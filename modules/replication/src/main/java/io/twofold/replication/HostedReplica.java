@@ -8,12 +8,12 @@ import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
-import io.twofold.storage.DiskFullException;
 import io.twofold.storage.state.LocalStore;
 import io.twofold.storage.state.StorageResources;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +42,7 @@ final class HostedReplica {
   private final DatabaseWorker databases;
   private final StorageResources resources;
   private final boolean hasPeers;
+  private final Executor afterLogSync;
   private final GroupFactory groupFactory;
   private @Nullable Running running;
   private Cancellable recoveryTimer = () -> {};
@@ -55,7 +56,9 @@ final class HostedReplica {
       DatabaseWorker databases,
       StorageResources resources,
       boolean hasPeers,
+      Executor afterLogSync,
       GroupFactory groupFactory) {
+    this.afterLogSync = afterLogSync;
     this.name = name;
     this.loop = loop;
     this.databases = databases;
@@ -68,7 +71,7 @@ final class HostedReplica {
     databases.open(name, this::onOpened, this::repair, this::startLater);
   }
 
-  private void startLater(DiskFullException cause) {
+  private void startLater(IOException cause) {
     if (isStopped) {
       return;
     }
@@ -107,13 +110,24 @@ final class HostedReplica {
       return;
     }
     try {
-      LocalStore store = new LocalStore(name, database, loop, resources, this::repair);
+      LocalStore store = new LocalStore(name, database, loop, resources, this::onStoreFailed);
       running = new Running(store, groupFactory.startGroup(store));
       recoveryTimer = loop.scheduleRepeating(RECOVERY_POLL_INTERVAL_MS, this::pollRecovery);
     } catch (DamagedDataException e) {
       repair(e);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the data of " + name + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void onStoreFailed(IOException cause) {
+    if (cause instanceof DamagedDataException damage) {
+      repair(damage);
+    } else if (!isStopped) {
+      stopGroup();
+      databases.close(name);
+      // A starting group takes its whole log as durable.
+      afterLogSync.execute(() -> startLater(cause));
     }
   }
 

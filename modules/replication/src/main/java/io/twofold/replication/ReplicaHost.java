@@ -97,6 +97,7 @@ public final class ReplicaHost implements AutoCloseable {
             getWorker(loop),
             resources,
             initialVoters.get().size() > 1,
+            task -> log.openGroup(shard.code(), loop).whenSynced(task),
             store -> {
               RaftGroup raft =
                   startGroup(

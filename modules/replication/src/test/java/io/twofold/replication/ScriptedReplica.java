@@ -64,7 +64,9 @@ final class ScriptedReplica implements RaftGroup {
     String name = "node-" + runtime.nodeId();
     try {
       database = engine.openDatabase(name);
-      localStore = new LocalStore(name, database, loop, resources, damages::add);
+      localStore =
+          new LocalStore(
+              name, database, loop, resources, cause -> damages.add((DamagedDataException) cause));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

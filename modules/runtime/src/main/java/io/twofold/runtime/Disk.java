@@ -10,11 +10,10 @@ import java.util.List;
  * and creations, renames and deletions after {@link #syncDirectory}.
  */
 public interface Disk {
-  /** The text of {@code ENOSPC}, which is all that the JDK and RocksDB report of that error. */
-  String NO_SPACE_REASON = "No space left on device";
-
+  /** Returns whether {@code exception} reports a full file system or an exhausted quota. */
   static boolean isNoSpaceError(IOException exception) {
-    return String.valueOf(exception.getMessage()).contains(NO_SPACE_REASON);
+    return Errno.ENOSPC.matchesMessage(exception.getMessage())
+        || Errno.EDQUOT.matchesMessage(exception.getMessage());
   }
 
   /** Opens a file, creating it and its parent directories if they are absent. */

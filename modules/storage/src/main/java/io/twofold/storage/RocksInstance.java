@@ -1,6 +1,7 @@
 package io.twofold.storage;
 
 import io.twofold.runtime.Disk;
+import io.twofold.runtime.Errno;
 import io.twofold.runtime.Invariants;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -317,14 +318,15 @@ final class RocksInstance {
    */
   private static boolean isDiskFull(Status status) {
     return status.getSubCode() == Status.SubCode.NoSpace
-        || String.valueOf(status.getState()).contains(Disk.NO_SPACE_REASON)
+        || Errno.ENOSPC.matchesMessage(status.getState())
+        || Errno.EDQUOT.matchesMessage(status.getState())
         || status.getCode() == Status.Code.Undefined;
   }
 
   /** RocksJava has no constant for the subcode {@code kPathNotFound}. */
   private static boolean isMissingFile(Status status) {
     return status.getCode() == Status.Code.IOError
-        && String.valueOf(status.getState()).contains("No such file or directory");
+        && Errno.ENOENT.matchesMessage(status.getState());
   }
 
   private void deleteIfUnused() {
@@ -337,7 +339,7 @@ final class RocksInstance {
     }
   }
 
-  private <T> T callNative(NativeCall<T> call) throws IOException {
+  <T> T callNative(NativeCall<T> call) throws IOException {
     closeLock.readLock().lock();
     try {
       if (closed) {
@@ -345,7 +347,10 @@ final class RocksInstance {
       }
       return call.call();
     } catch (RocksDBException e) {
-      throw translateException(e);
+      // RocksDB clears a background error after ENOSPC, but never after EDQUOT.
+      throw Errno.EDQUOT.matchesMessage(e.getMessage())
+          ? new ReopenRequiredException("database " + directory + ": " + e.getMessage())
+          : translateException(e);
     } finally {
       closeLock.readLock().unlock();
     }

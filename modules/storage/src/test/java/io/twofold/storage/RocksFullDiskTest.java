@@ -226,8 +226,28 @@ class RocksFullDiskTest {
     }
   }
 
+  @Test
+  void quotaErrorOfAnOpenDatabaseRequiresReopening() throws IOException {
+    try (RocksOptions options = new RocksOptions(Settings.DEFAULTS)) {
+      RocksInstance instance = RocksInstance.create(directory, options);
+
+      assertThatThrownBy(
+              () ->
+                  instance.callNative(
+                      () -> {
+                        throw new RocksDBException("While appending to file: Disk quota exceeded");
+                      }))
+          .isInstanceOf(ReopenRequiredException.class);
+      instance.close();
+    }
+  }
+
   @ParameterizedTest
-  @CsvSource({"No space left on device,true", "Input/output error,false"})
+  @CsvSource({
+    "No space left on device,true",
+    "Disk quota exceeded,true",
+    "Input/output error,false"
+  })
   void errorWithoutASubcodeIsClassifiedByItsReason(String reason, boolean isDiskFull)
       throws IOException, RocksDBException {
     String state = "DB::Open() failed --- Unable to persist Options file: IO error: " + reason;

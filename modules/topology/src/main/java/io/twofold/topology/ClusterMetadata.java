@@ -96,6 +96,14 @@ public record ClusterMetadata(
         .toList();
   }
 
+  /** Returns whether a member that is not removed has the peer address of {@code node}. */
+  boolean isAddressInUse(NodeConfig node) {
+    return members.stream()
+        .anyMatch(
+            member ->
+                member.state() != NodeState.REMOVED && member.node().hasSamePeerAddress(node));
+  }
+
   Set<String> listRemovedNodeNames() {
     return members.stream()
         .filter(member -> member.state() == NodeState.REMOVED)

@@ -25,11 +25,27 @@ public final class FoundingRequest {
     file.write(writer -> writer.writeLong(deadlineMs));
   }
 
-  /** Like {@link #write}, but keeps a request with a later deadline. */
+  /**
+   * Like {@link #write}, but keeps a request with a later deadline. The caller has verified that
+   * the directory is no copy, which is recorded and trusted until {@code deadlineMs}.
+   */
   public void extendTo(long deadlineMs) throws IOException {
-    if (!isValidAt(deadlineMs)) {
-      write(deadlineMs);
+    ByteReader contents = file.read();
+    long latestDeadlineMs =
+        contents == null ? deadlineMs : Math.max(deadlineMs, contents.readLong());
+    file.write(writer -> writer.writeLong(latestDeadlineMs).writeLong(deadlineMs));
+  }
+
+  /**
+   * Returns whether {@link #extendTo} has been called with a deadline after {@code wallClockMs}.
+   */
+  boolean isOriginalAt(long wallClockMs) throws IOException {
+    ByteReader contents = file.read();
+    if (contents == null) {
+      return false;
     }
+    var _ = contents.readLong();
+    return contents.hasRemaining() && wallClockMs < contents.readLong();
   }
 
   boolean isValidAt(long wallClockMs) throws IOException {

@@ -73,10 +73,9 @@ final class MemberChanges {
 
   private static boolean conflicts(Member member, NodeConfig node) {
     NodeConfig other = member.node();
-    boolean sameAddress = other.host().equals(node.host()) && other.peerPort() == node.peerPort();
     return other.id() == node.id()
         || other.name().equals(node.name())
-        || (sameAddress && member.state() != NodeState.REMOVED);
+        || (other.hasSamePeerAddress(node) && member.state() != NodeState.REMOVED);
   }
 
   private static TwofoldException createError(String message) {

@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  *       the shard holds a replica.
  * </ul>
  *
+ * <p>A new cluster awaits only its founders if the directory is known to be no copy.
+ *
  * <p>The answers also carry {@link CommitWatermarks}, and serve the {@link RollbackDetector}.
  */
 final class MetadataSurvey {
@@ -135,13 +137,19 @@ final class MetadataSurvey {
 
   /** Returns why no replica may be created yet, or null. {@code metadata} is the newest copy. */
   @Nullable String getStallReason(
-      ClusterMetadata metadata, boolean mayBeNew, boolean isVouchedFor) {
+      ClusterMetadata metadata,
+      boolean mayBeNew,
+      boolean isVouchedFor,
+      boolean isOriginalDirectory) {
     List<Integer> replicas = metadata.getReplicas(ShardId.METADATA);
     long holderCount = replicas.stream().filter(id -> answers.getOrDefault(id, false)).count();
     if (holderCount > replicas.size() / 2) {
       return null;
     }
     Set<Integer> silentNodeIds = findSilentNodeIds(metadata);
+    if (mayBeNew && isOriginalDirectory) {
+      silentNodeIds.retainAll(metadata.listCurrentMemberIds());
+    }
     if (!silentNodeIds.isEmpty() && !(isVouchedFor && holderCount > 0)) {
       return describeSilence(silentNodeIds);
     }

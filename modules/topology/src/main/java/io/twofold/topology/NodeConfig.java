@@ -33,6 +33,10 @@ public record NodeConfig(
     roles = List.copyOf(roles);
   }
 
+  boolean hasSamePeerAddress(NodeConfig other) {
+    return host.equals(other.host) && peerPort == other.peerPort;
+  }
+
   static NodeConfig of(ClusterChange.NewNode node) {
     return new NodeConfig(
         node.id(),

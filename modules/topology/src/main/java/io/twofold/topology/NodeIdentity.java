@@ -57,6 +57,8 @@ final class NodeIdentity {
   /** Used if this process founds the cluster, or gives a legacy cluster its id. */
   private final String drawnFoundingId;
 
+  private final boolean isOriginalDirectory;
+
   private boolean isWorkerBusy;
   private boolean isVouchedFor;
   private volatile boolean isRemoved;
@@ -87,6 +89,7 @@ final class NodeIdentity {
     attributes.put(MAX_CLUSTER_VERSION_KEY, Integer.toString(ProductVersions.MAX_CLUSTER));
     drawnFoundingId = new UUID(loop.random().nextLong(), loop.random().nextLong()).toString();
     lineage = file.open(storedMetadata);
+    isOriginalDirectory = new FoundingRequest(runtime.disk()).isOriginalAt(loop.wallClockMs());
     legacyConfirmation =
         new LegacyConfirmation(
             runtime.nodeId(),
@@ -106,6 +109,14 @@ final class NodeIdentity {
 
   Lineage getLineage() {
     return lineage;
+  }
+
+  /**
+   * Returns whether this process started on a directory that has just been prepared, and is no
+   * copy.
+   */
+  boolean isOriginalDirectory() {
+    return isOriginalDirectory;
   }
 
   /** Lets a vouch name this start of a node that exchanges no heartbeats yet. */

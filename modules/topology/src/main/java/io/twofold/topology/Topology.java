@@ -439,7 +439,10 @@ public final class Topology {
 
   private @Nullable String findSurveyStallReason() {
     return survey.getStallReason(
-        getMetadata(), mayBeNew(ShardId.METADATA), identity.isVouchedFor());
+        getMetadata(),
+        mayBeNew(ShardId.METADATA),
+        identity.isVouchedFor(),
+        identity.isOriginalDirectory());
   }
 
   private boolean isRemoved(int nodeId) {
@@ -521,7 +524,7 @@ public final class Topology {
       // A removed node that still runs must learn that it was removed.
       boolean listening =
           member.state() != NodeState.REMOVED
-              || contactsRemovedNodes
+              || (contactsRemovedNodes && !getMetadata().isAddressInUse(member.node()))
               || peers.isReachable(member.id());
       if (listening && member.id() != runtime.nodeId()) {
         loop.send(member.id(), HEARTBEAT_ADDRESS, heartbeat);

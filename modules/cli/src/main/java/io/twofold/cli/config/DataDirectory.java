@@ -14,6 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
@@ -22,6 +24,9 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
    * Holds a deadline and the change time of the lock file, which every copy of that file resets.
    */
   private static final String LOCAL_REQUEST_FILE_NAME = "local-founding-request";
+
+  /** A snapshot of the whole file system may be restored later, which must found nothing. */
+  private static final Duration FOUNDING_PERIOD = Duration.ofHours(1);
 
   /** Returns the default directory of the first node, which founds the cluster. */
   public static DataDirectory locateFirst(Path configFile, ClusterConfig config) {
@@ -50,7 +55,8 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
   }
 
   /** Like {@link #requestFounding}, for the next start on this directory and on no copy of it. */
-  public void requestFoundingInPlace(long deadlineMs) throws IOException {
+  public void requestFoundingInPlace() throws IOException {
+    long deadlineMs = Instant.now().plus(FOUNDING_PERIOD).toEpochMilli();
     try (SystemDisk disk = new SystemDisk(path)) {
       if (!createLineageFile(disk).isFounded()) {
         Files.write(
@@ -89,6 +95,8 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     try (SystemDisk disk = new SystemDisk(path)) {
       createLineageFile(disk).recordRestore(backupId);
     }
+    // Lets each founder proceed without the other nodes that the configuration lists.
+    requestFoundingInPlace();
   }
 
   private LineageFile createLineageFile(SystemDisk disk) {

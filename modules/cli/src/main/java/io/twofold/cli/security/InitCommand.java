@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -50,9 +48,6 @@ public final class InitCommand implements Callable<Integer> {
       3. Once, on %s, run: twofold cluster found --config cluster.yaml --name %<s
       4. Give each application ca.pem and a token from secrets/.
       """;
-
-  /** A snapshot of the whole file system may be restored later, which must found nothing. */
-  private static final Duration FOUNDING_PERIOD = Duration.ofHours(1);
 
   @Spec private CommandSpec spec;
 
@@ -123,8 +118,7 @@ public final class InitCommand implements Callable<Integer> {
     CredentialDirectory.locateBeside(configFile).create(config);
     DatabaseUrls urls = databases.getUrls();
     urls.writeBeside(configFile);
-    DataDirectory.locateFirst(configFile, config)
-        .requestFoundingInPlace(Instant.now().plus(FOUNDING_PERIOD).toEpochMilli());
+    DataDirectory.locateFirst(configFile, config).requestFoundingInPlace();
     ConfigFile.write(configFile, config);
     spec.commandLine()
         .getErr()

@@ -161,7 +161,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<ByteBuf> {
     }
     if (!(cause instanceof IOException)) {
       transport.countRejection();
-      LOG.warn("Closing the connection with {}: {}", channel.remoteAddress(), cause.toString());
+      transport
+          .getRejectionLog()
+          .logRejection(channel.remoteAddress(), cause.toString(), System.nanoTime());
     } else if (link != null) {
       LOG.info("Lost the connection with node {}: {}", link.getPeerNodeId(), cause.getMessage());
     }

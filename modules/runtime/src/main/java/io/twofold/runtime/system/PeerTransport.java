@@ -59,6 +59,7 @@ final class PeerTransport {
   private final Counter frameCounter;
   private final Counter byteCounter;
   private final Counter rejectionCounter;
+  private final RejectionLog rejectionLog = new RejectionLog();
   private final byte[] scratch = new byte[1 << 20];
   private volatile Set<Integer> blockedNodeIds = Set.of();
   private @Nullable LoopThread owner;
@@ -223,6 +224,10 @@ final class PeerTransport {
   void countSentFrame(int size) {
     frameCounter.increment();
     byteCounter.increment(size);
+  }
+
+  RejectionLog getRejectionLog() {
+    return rejectionLog;
   }
 
   void countRejection() {

@@ -18,10 +18,12 @@ import io.twofold.simulator.Host;
 import java.util.Base64;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard accepts writes for as long as a quorum of its replicas has disk space. */
 final class FullDiskTest extends ScriptedCluster {
@@ -150,6 +152,38 @@ final class FullDiskTest extends ScriptedCluster {
 
     assertThat(getLeader(first.shard())).isEqualTo(host);
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void replicaReopensItsDatabaseAfterAQuotaError(int replicaCount) {
+    replicationFactor = replicaCount;
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Host host = getLeader(first.shard());
+
+    host.engine().setQuotaExceeded(true);
+    host.engine().setOpeningLacksSpace(true);
+    long commitCount = 0;
+    // The log's growth starts a checkpoint, which fails.
+    while (cluster.findLeader(getGateway(), first.shard()).filter(host::equals).isPresent()) {
+      assertThat(++commitCount).isLessThan(20_000);
+      CompletableFuture<Reply> reply = submit("increment-" + commitCount, first.increment());
+      world.runFor(20);
+      if (!reply.isDone() || !reply.join().isCommitted()) {
+        break;
+      }
+    }
+    world.runFor(REACTION_MS);
+    assertThat(cluster.findLeader(getGateway(), first.shard()).filter(host::equals)).isEmpty();
+    host.engine().setQuotaExceeded(false);
+    host.engine().setOpeningLacksSpace(false);
+    cluster.waitUntilSettled();
+
+    assertThat(waitFor(submit("increment-" + commitCount, first.increment())).isCommitted())
+        .isTrue();
+    assertThat(getLeader(first.shard())).isEqualTo(host);
+    assertThat(readCounts(first)).containsExactly(commitCount);
   }
 
   /** Lets the log and the databases of {@code host} share 3 MiB. */

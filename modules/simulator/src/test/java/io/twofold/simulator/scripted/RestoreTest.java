@@ -6,14 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Handle;
+import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
+import io.twofold.simulation.CrashMode;
 import io.twofold.simulator.Host;
+import io.twofold.topology.FoundingRequest;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restored cluster serves only the backup's data, and no handle or token of another cluster. */
@@ -50,6 +55,28 @@ class RestoreTest extends RestorableCluster {
 
     cluster.waitUntilSettled();
     assertThat(readCounts(first)).containsExactly(1L);
+  }
+
+  /** A copy of a restored directory may predate the addition of the other listed nodes. */
+  @ParameterizedTest
+  @CsvSource({"true,60000,true", "true,-1,false", "false,60000,false"})
+  void onlyOriginalDirectoriesAreFoundedWithoutTheOtherListedNodes(
+      boolean isOriginal, long remainingMs, boolean expectedServing) throws IOException {
+    long deadlineMs = getGateway().machine().loop().wallClockMs() + remainingMs;
+    List<Host> founders = List.copyOf(cluster.hosts());
+    restoreDisks(List.of());
+    cluster.startJoiningHost(List.of(Role.COORDINATOR)).machine().crash(CrashMode.POWER_LOSS);
+    cluster.startJoiningHost(List.of(Role.COORDINATOR)).machine().crash(CrashMode.POWER_LOSS);
+    for (Host host : founders) {
+      host.setClusterConfig(cluster.config());
+      if (isOriginal) {
+        new FoundingRequest(host.machine().disk()).extendTo(deadlineMs);
+      }
+      host.machine().start();
+    }
+    world.runFor(10_000);
+
+    assertThat(getService().getStatus().join().isServing()).isEqualTo(expectedServing);
   }
 
   /** The earlier cluster may have had the same term, or a higher one. */

@@ -5,6 +5,7 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.DiskFullException;
+import io.twofold.storage.ReopenRequiredException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.Executor;
@@ -22,7 +23,7 @@ final class DiskTasks {
   private final String storeName;
   private final EventLoop loop;
   private final StorageResources resources;
-  private final Consumer<DamagedDataException> onDamaged;
+  private final Consumer<IOException> onDamaged;
   private final Executor writer;
   private final Counter diskFullCounter;
   private boolean diskFull;
@@ -37,7 +38,7 @@ final class DiskTasks {
       String storeName,
       EventLoop loop,
       StorageResources resources,
-      Consumer<DamagedDataException> onDamaged) {
+      Consumer<IOException> onDamaged) {
     this.onDamaged = onDamaged;
     this.storeName = storeName;
     this.loop = loop;
@@ -217,11 +218,14 @@ final class DiskTasks {
     }
   }
 
-  /** Reports damaged data to the store's owner. Any other failure stops the node. */
+  /**
+   * Reports damaged data or a required reopening to the store's owner. Any other failure stops the
+   * node.
+   */
   private void reportFailure(IOException cause) {
-    if (cause instanceof DamagedDataException damage) {
+    if (cause instanceof DamagedDataException || cause instanceof ReopenRequiredException) {
       close();
-      onDamaged.accept(damage);
+      onDamaged.accept(cause);
       return;
     }
     throw new UncheckedIOException(

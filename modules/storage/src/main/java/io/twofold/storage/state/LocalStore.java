@@ -8,7 +8,6 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Invariants;
 import io.twofold.storage.Checkpoint;
-import io.twofold.storage.DamagedDataException;
 import io.twofold.storage.Database;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
@@ -93,14 +92,15 @@ public final class LocalStore {
    * Reads the newest checkpoint of {@code database}, which the caller closes after {@link #stop}.
    * Blocks.
    *
-   * @param onDamaged runs on the loop if a later access finds damaged data. No callback follows it.
+   * @param onDamaged runs on the loop if a later access finds damaged data, or a database that must
+   *     be reopened. No callback follows it.
    */
   public LocalStore(
       String name,
       Database database,
       EventLoop loop,
       StorageResources resources,
-      Consumer<DamagedDataException> onDamaged)
+      Consumer<IOException> onDamaged)
       throws IOException {
     this.database = database;
     this.loop = loop;

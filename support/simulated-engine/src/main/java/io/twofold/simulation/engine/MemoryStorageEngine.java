@@ -10,6 +10,7 @@ import io.twofold.storage.Database;
 import io.twofold.storage.DiskFullException;
 import io.twofold.storage.KeyRange;
 import io.twofold.storage.Page;
+import io.twofold.storage.ReopenRequiredException;
 import io.twofold.storage.ScanOrder;
 import io.twofold.storage.StorageEngine;
 import java.io.IOException;
@@ -37,6 +38,7 @@ public final class MemoryStorageEngine implements StorageEngine {
   private final Set<String> quarantinedNames = new TreeSet<>();
   private boolean diskFull;
   private boolean openingLacksSpace;
+  private boolean isQuotaExceeded;
   private boolean nextCommitFails;
 
   /** Returns an independent engine with the committed data of this one, and no faults. */
@@ -49,6 +51,13 @@ public final class MemoryStorageEngine implements StorageEngine {
   /** Makes commits throw {@link DiskFullException}. */
   public void setDiskFull(boolean diskFull) {
     this.diskFull = diskFull;
+  }
+
+  /**
+   * Makes commits throw {@link ReopenRequiredException}, and so all later ones until a reopening.
+   */
+  public void setQuotaExceeded(boolean isQuotaExceeded) {
+    this.isQuotaExceeded = isQuotaExceeded;
   }
 
   /** Makes {@link #openDatabase} throw {@link DiskFullException}. */
@@ -120,6 +129,7 @@ public final class MemoryStorageEngine implements StorageEngine {
 
   private final class MemoryDatabase implements Database {
     private final String name;
+    private boolean needsReopening;
     private boolean closed;
 
     MemoryDatabase(String name) {
@@ -251,6 +261,10 @@ public final class MemoryStorageEngine implements StorageEngine {
     @Override
     public void commit() throws IOException {
       database.checkOpen();
+      database.needsReopening |= isQuotaExceeded;
+      if (database.needsReopening) {
+        throw new ReopenRequiredException("injected quota error");
+      }
       if (diskFull) {
         throw new DiskFullException("injected full disk");
       }

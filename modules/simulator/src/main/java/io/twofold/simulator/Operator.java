@@ -34,6 +34,7 @@ final class Operator {
   }
 
   void removeNode(Host host) {
+    cluster.recordRemovalRequest(host);
     request(new ClusterChange.RemoveNodes(List.of(host.config().name())));
   }
 

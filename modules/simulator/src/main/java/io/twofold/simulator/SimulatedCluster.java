@@ -19,8 +19,10 @@ import io.twofold.topology.NodeConfig;
 import io.twofold.topology.TopologySettings;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -35,6 +37,7 @@ public final class SimulatedCluster {
   private final ExternalDatabases databases;
   private ClusterConfig config;
   private final List<Host> hosts = new ArrayList<>();
+  private final Set<Integer> removalNodeIds = new HashSet<>();
 
   /** Starts every node. Node ids must be the indexes of {@code config.nodes()}. */
   public SimulatedCluster(SimulatedWorld world, ClusterConfig config, int loopCount) {
@@ -114,7 +117,7 @@ public final class SimulatedCluster {
   /** Returns the hosts that accept requests: running coordinator nodes, paused or not. */
   public List<Host> listGateways() {
     return hosts.stream()
-        .filter(host -> host.config().canHold(Role.COORDINATOR) && host.machine().isRunning())
+        .filter(host -> host.config().canHold(Role.COORDINATOR) && shouldServe(host))
         .toList();
   }
 
@@ -128,7 +131,9 @@ public final class SimulatedCluster {
 
   /** Returns the hosts of each shard's replicas. */
   public List<List<Host>> listReplicaSets() {
-    return getStatus(hosts.getFirst()).shards().stream()
+    Host observer =
+        hosts.stream().filter(host -> !isRemovedAndEmpty(host)).findFirst().orElseThrow();
+    return getStatus(observer).shards().stream()
         .map(
             shard ->
                 hosts.stream().filter(host -> shard.replicas().contains(host.toString())).toList())
@@ -140,9 +145,7 @@ public final class SimulatedCluster {
     waitUntil(
         "every shard has a leader",
         TIMEOUT_MS,
-        () ->
-            hosts.stream()
-                .allMatch(host -> !host.machine().isRunning() || getStatus(host).isHealthy()));
+        () -> hosts.stream().allMatch(host -> !shouldServe(host) || getStatus(host).isHealthy()));
   }
 
   /** Runs until every running node sees all replicas and leaders current and in place. */
@@ -173,7 +176,7 @@ public final class SimulatedCluster {
 
   private Optional<String> findUnsettledShard() {
     return hosts.stream()
-        .filter(host -> host.machine().isRunning())
+        .filter(this::shouldServe)
         .flatMap(
             host ->
                 getStatus(host).shards().stream()
@@ -224,6 +227,26 @@ public final class SimulatedCluster {
         .flatMap(host -> host.machine().runtime().meters().find(name).gauges().stream())
         .mapToLong(gauge -> (long) gauge.value())
         .sum();
+  }
+
+  void recordRemovalRequest(Host host) {
+    removalNodeIds.add(host.id());
+  }
+
+  private boolean shouldServe(Host host) {
+    return host.machine().isRunning() && !isRemovedAndEmpty(host);
+  }
+
+  /** A removed node that has lost its data directory never takes the cluster's lineage again. */
+  private boolean isRemovedAndEmpty(Host host) {
+    return removalNodeIds.contains(host.id())
+        && getStatus(host).clusterVersion() == 0
+        && hosts.stream()
+            .map(SimulatedCluster::getStatus)
+            .anyMatch(
+                status ->
+                    status.clusterVersion() > 0
+                        && status.nodes().stream().noneMatch(node -> node.id() == host.id()));
   }
 
   private static ClusterStatus getStatus(Host observer) {

@@ -13,5 +13,5 @@ at the first threshold of 250 ms. Committing holders can be slow too, so they ha
 
 **Cost.** One byte in each `Execute`.
 
-**What remains.** An `execute` step behind successive idle holders still waits, and so does any request behind successive slow committing ones. On arrival it cannot be told from the next
-slow holder, so granting it would starve the waiter, unless slow holders were aborted. That was not tried. `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is still expected to fail.
+**What remains.** An `execute` step behind successive idle holders still waits. On arrival it cannot be told from the next
+slow holder, so granting it would starve the waiter, unless slow holders were aborted, as [committing ones now are](slow-check-ins-delayed-other-adds.md). `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is still expected to fail.

@@ -137,6 +137,12 @@ final class Attempt implements AttemptRef {
           refuse(ErrorCode.DEADLOCK, wound.message());
         }
       }
+      case ParticipantResponse.Preempt preempt -> {
+        // In any later phase the attempt has all of its locks, and ends without another wait.
+        if (phase == Phase.EXECUTING) {
+          transaction.onPreempted(preempt.error());
+        }
+      }
       // The inquirer asks again until the attempt has ended.
       case ParticipantResponse.Inquire _, ParticipantResponse.Committed _ -> {}
     }
@@ -258,7 +264,8 @@ final class Attempt implements AttemptRef {
     for (PartCursor part = new PartCursor(work); part.advance(); partCount++) {
       Availability availability = coordinator.links.getAvailability(part.shardCode());
       if (availability != Availability.AVAILABLE) {
-        if (availability == Availability.UNAVAILABLE || coordinator.loop.nowMs() >= deadlineMs) {
+        if (availability == Availability.UNAVAILABLE
+            || coordinator.loop.nowMs() >= getShardDeadlineMs(part.shardCode())) {
           transaction.onRefused(RoundMonitor.describeMissingLeader(part.shardCode()));
           return;
         }
@@ -268,7 +275,7 @@ final class Attempt implements AttemptRef {
     if (areAllAvailable) {
       enlistParticipants(partCount);
       isStepConfirmed = false;
-      stepStartTimeMs = Math.max(transaction.startTimeMs, coordinator.getWallClockMs());
+      stepStartTimeMs = coordinator.getWallClockMs();
       startRound(Phase.EXECUTING);
     }
   }
@@ -337,6 +344,7 @@ final class Attempt implements AttemptRef {
       return new ParticipantRequest.Confirm(attempt(), requestNumber, lockToken, fetchesResults);
     }
     int partOffset = participants.getPartOffset(index);
+    long shardDeadlineMs = getShardDeadlineMs(participants.getShardCode(index));
     ByteSlice view = new ByteSlice();
     return coordinator.links.execute.set(
         this,
@@ -346,12 +354,16 @@ final class Attempt implements AttemptRef {
         transaction.startTimeMs,
         stepStartTimeMs,
         catalogVersion,
-        (int) Math.max(1, deadlineMs - coordinator.loop.nowMs()),
+        (int) Math.max(1, shardDeadlineMs - coordinator.loop.nowMs()),
         transaction.isPreemptible(),
         transaction.isCommitting(),
         partOffset == NO_PART
             ? view.wrap(NO_COMMANDS)
             : PartCursor.wrapCommands(work, partOffset, view));
+  }
+
+  private long getShardDeadlineMs(int shardCode) {
+    return transaction.getShardDeadlineMs(shardCode, deadlineMs);
   }
 
   private Mode getMode(int index) {
@@ -467,7 +479,7 @@ final class Attempt implements AttemptRef {
       long byteCount = phase == Phase.EXECUTING ? work.parts().length : resultBytes;
       roundMonitor = new RoundMonitor(coordinator.links, participants, stageStartMs, byteCount);
     }
-    TransactionError failure = roundMonitor.findFailure(deadlineMs);
+    TransactionError failure = roundMonitor.findFailure(this::getShardDeadlineMs);
     if (failure != null) {
       transaction.onRefused(failure);
     } else {

@@ -41,6 +41,17 @@ final class OneShotTransaction extends Transaction {
   /** Whether a group with this transaction has timed out in the lock queue of its document. */
   private boolean hasGroupTimedOut;
 
+  /**
+   * Whether such a group has timed out on a row, which must then be awaited without the document.
+   */
+  private boolean hasGroupTimedOutOnRow;
+
+  /** When this transaction first ran in a group. */
+  private long firstGroupStartMs = Long.MAX_VALUE;
+
+  /** The deadline of the running group that leaves each member time to run alone. */
+  private long groupDeadlineMs;
+
   OneShotTransaction(Coordinator coordinator, Call call) {
     super(coordinator, call, call.getRequest().fingerprint());
     this.request = (CoordinatorRequest.OneShot) call.getRequest();
@@ -81,10 +92,21 @@ final class OneShotTransaction extends Transaction {
     members = group.subList(1, group.size());
     long deadlineMs =
         group.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
+    long nowMs = coordinator.loop.nowMs();
+    group.forEach(member -> member.firstGroupStartMs = Math.min(member.firstGroupStartMs, nowMs));
+    groupDeadlineMs = (nowMs + deadlineMs) / 2;
     attempt.runStep(
         Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
         !preparesSeparately,
-        hasGroupTimedOut ? deadlineMs : (coordinator.loop.nowMs() + deadlineMs) / 2);
+        hasGroupTimedOut ? deadlineMs : groupDeadlineMs);
+  }
+
+  /** Only some members of a group may need a row. */
+  @Override
+  long getShardDeadlineMs(int shardCode, long stepDeadlineMs) {
+    return isGroupRunning() && ShardId.fromCode(shardCode).role() == Role.ROW
+        ? groupDeadlineMs
+        : stepDeadlineMs;
   }
 
   /** Later transactions may not need the shard whose leader this one awaits without locks. */
@@ -167,8 +189,11 @@ final class OneShotTransaction extends Transaction {
     }
     List<OneShotTransaction> group = replaceAttempt();
     group.forEach(member -> member.preparesSeparately = true);
-    group.remove(Math.max(0, error.operationIndex())).runAfter(0);
-    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(group));
+    int rejectedIndex = Math.max(0, error.operationIndex());
+    long elapsedMs = coordinator.loop.nowMs() - firstGroupStartMs;
+    group.remove(rejectedIndex).runAfter(0);
+    coordinator.loop.execute(
+        () -> coordinator.writeGroups.rerunAfterRejection(group, rejectedIndex, elapsedMs));
   }
 
   @Override
@@ -178,7 +203,7 @@ final class OneShotTransaction extends Transaction {
 
   @Override
   boolean locksRowsFirst() {
-    return coordinator.deadlockHistory.hasRecentVictim(work);
+    return hasGroupTimedOutOnRow || coordinator.deadlockHistory.hasRecentVictim(work);
   }
 
   @Override
@@ -219,6 +244,12 @@ final class OneShotTransaction extends Transaction {
   /** Alone, each member would need its own turn in the queue that was too slow for all together. */
   @Override
   void onRefusedBy(ShardId participant, TransactionError error) {
+    if (isGroupRunning()
+        && participant.role() == Role.ROW
+        && error.code() == ErrorCode.LOCK_TIMEOUT) {
+      hasGroupTimedOutOnRow = true;
+      members.forEach(member -> member.hasGroupTimedOutOnRow = true);
+    }
     if (members.isEmpty()
         || participant.role() != Role.DOCUMENT
         || (work.groupKey() & Work.MULTIPLE_DOCUMENTS_FLAG) != 0
@@ -242,6 +273,15 @@ final class OneShotTransaction extends Transaction {
       }
     }
     coordinator.writeGroups.rerunTogether(remaining, 0);
+  }
+
+  @Override
+  void onPreempted(TransactionError error) {
+    if (members.isEmpty()) {
+      onRefused(error);
+    } else {
+      coordinator.writeGroups.rerunTogether(replaceAttempt(), 0);
+    }
   }
 
   @Override

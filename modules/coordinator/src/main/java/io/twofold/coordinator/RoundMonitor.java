@@ -8,6 +8,7 @@ import io.twofold.model.TransactionError;
 import io.twofold.replication.ShardRouter.Availability;
 import io.twofold.runtime.Message;
 import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Watches the unanswered requests of a round that has lasted for several ticks. */
@@ -30,15 +31,15 @@ final class RoundMonitor {
     return createError(shardCode, "has no reachable leader");
   }
 
-  /** Returns why the round cannot end by {@code deadlineMs}, or null. */
-  @Nullable TransactionError findFailure(long deadlineMs) {
+  /** Returns why the round cannot end in time, or null. {@code deadlinesMs} takes a shard code. */
+  @Nullable TransactionError findFailure(IntToLongFunction deadlinesMs) {
     for (int index = 0; index < participants.count(); index++) {
       if (participants.hasFlag(index, AWAITED)) {
         int shardCode = participants.getShardCode(index);
         if (links.getAvailability(shardCode) == Availability.UNAVAILABLE) {
           return describeMissingLeader(shardCode);
         }
-        if (links.nowMs() >= deadlineMs + GRACE_MS) {
+        if (links.nowMs() >= deadlinesMs.applyAsLong(shardCode) + GRACE_MS) {
           return createError(shardCode, "did not answer within the timeout");
         }
       }

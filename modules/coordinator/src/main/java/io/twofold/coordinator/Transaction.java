@@ -77,6 +77,16 @@ abstract sealed class Transaction permits OneShotTransaction, InteractiveTransac
     onRefused(error);
   }
 
+  /** Like {@link #onRefused}, for a lock that was granted out of turn and now blocks its queue. */
+  void onPreempted(TransactionError error) {
+    onRefused(error);
+  }
+
+  /** Returns until when the running step waits for the leader and the locks of one shard. */
+  long getShardDeadlineMs(int shardCode, long stepDeadlineMs) {
+    return stepDeadlineMs;
+  }
+
   /** An operation's condition failed, and that is confirmed. */
   void onRejected(TransactionError error) {
     if (!endIfSchemaChanged()) {

@@ -194,6 +194,13 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     return isCommitting;
   }
 
+  @Override
+  protected final void requestPreemption(TransactionError error) {
+    if (isActive()) {
+      getRunner().replies.sendPreempt(coordinatorNodeId, this, error);
+    }
+  }
+
   /** Returns whether it writes a key from {@code fromKey} up to but excluding {@code toKey}. */
   public final boolean isWritingIn(byte[] fromKey, byte[] toKey) {
     for (Hold hold = null; (hold = findNextHoldIn(fromKey, toKey, hold)) != null; ) {

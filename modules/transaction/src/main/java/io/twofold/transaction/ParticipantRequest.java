@@ -44,7 +44,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
      *     repeated number repeats the reply and runs nothing, and a lower one is ignored
      * @param lockToken the token of this participant's previous reply (R11)
      * @param startTimeMs the transaction's age for deadlock resolution, kept across its retries
-     * @param stepStartTimeMs orders the request in lock queues; at least {@code startTimeMs}
+     * @param stepStartTimeMs the sender's Unix time, which orders the request in lock queues
      * @param catalogVersion a participant with an older catalog ignores the request, which is
      *     resent
      * @param timeoutMs the longest wait for locks
@@ -125,7 +125,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       LockToken.encode(lockToken, encodeAttempt(writer).writeVarint(requestNumber))
           .writeEnum(mode)
           .writeLong(startTimeMs)
-          .writeVarint(stepStartTimeMs - startTimeMs)
+          .writeSignedVarint(stepStartTimeMs - startTimeMs)
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
           .writeBoolean(isPreemptible)
@@ -149,7 +149,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       lockToken = LockToken.decode(reader);
       mode = reader.readEnum(Mode.VALUES);
       startTimeMs = reader.readLong();
-      stepStartTimeMs = startTimeMs + reader.readVarint();
+      stepStartTimeMs = startTimeMs + reader.readSignedVarint();
       catalogVersion = reader.readVarint();
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();

@@ -197,6 +197,17 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
+  /** Asks to abort an attempt whose lock blocks a queue, if its step is still running (R2). */
+  record Preempt(AttemptId attempt, ShardId participant, TransactionError error)
+      implements ParticipantResponse, Immutable {
+    private static final int TYPE = 6;
+
+    @Override
+    public void encode(ByteWriter writer) {
+      ErrorCodec.encode(error, encodeHeader(TYPE, writer));
+    }
+  }
+
   /** Decodes responses in place. Each is valid while its bytes are, and until the next call. */
   final class Decoder {
     private final Executed executed = new Executed();
@@ -219,6 +230,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
             new Committed(attempt, participant, reader.readLong(), reader.readVarintAsInt());
         case Inquire.TYPE -> new Inquire(attempt, participant);
         case Wound.TYPE -> new Wound(attempt, participant, reader.readString());
+        case Preempt.TYPE -> new Preempt(attempt, participant, ErrorCodec.decode(reader));
         default -> throw new DecodingException("unknown participant response type " + type);
       };
     }

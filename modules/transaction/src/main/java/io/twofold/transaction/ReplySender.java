@@ -51,6 +51,10 @@ final class ReplySender<A extends Branch> {
     send(nodeId, new Refused(attempt.attempt(), shard, requestNumber, error));
   }
 
+  void sendPreempt(int nodeId, AttemptRef attempt, TransactionError error) {
+    send(nodeId, new ParticipantResponse.Preempt(attempt.attempt(), shard, error));
+  }
+
   private void sendConfirmed(int nodeId, A branch, List<byte[]> results) {
     send(nodeId, new Confirmed(branch.attempt(), shard, branch.requestNumber, results));
   }

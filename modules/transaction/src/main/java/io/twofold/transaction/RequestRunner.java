@@ -40,6 +40,7 @@ final class RequestRunner<A extends Branch> {
   private final ParticipantStamp stamp;
   private final BranchTable<A> branches;
   private final LockTable lockTable;
+  private final ClockOffsets clockOffsets;
   private final PreparedAttemptGauge preparedGauge;
   private final Counter refusalCounter;
 
@@ -63,6 +64,7 @@ final class RequestRunner<A extends Branch> {
     this.participant = participant;
     this.branches = branches;
     this.lockTable = lockTable;
+    this.clockOffsets = new ClockOffsets(loop);
     this.memory = new BranchMemory(loop, shard, context.budgets().participants());
     this.acknowledger =
         new CommitAcknowledger(loop, shard, context.shardCounts().coordinator(), participant);
@@ -99,7 +101,8 @@ final class RequestRunner<A extends Branch> {
     branch.isCommitting = request.isCommitting();
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
-    branch.stepStartTimeMs = request.stepStartTimeMs();
+    branch.stepStartTimeMs =
+        clockOffsets.convertToLoopTimeMs(senderNodeId, request.stepStartTimeMs());
     branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
     memory.releaseResults(branch);
     branch.content = null;

@@ -2,6 +2,7 @@ package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -9,10 +10,11 @@ import io.twofold.model.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every 2 s an interactive transaction locks a key, and idles until its lease of 5 s expires. */
+/** Every 2 s a transaction locks a key, and idles until its lease or timeout of 5 s expires. */
 final class IdleHolderTest extends ScriptedCluster {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -35,6 +37,46 @@ final class IdleHolderTest extends ScriptedCluster {
 
     assertThat(waiter).isCompletedWithValueMatching(Reply::isCommitted);
     assertThat(oneShots).map(reply -> waitFor(reply).status()).containsOnly(Status.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successiveAddersThatAwaitADocumentDelayNoAddAndStarveNoReader(boolean areInteractive) {
+    startCluster(StoreKind.ROWS);
+    List<Tally> documents = Stream.generate(this::createTallyInOtherStore).limit(8).toList();
+    String blocker = beginWith(ID, documents.stream().map(Tally::read).toArray(Operation[]::new));
+    List<CompletableFuture<Reply>> checkIns = new ArrayList<>();
+    List<CompletableFuture<Reply>> adds = new ArrayList<>();
+    checkIns.add(submitCheckIn(documents.getFirst(), areInteractive));
+    world.runFor(400);
+    CompletableFuture<Reply> reader = submit(createId(), first.read());
+
+    for (int elapsedMs = 500; elapsedMs < 16_000; elapsedMs += 100) {
+      if (elapsedMs % 2_000 == 0) {
+        checkIns.add(submitCheckIn(documents.get(elapsedMs / 2_000), areInteractive));
+      }
+      adds.add(submit(createOneShot(createId(), 500, first.increment())));
+      world.runFor(100);
+    }
+
+    assertThat(adds).map(reply -> waitFor(reply).status()).containsOnly(Status.COMMITTED);
+    assertThat(reader).isCompletedWithValueMatching(Reply::isCommitted);
+    call(new Request.Rollback(blocker));
+    List<Reply> failures =
+        checkIns.stream().map(this::waitFor).filter(reply -> !reply.isCommitted()).toList();
+    assertThat(failures.stream().anyMatch(reply -> reply.error().code() == ErrorCode.LOCK_LOST))
+        .isEqualTo(areInteractive);
+    assertThat(readCounts(first))
+        .containsExactly((long) adds.size() + checkIns.size() - failures.size());
+  }
+
+  private CompletableFuture<Reply> submitCheckIn(Tally document, boolean isInteractive) {
+    List<Operation> operations = List.of(first.increment(), document.increment());
+    if (!isInteractive) {
+      return submit(new Request.OneShot(createId(), operations, 5_000));
+    }
+    String handle = call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle();
+    return submit(new Request.Commit(handle, 0, operations, 5_000));
   }
 
   private void startIdleHolder(Operation operation) {

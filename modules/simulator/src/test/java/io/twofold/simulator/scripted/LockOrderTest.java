@@ -5,12 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
+import io.twofold.model.Role;
+import io.twofold.model.ShardId;
 import io.twofold.model.Status;
 import io.twofold.runtime.Cancellable;
 import io.twofold.transaction.ParticipantRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The orders that keep queued requests from deadlocking one after another. */
 final class LockOrderTest extends ScriptedCluster {
@@ -34,6 +38,30 @@ final class LockOrderTest extends ScriptedCluster {
 
     assertThat(List.of(earlier, later)).allMatch(reply -> waitFor(reply).isCommitted());
     assertThat(world.getCounter(WOUND_COUNTER)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2000, 0", "0, -2000", "300, 0", "3600000, -3600000"})
+  void wrongClockLetsNoLaterRequestOvertakeAWaiter(long earlierOffsetMs, long laterOffsetMs) {
+    coordinatorShardCount = 3;
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    ShardId laterShard = new ShardId(Role.COORDINATOR, 1);
+    assertThat(getLeader(laterShard)).isNotEqualTo(getLeader(COORDINATOR));
+    getLeader(COORDINATOR).machine().setWallClockOffsetMs(earlierOffsetMs);
+    getLeader(laterShard).machine().setWallClockOffsetMs(laterOffsetMs);
+    world.runFor(2_000);
+    String holder = beginWith(ID, first.readForUpdate());
+    CompletableFuture<Reply> earlier = submit(createIdOn(COORDINATOR), first.increment());
+    world.runFor(100);
+    String later = call(new Request.Begin(createIdOn(laterShard), LONG_TIMEOUT_MS, null)).handle();
+    var _ = submit(createStep(later, 1, first.readForUpdate()));
+    world.runFor(20);
+
+    call(new Request.Rollback(holder));
+    world.runFor(100);
+
+    assertThat(earlier).isCompletedWithValueMatching(Reply::isCommitted);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.Interceptor;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantResponse;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that count in a row and append to one busy document. */
@@ -71,6 +73,34 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(readCounts(first)).containsExactly(7L);
     assertThat(world.getCounter("twofold.coordinator.grouped.transactions"))
         .isEqualTo(9 + 8 + 7 + 6);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ROWS", "DOCUMENTS"})
+  void frequentRejectionsInASlowQueueTimeNoMemberOut(StoreKind kind) {
+    startCluster(kind);
+    Tally absent = findAbsentTally(first.shard());
+    ArrayDeque<String> holders = new ArrayDeque<>();
+    List<CompletableFuture<Reply>> validWrites = new ArrayList<>();
+
+    // Four interactive transactions are always queued, and each holds the document for 100 ms.
+    for (int elapsedMs = 0; elapsedMs < 7_000; elapsedMs += 100) {
+      holders.add(call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle());
+      var _ = submit(createStep(holders.getLast(), 1, createAppend("busy", -1)));
+      if (holders.size() > 4) {
+        var _ = submit(new Request.Rollback(holders.remove()));
+      }
+      for (int index = 0; index < 3 && elapsedMs < 2_000; index++) {
+        Operation append = createAppend("busy", index);
+        validWrites.add(submit(createOneShot(createId(), 5_000, append, first.increment())));
+        var _ = submit(createOneShot(createId(), 5_000, append, absent.increment()));
+      }
+      world.runFor(100);
+    }
+
+    assertThat(validWrites).allMatch(CompletableFuture::isDone);
+    assertThat(waitForAll(validWrites)).containsOnly(Status.COMMITTED);
+    assertThat(readCounts(first)).containsExactly((long) validWrites.size());
   }
 
   @ParameterizedTest
@@ -244,6 +274,33 @@ class WriteGroupTest extends ScriptedCluster {
 
     assertThat(waitForAll(replies))
         .containsExactly(Status.COMMITTED, Status.COMMITTED, Status.COMMITTED, Status.RETRY);
+  }
+
+  @Test
+  void memberThatNeedsALockedRowFailsAloneAfterATimeoutOnTheDocument() {
+    startCluster(StoreKind.ROWS);
+    Operation append = createAppend("busy", 0);
+    String blocker = beginWith(ID, append);
+    beginWith(createId(), first.readForUpdate());
+    List<CompletableFuture<Reply>> replies =
+        Stream.generate(() -> submit(createOneShot(createId(), 5_000, append)))
+            .limit(COUNT)
+            .toList();
+    CompletableFuture<Reply> blocked =
+        submit(createOneShot(createId(), 5_000, append, first.increment()));
+    CompletableFuture<Reply> later = submit(createOneShot(createId(), 5_000, append));
+    // Both shards refuse the group after 3 s, and the document's refusal arrives first.
+    Interceptor rowRefusals =
+        network.hold(matchResponses(ParticipantResponse.Refused.class, first.shard()));
+    world.runFor(3_500);
+    rowRefusals.release();
+
+    call(new Request.Rollback(blocker));
+
+    assertThat(waitForAll(replies)).containsOnly(Status.COMMITTED);
+    world.runFor(100);
+    assertThat(later).isCompletedWithValueMatching(Reply::isCommitted);
+    assertThat(waitFor(blocked).error().code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
   }
 
   /** The two keys have the same {@link String#hashCode}. */

@@ -18,6 +18,8 @@ public class Hold {
   /** The value of {@link LockOwner#isCommitting} at the grant. */
   boolean wasOwnerCommitting;
 
+  boolean isPreemptionRequested;
+
   /** The neighbours among the holds of the lock. */
   @Nullable Hold previousHolder;
 

@@ -29,7 +29,7 @@ public abstract class LockOwner {
   /** Returns the owner's identity and age, by which deadlock victims are chosen. */
   public abstract Contender getContender();
 
-  /** Returns the Unix time at which the coordinator began the running step on all of its shards. */
+  /** Returns the {@link EventLoop#nowMs} at which the coordinator began the running step. */
   protected abstract long getStepStartTimeMs();
 
   /** Returns the {@link EventLoop#nowMs} at which a wait fails. */
@@ -47,6 +47,9 @@ public abstract class LockOwner {
   protected boolean isCommitting() {
     return false;
   }
+
+  /** Asks the owner's coordinator to abort it with {@code error}, if its step is still running. */
+  protected void requestPreemption(TransactionError error) {}
 
   /** Reports that a lock will not be granted. The error is retryable. */
   public abstract void refuse(TransactionError error);

@@ -27,6 +27,7 @@ final class WaitQueue {
     QUEUE_FULL(ErrorCode.OVERLOADED, "too many transactions already wait for ", ""),
     QUEUE_TOO_SLOW(ErrorCode.LOCK_TIMEOUT, "the queue for ", " is longer than the timeout allows"),
     TIMEOUT(ErrorCode.LOCK_TIMEOUT, "the request's timeout passed while it waited for ", ""),
+    PREEMPTION(ErrorCode.LOCK_LOST, "an earlier request needed the lock on ", ""),
     SECOND_UPGRADE(
         ErrorCode.DEADLOCK,
         "deadlock with an older transaction that also upgrades its lock on ",
@@ -43,18 +44,13 @@ final class WaitQueue {
     }
   }
 
-  /** Caps one sample of the hold time, so that one idle holder does not cause early refusals. */
-  private static final long MAX_HOLD_SAMPLE_MS = 100;
-
-  private static final double HOLD_SAMPLE_WEIGHT = 0.125;
-
   /**
    * A holder that was granted past a waiter counts as stalled no sooner than after this multiple of
    * the stall timeout.
    */
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
-  /** Bounds the time by which a coordinator's wrong clock moves its requests in a queue. */
+  /** Bounds the time by which a delay or a clock jump moves a request in a queue. */
   private static final long MAX_CLOCK_SKEW_MS = 1_000;
 
   final ByteKey key;
@@ -80,31 +76,30 @@ final class WaitQueue {
       List.of(new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER), new TreeSet<>(GRANT_ORDER));
   private final LockStore store;
 
-  /** Unix time minus the loop's time. It is read once, so that a clock jump reorders nothing. */
-  private final long wallClockOffsetMs;
-
   /** Made on demand, since most queues end without a report or a refusal. */
   private @Nullable String keyDescription;
 
   private @Nullable Map<Refusal, TransactionError> errors;
   private long lastGrantTimeMs;
-  private double meanHoldTimeMs;
+  private boolean wasLastHolderCommitting;
 
-  WaitQueue(Lock lock, LockStore store, long nowMs, long wallClockMs) {
+  /** By {@link LockOwner#isCommitting}, since only interactive holds include the client's time. */
+  private final WaitEstimator committingEstimator = new WaitEstimator();
+
+  private final WaitEstimator interactiveEstimator = new WaitEstimator();
+
+  WaitQueue(Lock lock, LockStore store, long nowMs) {
     this.key = new ByteKey(lock.key);
     this.lock = lock;
     this.store = store;
     this.lastGrantTimeMs = nowMs;
-    this.wallClockOffsetMs = wallClockMs - nowMs;
+    this.wasLastHolderCommitting = lock.oldestHold != null && lock.oldestHold.wasOwnerCommitting;
   }
 
-  /** Returns the Unix time by which a request that {@code owner} makes now is ordered. */
+  /** Returns the time by which a request that {@code owner} makes now is ordered. */
   long computeOrderTimeMs(LockOwner owner, long nowMs) {
-    long arrivalTimeMs = nowMs + wallClockOffsetMs;
     return Math.clamp(
-        owner.getStepStartTimeMs(),
-        arrivalTimeMs - MAX_CLOCK_SKEW_MS,
-        arrivalTimeMs + MAX_CLOCK_SKEW_MS);
+        owner.getStepStartTimeMs(), nowMs - MAX_CLOCK_SKEW_MS, nowMs + MAX_CLOCK_SKEW_MS);
   }
 
   /** Returns an error that is built once, since a saturated key refuses most of its requests. */
@@ -126,6 +121,7 @@ final class WaitQueue {
 
   void add(Waiter waiter) {
     (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).add(waiter);
+    updateWaiterCount(waiter, 1);
   }
 
   /** Returns whether the waiter was in the queue. */
@@ -138,7 +134,12 @@ final class WaitQueue {
       upgrader = null;
       return true;
     }
-    return (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).remove(waiter);
+    boolean wasQueued =
+        (waiter.condition == null ? getWaiters(waiter.mode) : conditionWaiters).remove(waiter);
+    if (wasQueued) {
+      updateWaiterCount(waiter, -1);
+    }
+    return wasQueued;
   }
 
   int size() {
@@ -190,7 +191,17 @@ final class WaitQueue {
 
   /** Returns how long a new request would wait, by the recent rate of hand-overs. */
   long estimateWaitMs() {
-    return (long) (getWaiters(LockMode.EXCLUSIVE).size() * meanHoldTimeMs);
+    return committingEstimator.estimateWaitMs() + interactiveEstimator.estimateWaitMs();
+  }
+
+  private WaitEstimator getEstimator(boolean isCommitting) {
+    return isCommitting ? committingEstimator : interactiveEstimator;
+  }
+
+  private void updateWaiterCount(Waiter waiter, int delta) {
+    if (waiter.condition == null && waiter.mode == LockMode.EXCLUSIVE) {
+      getEstimator(waiter.isCommitting).waiterCount += delta;
+    }
   }
 
   /** Returns the waiters that can be granted now. They stay in the queue. */
@@ -210,8 +221,8 @@ final class WaitQueue {
     if (oldest == null) {
       return List.of();
     }
-    long holdTimeMs = Math.min(nowMs - lastGrantTimeMs, MAX_HOLD_SAMPLE_MS);
-    meanHoldTimeMs += HOLD_SAMPLE_WEIGHT * (holdTimeMs - meanHoldTimeMs);
+    getEstimator(wasLastHolderCommitting).addSample(nowMs - lastGrantTimeMs);
+    wasLastHolderCommitting = oldest.isCommitting;
     lastGrantTimeMs = nowMs;
     return oldest.mode == LockMode.EXCLUSIVE
         ? List.of(oldest)
@@ -247,6 +258,26 @@ final class WaitQueue {
     // A succession of interactive holders ends without keeping committing requests out.
     return blocked.interactiveHolderStalls.detectStall(blocker, nowMs, firstTimeoutMs)
         || (isCommitting && ageMs >= firstTimeoutMs);
+  }
+
+  /**
+   * Lists the slow committing holders that have passed a waiter, once they keep compatible requests
+   * waiting too.
+   */
+  List<Hold> listHoldsToPreempt(long nowMs, long stallTimeoutMs) {
+    if (!hasCompatibleWaiter() || canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)) {
+      return List.of();
+    }
+    long latestGrantTimeMs = nowMs - LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+    List<Hold> holds = new ArrayList<>();
+    for (Hold hold = lock.oldestHold;
+        hold != null && hold.grantTimeMs <= latestGrantTimeMs;
+        hold = hold.nextHolder) {
+      if (hold.hasPassedWaiters && hold.wasOwnerCommitting && !hold.isPreemptionRequested) {
+        holds.add(hold);
+      }
+    }
+    return holds;
   }
 
   /** Returns the first waiter that a new holder in {@code mode} would delay. */

@@ -176,7 +176,7 @@ final class WaitScheduler {
 
   private WaitQueue getOrCreateQueue(Lock lock) {
     if (lock.queue == null) {
-      lock.queue = new WaitQueue(lock, store, loop.nowMs(), loop.wallClockMs());
+      lock.queue = new WaitQueue(lock, store, loop.nowMs());
       contendedLocks.add(lock);
       scheduleSweep();
     }
@@ -272,6 +272,7 @@ final class WaitScheduler {
           () -> {
             isSweepScheduled = false;
             preemptHolders();
+            contendedLocks.forEach(lock -> requestPreemptions(requireNonNull(lock.queue)));
             reporter.refresh();
             scheduleSweep();
           });
@@ -296,6 +297,14 @@ final class WaitScheduler {
     }
     for (LockOwner victim : victims) {
       refuse(victim, PREEMPTION_ERROR);
+    }
+  }
+
+  /** A committing holder may have voted, so only its coordinator can abort it (R2). */
+  private void requestPreemptions(WaitQueue queue) {
+    for (Hold hold : queue.listHoldsToPreempt(loop.nowMs(), stallTimeoutMs)) {
+      hold.isPreemptionRequested = true;
+      hold.owner.requestPreemption(queue.getError(Refusal.PREEMPTION));
     }
   }
 

@@ -19,6 +19,7 @@ final class Waiter {
   final Lock lock;
   final LockOwner owner;
   final LockMode mode;
+  final boolean isCommitting;
 
   /** If not null, the request is for this condition rather than for the lock. */
   final @Nullable BooleanSupplier condition;
@@ -49,6 +50,7 @@ final class Waiter {
     this.lock = lock;
     this.owner = owner;
     this.mode = mode;
+    this.isCommitting = owner.isCommitting();
     this.condition = condition;
     this.continuation = continuation;
     this.sequence = sequence;

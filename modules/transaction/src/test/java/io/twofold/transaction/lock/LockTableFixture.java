@@ -90,7 +90,7 @@ final class LockTableFixture {
 
     @Override
     protected long getStepStartTimeMs() {
-      return loop.wallClockMs() - stepAgeMs;
+      return loop.nowMs() - stepAgeMs;
     }
 
     @Override

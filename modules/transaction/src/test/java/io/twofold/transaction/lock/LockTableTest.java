@@ -380,6 +380,19 @@ class LockTableTest {
   }
 
   @Test
+  void slowInteractiveHoldersCauseNoEarlyRefusalOfCommittingRequests() {
+    List<Owner> writers =
+        Stream.generate(() -> locks.request("depot", EXCLUSIVE)).limit(24).toList();
+    for (Owner writer : writers.subList(0, 20)) {
+      locks.world.runFor(100);
+      writer.release();
+    }
+
+    assertThat(Stream.generate(() -> locks.request("depot", EXCLUSIVE, true)).limit(100))
+        .allMatch(owner -> owner.error == null);
+  }
+
+  @Test
   void conditionWaiterResumesAfterAReleaseAndKeepsTheLock() {
     Owner holder = locks.request("depot", ESCROW);
     Owner waiter = locks.request("depot", ESCROW);

@@ -300,17 +300,22 @@ final class InteractiveTransaction extends Transaction {
     awaitCatalog(() -> startStep(call, stepBytes));
   }
 
+  /** The reply to an older binding could have column names that {@link #seenSchemas} lacks. */
+  private boolean refuseOlderBinding(Call call) {
+    Work work = call.getRequest().work();
+    if (isCommitting() || work.isEmpty() || !coordinator.catalogFence.isNewerCatalogKnown(work)) {
+      return false;
+    }
+    renewLease();
+    finishCall(Coordinator.STALE_CATALOG);
+    return true;
+  }
+
   private void startStep(Call call, long stepBytes) {
-    if (endIfSchemaChanged()) {
+    if (endIfSchemaChanged() || refuseOlderBinding(call)) {
       return;
     }
     Work work = call.getRequest().work();
-    if (!isCommitting() && !work.isEmpty() && coordinator.catalogFence.isNewerCatalogKnown(work)) {
-      // The reply could have column names that seenSchemas lacks.
-      renewLease();
-      finishCall(Coordinator.STALE_CATALOG);
-      return;
-    }
     commandBytes += stepBytes;
     if (work.feedWrites().length > 0) {
       feedWrites.add(work.feedWrites());
@@ -364,7 +369,13 @@ final class InteractiveTransaction extends Transaction {
               "the results of step %d were discarded after %d ms; begin again with the same id"
                   .formatted(stepNumber, LARGE_RESULT_RETENTION_MS)));
     } else {
-      call.reply(new CoordinatorReply(Status.ACTIVE, results, null, false, null, null));
+      activeCall = call;
+      awaitCatalog(
+          () -> {
+            if (!endIfSchemaChanged() && !refuseOlderBinding(call)) {
+              finishCall(new CoordinatorReply(Status.ACTIVE, results, null, false, null, null));
+            }
+          });
     }
   }
 

@@ -217,14 +217,19 @@ final class CallRunner {
   private void decodeReply(ClientCall call, CoordinatorReply reply) {
     if (!responder.tryDecodeReply(call, reply, call.catalog)) {
       markAnswered(call);
+      Catalog sentCatalog = call.catalog;
       fetchCatalog(
-          call, () -> resultWorker.runDecoder(call, reply, () -> decodeOrRerun(call, reply)));
+          call,
+          () ->
+              resultWorker.runDecoder(call, reply, () -> decodeOrRerun(call, reply, sentCatalog)));
     }
   }
 
   /** A second send would be a duplicate, and would lack results that are too large to store. */
-  private void decodeOrRerun(ClientCall call, CoordinatorReply reply) {
-    if (!hasSameBinding(call) || !responder.tryDecodeReply(call, reply, call.catalog)) {
+  private void decodeOrRerun(ClientCall call, CoordinatorReply reply, Catalog sentCatalog) {
+    Catalog catalog =
+        hasSameBinding(call) ? call.catalog : AddedColumns.extendCatalog(sentCatalog, call.catalog);
+    if (!responder.tryDecodeReply(call, reply, catalog)) {
       timerLoop.execute(() -> rerun(call, 0));
     }
   }

@@ -146,6 +146,38 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
     assertThat(reply.status()).isEqualTo(Status.RETRY);
   }
 
+  @Test
+  void transactionEndsOnceANameFromARepeatedStepMeansAnotherColumn() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, first.readForUpdate());
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    Map<String, Value> values =
+        findValues(call(createStep(handle, 1, first.readForUpdate())), first);
+    assertThat(values).containsOnlyKeys("total");
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "total", "former"));
+    cluster.changeSchema(createAddition("total"));
+
+    assertThat(call(createCommit(handle, createPut(first, values))).status())
+        .isEqualTo(Status.RETRY);
+  }
+
+  @Test
+  void commitThatWaitsAcrossAnAdditionAndARenameKeepsItsResults() {
+    startCluster(StoreKind.ROWS);
+    String holder = beginWith(createId(), second.readForUpdate());
+    CompletableFuture<Reply> commit =
+        submit(createCommit(beginWith(ID, first.read()), second.read(), first.increment()));
+    world.runFor(20);
+
+    cluster.changeSchema(createAddition("reserved"));
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    call(createCommit(holder));
+
+    assertThat(waitFor(commit).resultsOmitted()).isFalse();
+    assertThat(findValues(waitFor(commit), second)).containsOnlyKeys("count", "reserved");
+  }
+
   private Interceptor holdMetadataCopies(Host host) {
     return network.hold(
         Messages.matchReceiver(host).and(envelope -> envelope.address() == METADATA_COPY_ADDRESS));

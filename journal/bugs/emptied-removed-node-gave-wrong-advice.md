@@ -6,6 +6,7 @@ Found by the simulator (seed 224 at 26c46661). No release had it.
 
 **Cause.** Such a node must not take the cluster's lineage, since removed founders could then form a rival. But only a node with that lineage believed a report of its removal.
 
-**Fix.** It says that it was removed. The simulated operator stops a node with that warning, as the manual says, instead of waiting for it to settle.
+**Fix.** It says that it was removed. The simulator, which expected every running node to see all leaders, now ignores a node
+if it requested its removal, a member shows the removal, and the node has no lineage.
 
 **Test.** `SelfHealingTest.removedNodeWithAnEmptyDiskReportsItsRemoval`.

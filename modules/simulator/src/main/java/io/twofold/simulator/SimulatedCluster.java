@@ -12,7 +12,6 @@ import io.twofold.node.ExternalDatabases;
 import io.twofold.node.Node;
 import io.twofold.rowstore.external.RowDatabase;
 import io.twofold.runtime.Settings;
-import io.twofold.simulation.CrashMode;
 import io.twofold.simulation.SimulatedWorld;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
@@ -158,19 +157,6 @@ public final class SimulatedCluster {
         throw new AssertionError("timed out after " + TIMEOUT_MS + " ms while " + shard.get());
       }
       world.runFor(50);
-    }
-  }
-
-  /** Such a node never rejoins, and its status tells the operator to stop it. */
-  void stopRemovedEmptyHosts() {
-    for (Host host : hosts) {
-      if (host.machine().isRunning()
-          && getStatus(host).nodes().stream()
-              .filter(node -> node.id() == host.id())
-              .flatMap(node -> node.warnings().stream())
-              .anyMatch(warning -> warning.contains("cannot rejoin"))) {
-        host.machine().crash(CrashMode.PROCESS_KILL);
-      }
     }
   }
 

@@ -49,7 +49,6 @@ public final class Simulation {
   private final SimulatedClient client;
   private final Workload workload;
   private final ChangingSchemaWriter schemaWriter;
-  private boolean isHealed;
 
   private Simulation(SimulatedWorld world, Timeline timeline) {
     this.world = world;
@@ -109,13 +108,10 @@ public final class Simulation {
         world.runFor(STATUS_PROPAGATION_MS);
         cluster.waitUntilSettled();
       }
-      isHealed = false;
       faults.start();
       world.runFor(scenario.durationMs() / scenario.roundCount());
       timeline.log("HEAL");
       faults.heal();
-      isHealed = true;
-      pollRemovedHosts();
     }
 
     schemaWriter.stop();
@@ -124,13 +120,6 @@ public final class Simulation {
     checkProgress();
     cluster.waitUntil(
         "no transaction, lock or intent is left", CLEANUP_TIMEOUT_MS, this::isClusterIdle);
-  }
-
-  private void pollRemovedHosts() {
-    if (isHealed) {
-      cluster.stopRemovedEmptyHosts();
-      world.schedule(STATUS_PROPAGATION_MS, this::pollRemovedHosts);
-    }
   }
 
   private History finishWorkload() {

@@ -149,11 +149,12 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
   @Test
   void transactionEndsOnceANameFromARepeatedStepMeansAnotherColumn() {
     startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createAddition("balance"));
     String handle = beginWith(ID, first.readForUpdate());
-    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "balance", "total"));
     Map<String, Value> values =
         findValues(call(createStep(handle, 1, first.readForUpdate())), first);
-    assertThat(values).containsOnlyKeys("total");
+    assertThat(values).containsOnlyKeys("count", "total");
 
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "total", "former"));
     cluster.changeSchema(createAddition("total"));

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** What this node's shard leaders report of their databases, for heartbeats and metrics. */
 final class DatabaseReports implements DatabaseMonitor {
   private final MeterRegistry meters;
+  private final Runnable onLoadStarted;
   private final Map<ShardId, ClusterStatus.DatabaseState> states = new ConcurrentSkipListMap<>();
   private final Map<ShardId, List<Gauge>> gauges = new ConcurrentHashMap<>();
 
@@ -46,18 +47,26 @@ final class DatabaseReports implements DatabaseMonitor {
     }
   }
 
-  DatabaseReports(MeterRegistry meters) {
+  DatabaseReports(MeterRegistry meters, Runnable onLoadStarted) {
+    this.onLoadStarted = onLoadStarted;
     this.meters = meters;
   }
 
   @Override
   public void report(ShardId shard, ClusterStatus.@Nullable DatabaseState state) {
     if (state != null) {
-      states.put(shard, state);
+      ClusterStatus.DatabaseState previous = states.put(shard, state);
+      if (isLoading(state) && (previous == null || !isLoading(previous))) {
+        onLoadStarted.run();
+      }
       gauges.computeIfAbsent(shard, this::registerGauges);
     } else if (states.remove(shard) != null) {
       requireNonNull(gauges.remove(shard)).forEach(meters::remove);
     }
+  }
+
+  private static boolean isLoading(ClusterStatus.DatabaseState state) {
+    return LOADING_ROWS.equals(state.problem()) || LOADING_DOCUMENTS.equals(state.problem());
   }
 
   List<Report> listReports() {

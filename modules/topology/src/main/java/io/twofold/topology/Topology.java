@@ -109,7 +109,8 @@ public final class Topology {
     this.config = config;
     loop = runtime.loops().getFirst();
     directory = new LeaderDirectory(config.shardCounts(), participantHosts);
-    databaseReports = new DatabaseReports(runtime.meters());
+    databaseReports =
+        new DatabaseReports(runtime.meters(), () -> loop.execute(this::queueHeartbeat));
     links = runtime.getLinks();
     databaseReachability =
         new DatabaseReachability(

@@ -39,6 +39,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private final Map<ShardId, Shard> shards = new TreeMap<>();
   private int failurePercent;
   private long lastSnapshotTime;
+  private long snapshotReadDurationMs;
+  private long lastSnapshotReadEndMs;
 
   private record State(long time, long fence, NavigableMap<ByteKey, StoredDocument> records) {}
 
@@ -62,6 +64,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   public Runnable failCalls(int percent) {
     failurePercent = percent;
     return () -> failurePercent = 0;
+  }
+
+  /** Makes snapshot reads run one at a time, each for {@code durationMs}, as large decodings do. */
+  public void setSnapshotReadDurationMs(long durationMs) {
+    snapshotReadDurationMs = durationMs;
   }
 
   /**
@@ -162,6 +169,17 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
     @Override
     public CompletableFuture<ReadResult> read(
         Catalog catalog, List<ByteKey> keys, long snapshotTime) {
+      if (snapshotTime == LATEST || snapshotReadDurationMs == 0) {
+        return readDocuments(keys, snapshotTime);
+      }
+      lastSnapshotReadEndMs =
+          Math.max(lastSnapshotReadEndMs, world.nowMs()) + snapshotReadDurationMs;
+      CompletableFuture<Boolean> delay = new CompletableFuture<>();
+      world.schedule(lastSnapshotReadEndMs - world.nowMs(), () -> delay.complete(true));
+      return readDocuments(keys, snapshotTime).thenCombine(delay, (result, _) -> result);
+    }
+
+    private CompletableFuture<ReadResult> readDocuments(List<ByteKey> keys, long snapshotTime) {
       return call(
           () -> {
             State state = selectState(snapshotTime);

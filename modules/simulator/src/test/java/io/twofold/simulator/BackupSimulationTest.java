@@ -43,6 +43,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -50,6 +51,9 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class BackupSimulationTest {
   private static final int MAX_TRY_COUNT = 3;
+
+  /** The time for a new leader to read its storage and send one message. */
+  private static final int LOAD_REPORT_DELAY_MS = 5;
 
   @TempDir Path directory;
   private SimulatedWorld world;
@@ -168,6 +172,37 @@ class BackupSimulationTest {
     assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"6000,2", "25000,1"})
+  void backupReadsEachSlowPageOnce(long readDurationMs, int shardCount) throws IOException {
+    startCluster(
+        createConfig(
+            3,
+            new ShardCounts(1, 1, shardCount),
+            Settings.DEFAULTS.with(TopologySettings.DOCUMENT_STORE_SERVERS.key(), "1")));
+    world.runFor(500);
+    workload.finish();
+    world.runFor(2000);
+    cluster.getDocumentDatabase().setSnapshotReadDurationMs(readDurationMs);
+    long startUs = world.nowUs();
+
+    BackupWriter.takeBackup(
+        message -> {
+          renewIfDue.run();
+          CompletableFuture<byte[]> answer =
+              cluster.hosts().getFirst().node().cluster().exchangeBackupMessage(message);
+          world.runUntil("the node answers", 2 * readDurationMs, answer::isDone);
+          return answer.join();
+        },
+        directory,
+        Runnable::run,
+        this::scheduleRenewals,
+        (_, _) -> {});
+
+    assertThat((world.nowUs() - startUs) / 1000 / readDurationMs).isEqualTo(shardCount);
+    assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
+  }
+
   @Test
   void clusterRestoredToAnotherShapeAppliesEachResentIdOnce() throws IOException {
     startCluster(createConfig(3, new ShardCounts(2, 3, 2)));
@@ -215,19 +250,20 @@ class BackupSimulationTest {
     world.runUntil(
         "the shard has a leader", 30_000, () -> cluster.findLeader(observer, shard).isPresent());
 
-    world.runUntil(
-        "the status names the load",
-        30_000,
-        () -> {
-          var status =
-              observer.node().cluster().getStatus().join().shards().stream()
-                  .filter(each -> each.shard().equals(shard))
-                  .findAny()
-                  .orElseThrow();
-          assertThat(status.isServing()).isFalse();
-          return status.toString().contains("restored documents are being loaded");
-        });
+    // The heartbeat that announces a leader precedes its first read of the shard's storage.
+    assertNotServing(observer, shard, "a new shard leader is starting");
+    world.runFor(LOAD_REPORT_DELAY_MS);
+    assertNotServing(observer, shard, "restored documents are being loaded");
     cluster.waitUntilHealthy();
+  }
+
+  private static void assertNotServing(Host observer, ShardId shard, String expectedProblem) {
+    assertThat(observer.node().cluster().getStatus().join().shards())
+        .filteredOn(status -> status.shard().equals(shard))
+        .singleElement()
+        .matches(status -> !status.isServing())
+        .asString()
+        .contains(expectedProblem);
   }
 
   private Interceptor holdRequests(Kind kind, ShardId shard) {

@@ -4,6 +4,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -11,13 +12,14 @@ import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
 public final class BackupDriver {
   private static final long CALL_TIMEOUT_MS = 10_000;
 
-  /** The time for a page while the link to its replica is saturated. */
+  /** The time for a page while its replica renews the lease, or the link to it is saturated. */
   private static final long MAX_CALL_TIMEOUT_MS = 120_000;
 
   public static final InternalLimit LEASE_MS = new InternalLimit("backup_lease_ms", 60_000, 2_000);
@@ -60,13 +62,7 @@ public final class BackupDriver {
               .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
               .thenApply(Message::toBytes);
       case DriverRequest.Call call ->
-          client
-              .callView(
-                  call.view(),
-                  call.request(),
-                  CALL_TIMEOUT_MS,
-                  MAX_CALL_TIMEOUT_MS,
-                  ErrorCode.UNAVAILABLE)
+          relayCall(call, loop.nowMs() + MAX_CALL_TIMEOUT_MS)
               .thenApply(body -> new ShardResponse(null, body.array()))
               .exceptionally(BackupDriver::toFinalResponse)
               .thenApply(Message::toBytes);
@@ -85,6 +81,43 @@ public final class BackupDriver {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
     };
+  }
+
+  /** A READ that times out is resent while its replica answers, since the page may just be slow. */
+  private CompletableFuture<ByteReader> relayCall(DriverRequest.Call call, long deadlineMs) {
+    ShardRequest request = call.request();
+    CompletableFuture<ByteReader> response =
+        client.callView(
+            call.view(),
+            request,
+            CALL_TIMEOUT_MS,
+            deadlineMs - loop.nowMs(),
+            ErrorCode.UNAVAILABLE);
+    if (request.kind() != ShardRequest.Kind.READ) {
+      return response;
+    }
+    ShardRequest renewal =
+        new ShardRequest(ShardRequest.Kind.RENEW, request.cutId(), request.token());
+    AtomicBoolean isRenewed = new AtomicBoolean();
+    Cancellable renewalTimer =
+        loop.schedule(
+            CALL_TIMEOUT_MS / 2,
+            () -> {
+              var _ =
+                  client
+                      .callView(call.view(), renewal, CALL_TIMEOUT_MS / 2, ErrorCode.UNAVAILABLE)
+                      .thenRun(() -> isRenewed.set(true));
+            });
+    return response
+        .whenComplete((_, _) -> renewalTimer.cancel())
+        .exceptionallyCompose(
+            failure ->
+                isRenewed.get()
+                        && loop.nowMs() + CALL_TIMEOUT_MS < deadlineMs
+                        && failure.getCause() instanceof TwofoldException cause
+                        && cause.getError().code() == ErrorCode.UNAVAILABLE
+                    ? relayCall(call, deadlineMs)
+                    : CompletableFuture.failedFuture(failure));
   }
 
   /** Reports a lost view in the response, since the caller would resend a call that fails. */

@@ -20,6 +20,7 @@ import io.twofold.replication.ShardView;
 import io.twofold.replication.TransientLog;
 import io.twofold.replication.external.ReadCancellation;
 import io.twofold.runtime.ByteBudget;
+import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -68,6 +69,9 @@ final class ViewReader {
 
   /** Null on a coordinator shard, which has no prepared attempts. */
   private final @Nullable ShardSettlement settlement;
+
+  /** The pages that are being read, by the two keys of their range. */
+  private final Map<List<ByteKey>, CompletableFuture<Message>> runningPages = new HashMap<>();
 
   private final ArrayDeque<Execution> waiting = new ArrayDeque<>();
   private int runningCount;
@@ -123,8 +127,19 @@ final class ViewReader {
         .thenAcceptAsync(records -> target.addPrepared(records, tokens), worker);
   }
 
-  /** Returns the first {@link ScanPage} of a range. */
+  /** Returns the first {@link ScanPage} of a range. A resent request shares the running read. */
   CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey) {
+    List<ByteKey> range = List.of(new ByteKey(fromKey), new ByteKey(toKey));
+    CompletableFuture<Message> page = runningPages.get(range);
+    if (page == null) {
+      page = startPageRead(fromKey, toKey);
+      runningPages.put(range, page);
+      var _ = page.whenCompleteAsync((_, _) -> runningPages.keySet().remove(range), loop);
+    }
+    return page;
+  }
+
+  private CompletableFuture<Message> startPageRead(byte[] fromKey, byte[] toKey) {
     ShardView.Query query =
         new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES));
     return processPage(

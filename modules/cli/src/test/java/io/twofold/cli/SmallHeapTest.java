@@ -100,6 +100,29 @@ final class SmallHeapTest {
   }
 
   @Test
+  void requestOfTheLargestDocumentsIsBound() {
+    String puts =
+        joinElements(
+            2,
+            index ->
+                "{'op':'document.put','collection':'c','key':'%d','value':{'n':1,'a':'%s'}}"
+                    .formatted(index, "x".repeat(16_000_000 + 1_000 * index)));
+    String invalidOperation = "{'op':'row.delete','table':'absent','key':{}}";
+
+    String reply =
+        postJson(
+                "transactions",
+                "{'id':'largest','timeout_ms':200000,'operations':["
+                    + puts
+                    + ","
+                    + invalidOperation
+                    + "]}")
+            .join();
+
+    assertThat(reply).contains("UNKNOWN_TABLE");
+  }
+
+  @Test
   void grpcBatchOfTinyColumnsIsAnswered() {
     Proto.TransactBatchRequest batch =
         Proto.TransactBatchRequest.newBuilder()

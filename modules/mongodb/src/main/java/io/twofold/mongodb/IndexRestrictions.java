@@ -1,17 +1,11 @@
 package io.twofold.mongodb;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.twofold.document.json.EditException;
 import io.twofold.model.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import org.bson.BsonArray;
 import org.bson.BsonDocument;
-import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
-import org.bson.codecs.BsonDocumentCodec;
 
 /** The indexes of one collection that are supported, but cannot hold every document (R9). */
 record IndexRestrictions(List<Index> indexes) {
@@ -59,60 +53,30 @@ record IndexRestrictions(List<Index> indexes) {
           .noneMatch(
               index ->
                   (index.isWildcard && push.storedSize() >= MIN_MEASURED_SIZE)
-                      || (index.hasCollation && hasSymbol(push.each())));
+                      || (index.hasCollation
+                          && IndexKeySummary.summarizeFields(push.each(), _ -> true).hasSymbol()));
     }
     if (!indexes.isEmpty()) {
-      BsonDocument fields =
-          new RawBsonDocument(((MongoPatch.Replacement) patch).fields())
-              .decode(new BsonDocumentCodec());
+      RawBsonDocument fields = new RawBsonDocument(((MongoPatch.Replacement) patch).fields());
       indexes.forEach(index -> requireIndexable(fields, index));
     }
     return true;
   }
 
-  private static void requireIndexable(BsonDocument fields, Index index) {
-    BsonDocument covered = new BsonDocument();
-    covered.putAll(fields);
-    covered.keySet().removeIf(name -> !index.covers(name));
-    if (index.hasCollation && hasSymbol(covered)) {
+  private static void requireIndexable(RawBsonDocument fields, Index index) {
+    IndexKeySummary keys = IndexKeySummary.summarizeFields(fields, index::covers);
+    if (index.hasCollation && keys.hasSymbol()) {
       throw new EditException(
           ErrorCode.TYPE_MISMATCH,
           "MongoDB's index %s has a collation, and cannot hold a $symbol".formatted(index.name));
     }
-    long pathBytes = index.isWildcard ? sumPathBytes(covered, 0) : 0;
+    long pathBytes = index.isWildcard ? keys.getTotalPathBytes() : 0;
     if (pathBytes > MAX_PATH_BYTES) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
           "the paths of its values would take %d bytes in MongoDB's wildcard index %s, the limit is %d"
               .formatted(pathBytes, index.name, MAX_PATH_BYTES));
     }
-  }
-
-  private static boolean hasSymbol(BsonValue value) {
-    return switch (value) {
-      case BsonArray array -> array.stream().anyMatch(IndexRestrictions::hasSymbol);
-      case BsonDocument object -> object.values().stream().anyMatch(IndexRestrictions::hasSymbol);
-      default -> value.isSymbol();
-    };
-  }
-
-  /**
-   * Returns the total length of the paths of all leaves, where that of {@code value} is {@code
-   * pathBytes}.
-   */
-  private static long sumPathBytes(BsonValue value, long pathBytes) {
-    long sum = 0;
-    if (value instanceof BsonArray array) {
-      for (BsonValue element : array) {
-        sum += sumPathBytes(element, pathBytes);
-      }
-    } else if (value instanceof BsonDocument object) {
-      for (Map.Entry<String, BsonValue> member : object.entrySet()) {
-        sum +=
-            sumPathBytes(member.getValue(), pathBytes + 1 + member.getKey().getBytes(UTF_8).length);
-      }
-    }
-    return Math.max(sum, pathBytes);
   }
 
   private static String getFirstToken(String path) {

@@ -19,7 +19,6 @@ import io.twofold.model.TwofoldException;
 import io.twofold.mongodb.Registration.ManagedCollection;
 import io.twofold.mongodb.bson.BsonMapping;
 import io.twofold.mongodb.bson.BsonToJson;
-import io.twofold.mongodb.bson.JsonToBson;
 import io.twofold.mongodb.bson.PlainBson;
 import java.util.ArrayList;
 import java.util.List;
@@ -246,8 +245,7 @@ record MongoCollections(MongoConnection connection, MongoDatabase database) {
     try {
       StoredDocument document = ReadLimiter.decodeRecord(record);
       ParsedJson.parse(new String(requireNonNull(document.text()), UTF_8), 0);
-      return document.isEditable()
-              && !BsonMapping.hasObjectInWrapperForm(JsonToBson.parse(document.text()))
+      return document.isEditable() && !BsonMapping.hasObjectInWrapperForm(document.text())
           ? null
           : "a value would change its type in Extended JSON, as an object with only $date does";
     } catch (RuntimeException e) {

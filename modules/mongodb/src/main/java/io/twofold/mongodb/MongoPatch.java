@@ -43,15 +43,16 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (body == null) {
       return new Replacement(RecordFormat.toBytes(new BsonDocument()), 0);
     }
-    byte[] fields = RecordFormat.toBytes(RecordFormat.toFields(JsonToBson.parse(body)));
-    int size = fields.length;
-    if (size > RecordFormat.MAX_BODY_SIZE) {
+    FieldEncoder encoder = new FieldEncoder(RecordFormat.VALUE, body.length);
+    JsonToBson.streamValue(body, encoder);
+    byte[] fields = encoder.finishDocument();
+    if (fields == null) {
       throw new EditException(
           ErrorCode.TOO_LARGE,
-          "the size in MongoDB would be %d bytes, the limit is %d"
-              .formatted(size, RecordFormat.MAX_BODY_SIZE));
+          "the size in MongoDB would exceed the limit of %d bytes"
+              .formatted(RecordFormat.MAX_BODY_SIZE));
     }
-    return new Replacement(fields, size);
+    return new Replacement(fields, fields.length);
   }
 
   private static @Nullable Push tryEncodePush(List<Edit> patch, int storedSize) {
@@ -60,13 +61,15 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
     if (tokens.isEmpty() || !RecordFormat.isFieldName(tokens.getFirst())) {
       return null;
     }
-    BsonArray values = new BsonArray(patch.size());
+    FieldEncoder values = new FieldEncoder("$each", 0);
+    values.startArray();
     for (Edit edit : patch) {
       if (!(edit instanceof Edit.Append append) || !append.path().equals(path)) {
         return null;
       }
-      values.add(JsonToBson.parse(append.value()));
+      JsonToBson.streamValue(append.value(), values);
     }
+    values.endArray();
     BsonValue emptyBody = new BsonArray();
     for (String token : tokens.reversed()) {
       if (!isPlainName(token)) {
@@ -74,31 +77,23 @@ sealed interface MongoPatch extends DocumentDatabase.EncodedPatch {
       }
       emptyBody = new BsonDocument(token, emptyBody);
     }
-    byte[] each = RecordFormat.toBytes(new BsonDocument("$each", values));
+    byte[] each = values.finishDocument();
+    if (each == null) {
+      return null;
+    }
     int baseSize =
         storedSize > 0 ? storedSize : RecordFormat.toBytes(emptyBody.asDocument()).length;
-    long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * values.size();
-    return size <= RecordFormat.MAX_BODY_SIZE && hasOnlyPlainNames(values)
+    long size = (long) baseSize + each.length + (long) MAX_EXTRA_INDEX_BYTES * patch.size();
+    return size <= RecordFormat.MAX_BODY_SIZE && values.hasOnlyPlainNames()
         ? new Push(String.join(".", tokens), new RawBsonDocument(each), (int) size, each.length)
         : null;
   }
 
   /** Returns whether update operators treat {@code name} as nothing but a name. */
-  private static boolean isPlainName(String name) {
+  static boolean isPlainName(String name) {
     return !name.isEmpty()
         && name.charAt(0) != '$'
         && name.indexOf('.') < 0
         && name.indexOf('\0') < 0;
-  }
-
-  private static boolean hasOnlyPlainNames(BsonValue value) {
-    return switch (value) {
-      case BsonArray array -> array.stream().allMatch(MongoPatch::hasOnlyPlainNames);
-      case BsonDocument object ->
-          object.entrySet().stream()
-              .allMatch(
-                  member -> isPlainName(member.getKey()) && hasOnlyPlainNames(member.getValue()));
-      default -> true;
-    };
   }
 }

@@ -13,7 +13,7 @@ final class ReadLimiter {
   /** A reply has up to 16 MiB, and the driver's buffer is as large. */
   private static final long HEAP_BYTES_PER_REPLY = 256 << 20;
 
-  /** One permit for each byte of BSON, whose tree is ten or more times as large. */
+  /** One permit for each byte of BSON, whose decoding takes several times its size. */
   private static final Semaphore DECODING_PERMITS = new Semaphore(MAX_READ_BYTES, true);
 
   private final Semaphore replyPermits;

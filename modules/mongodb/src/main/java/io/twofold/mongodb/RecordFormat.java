@@ -1,11 +1,14 @@
 package io.twofold.mongodb;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.external.StoredDocument;
 import io.twofold.document.json.JsonPointers;
 import io.twofold.document.store.DocumentStore;
 import io.twofold.model.TwofoldException;
+import io.twofold.mongodb.bson.BinaryBsonSource;
+import io.twofold.mongodb.bson.BsonSink;
 import io.twofold.mongodb.bson.BsonToJson;
 import io.twofold.mongodb.bson.DecodingLossDetector;
 import io.twofold.mongodb.bson.JsonToBson;
@@ -13,18 +16,22 @@ import io.twofold.mongodb.bson.PlainBson;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.bson.BsonArray;
 import org.bson.BsonBinary;
+import org.bson.BsonBinaryReader;
 import org.bson.BsonBinaryWriter;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonInt64;
 import org.bson.BsonString;
+import org.bson.BsonType;
 import org.bson.BsonValue;
 import org.bson.RawBsonDocument;
 import org.bson.codecs.BsonDocumentCodec;
 import org.bson.codecs.EncoderContext;
 import org.bson.io.BasicOutputBuffer;
+import org.bson.io.BsonInput;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,9 +59,17 @@ final class RecordFormat {
   /** Below every version that a leader issues. */
   private static final long ATTACHED_VERSION = 1;
 
-  private static final String VALUE = METADATA + "_value";
+  static final String VALUE = METADATA + "_value";
   private static final String ESCAPE_PREFIX = METADATA + ":";
   private static final BsonDocumentCodec CODEC = new BsonDocumentCodec();
+
+  /**
+   * What the top-level fields of a record show.
+   *
+   * @param isCanonical false if fields may have to be merged, which only a tree allows
+   */
+  private record Header(
+      BsonDocument metadata, int bodySize, boolean hasValueField, boolean isCanonical) {}
 
   private RecordFormat() {}
 
@@ -65,10 +80,8 @@ final class RecordFormat {
       throw TwofoldException.unavailable(
           "its _id or another field has invalid UTF-8 or a repeated name");
     }
-    BsonDocument record = encoded.decode(CODEC);
-    record.remove(ID);
-    BsonDocument metadata =
-        record.remove(METADATA) instanceof BsonDocument stored ? stored : new BsonDocument();
+    Header header = readHeader(encoded);
+    BsonDocument metadata = header.metadata();
     long version = metadata.getNumber("version", new BsonInt64(ATTACHED_VERSION)).longValue();
     if (metadata.containsKey("version") && version <= ATTACHED_VERSION) {
       throw TwofoldException.unavailable(
@@ -79,16 +92,73 @@ final class RecordFormat {
     if (metadata.containsKey("absent")) {
       return new StoredDocument(version, attachment, null, 0);
     }
-    BsonValue body = toBody(record);
-    String json = BsonToJson.format(body);
-    byte[] text = json.getBytes(UTF_8);
-    StoredDocument document = new StoredDocument(version, attachment, text, toBytes(record).length);
-    // Another program can store a value that has no valid wrapper, such as a binary of subtype 7.
-    boolean isAmbiguous =
-        (version == ATTACHED_VERSION || !isPlain)
-            && json.contains("{\"$")
-            && !JsonToBson.parse(text).equals(body);
-    return isAmbiguous ? document.toUneditable() : document;
+    byte[] text =
+        BsonToJson.formatStream(sink -> streamBody(encoded, header, sink), header.bodySize());
+    StoredDocument document = new StoredDocument(version, attachment, text, header.bodySize());
+    AtomicBoolean isAmbiguous = new AtomicBoolean();
+    if (version == ATTACHED_VERSION || !isPlain) {
+      streamBody(encoded, header, value -> isAmbiguous.compareAndSet(false, isAmbiguous(value)));
+    }
+    return isAmbiguous.get() ? document.toUneditable() : document;
+  }
+
+  /** Another program can store a value that has no valid wrapper, such as a binary of subtype 7. */
+  private static boolean isAmbiguous(BsonValue value) {
+    String json = value.isString() ? "" : BsonToJson.format(value);
+    return json.contains("{\"$") && !JsonToBson.parse(json.getBytes(UTF_8)).equals(value);
+  }
+
+  private static Header readHeader(RawBsonDocument encoded) {
+    BsonDocument metadata = new BsonDocument();
+    int bodySize = getSize(encoded);
+    int fieldCount = 0;
+    boolean hasValueField = false;
+    boolean isCanonical = true;
+    try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
+      BsonInput input = reader.getBsonInput();
+      reader.readStartDocument();
+      for (int offset = input.getPosition();
+          reader.readBsonType() != BsonType.END_OF_DOCUMENT;
+          offset = input.getPosition()) {
+        String field = reader.readName();
+        String member = toMemberName(field);
+        if (member == null) {
+          if (BinaryBsonSource.readTree(reader) instanceof BsonDocument stored
+              && field.equals(METADATA)) {
+            metadata = stored;
+          }
+          bodySize -= input.getPosition() - offset;
+        } else {
+          fieldCount++;
+          hasValueField |= field.equals(VALUE);
+          isCanonical &= field.equals(VALUE) || field.equals(toFieldName(member));
+          reader.skipValue();
+        }
+      }
+    }
+    return new Header(
+        metadata, bodySize, hasValueField, hasValueField ? fieldCount == 1 : isCanonical);
+  }
+
+  private static void streamBody(RawBsonDocument encoded, Header header, BsonSink sink) {
+    if (!header.isCanonical()) {
+      BsonDocument fields = encoded.decode(CODEC);
+      fields.remove(ID);
+      fields.remove(METADATA);
+      sink.writeValue(toBody(fields));
+      return;
+    }
+    try (BsonBinaryReader reader = BinaryBsonSource.openReader(encoded)) {
+      if (!header.hasValueField()) {
+        BinaryBsonSource.streamValue(reader, RecordFormat::toMemberName, sink);
+        return;
+      }
+      reader.readStartDocument();
+      while (!reader.readName().equals(VALUE)) {
+        reader.skipValue();
+      }
+      BinaryBsonSource.streamValue(reader, name -> name, sink);
+    }
   }
 
   /** Returns false if decoding loses something, which the driver does silently. */
@@ -96,7 +166,7 @@ final class RecordFormat {
     return PlainBson.isPlain(encoded) || DecodingLossDetector.isLossless(encoded);
   }
 
-  /** Joins a key, metadata and the encoded result of {@link #toFields}, without decoding that. */
+  /** Joins a key, metadata and the result of a {@link FieldEncoder}, without decoding that. */
   static RawBsonDocument encodeRecord(String name, BsonDocument metadata, byte[] fields) {
     byte[] header = toBytes(new BsonDocument(ID, new BsonString(name)).append(METADATA, metadata));
     // A BSON document is its size, its elements and a zero byte.
@@ -126,15 +196,19 @@ final class RecordFormat {
     return new BsonDocument("version", new BsonInt64(version));
   }
 
-  /** Returns the top-level fields that hold a body. */
-  static BsonDocument toFields(BsonValue body) {
-    if (!(body instanceof BsonDocument object)) {
-      return new BsonDocument(VALUE, body);
+  /** Returns the name of the field that holds a body's top-level member. */
+  static String toFieldName(String memberName) {
+    return isReserved(memberName) ? ESCAPE_PREFIX + memberName : memberName;
+  }
+
+  /** Reverses {@link #toFieldName}. Returns null for the key and the metadata. */
+  private static @Nullable String toMemberName(String fieldName) {
+    if (fieldName.equals(ID) || fieldName.equals(METADATA)) {
+      return null;
     }
-    BsonDocument fields = new BsonDocument();
-    object.forEach(
-        (name, value) -> fields.put(isReserved(name) ? ESCAPE_PREFIX + name : name, value));
-    return fields;
+    return fieldName.startsWith(ESCAPE_PREFIX)
+        ? fieldName.substring(ESCAPE_PREFIX.length())
+        : fieldName;
   }
 
   /**
@@ -166,11 +240,7 @@ final class RecordFormat {
       return value;
     }
     BsonDocument object = new BsonDocument();
-    fields.forEach(
-        (name, member) ->
-            object.put(
-                name.startsWith(ESCAPE_PREFIX) ? name.substring(ESCAPE_PREFIX.length()) : name,
-                member));
+    fields.forEach((name, member) -> object.put(requireNonNull(toMemberName(name)), member));
     return object;
   }
 

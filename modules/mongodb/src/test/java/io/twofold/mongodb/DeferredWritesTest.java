@@ -14,11 +14,14 @@ import com.mongodb.client.model.Updates;
 import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.json.Edit;
+import io.twofold.document.json.Patch;
+import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
+import io.twofold.document.store.PatchValidator;
 import io.twofold.model.Catalog;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.ErrorCode;
@@ -112,6 +115,37 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  void largePatchesArePlannedOneAtATimeAndOnlyWhileNeeded() {
+    Patch patch = Patch.of(List.of(replace("{\"a\":\"" + "x".repeat(5 << 20) + "\"}")));
+    long version = get(KEY, null).version();
+    List<Runnable> tasks = new ArrayList<>();
+    executor = tasks::add;
+    List<Integer> validatedIndexes = new ArrayList<>();
+
+    for (int index : List.of(0, 1, 2)) {
+      ((PatchValidator) store)
+          .validatePatch(KEY, version, patch, () -> index != 1, _ -> validatedIndexes.add(index));
+    }
+    world.runFor(300);
+
+    assertThat(tasks).hasSize(1);
+    executor = Runnable::run;
+    tasks.forEach(Runnable::run);
+    world.runFor(300);
+    assertThat(validatedIndexes).containsExactly(0, 2);
+  }
+
+  @Test
+  void committedPatchIsChargedUntilItIsFlushed() {
+    write(KEY, replace("{\"a\":\"" + "x".repeat(1 << 20) + "\"}"));
+    assertThat(budget.getUsedBytes()).isGreaterThan(1 << 20);
+
+    awaitFlush();
+
+    assertThat(budget.getUsedBytes()).isZero();
+  }
+
+  @Test
   void readsPauseWhileLargeBodiesWaitForTheWorker() {
     List<ByteKey> keys =
         Stream.of("a", "b", "c", "d", "e").map(name -> DocumentKeys.encode(1, name)).toList();
@@ -146,6 +180,8 @@ final class DeferredWritesTest extends MongoStoreContract {
             silent,
             () -> catalog,
             new BodyWorker(records.loop(), Runnable::run, 0),
+            new BodyWindows(),
+            budget,
             _ -> {})
         .start((_, reported) -> states.add(reported), () -> {});
     world.runFor(1_000);

@@ -17,6 +17,8 @@ import io.twofold.document.external.DocumentDatabase;
 import io.twofold.document.external.ExternalDocumentStore;
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.ParsedJson;
+import io.twofold.document.json.Patch;
+import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.Document;
 import io.twofold.document.store.DocumentFormat;
@@ -34,6 +36,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.ValueCache;
 import io.twofold.replication.external.ForwardingStore;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -78,6 +81,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
   ExternalDocumentStore external;
   ClusterStatus.DatabaseState state;
 
+  final ByteBudget budget = new ByteBudget(96 << 20);
+
   @BeforeAll
   static void startServer(@TempDir Path directory) {
     // A linearizable read waits for the next periodic journal commit, by default up to 100 ms.
@@ -95,6 +100,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             awaitEachCall(),
             () -> catalog,
             worker,
+            new BodyWindows(),
+            budget,
             attachment -> Objects.checkIndex(attachment.length, 2));
     ExternalDocumentStore opened = external;
     // A deposed leader keeps reporting, and its state must not pass for its successor's.
@@ -615,7 +622,8 @@ abstract class MongoStoreContract extends DocumentStoreContract {
             external.validatePatch(
                 KEY,
                 version,
-                List.of(edit),
+                Patch.of(List.of(edit)),
+                () -> true,
                 obstacle ->
                     callback.accept(
                         Optional.ofNullable(obstacle).map(found -> found.cause().getCode()))));

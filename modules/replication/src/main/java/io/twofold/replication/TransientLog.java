@@ -124,7 +124,8 @@ public final class TransientLog {
     if (valueEnd > store.loop().getLimit(MAX_SHARED_RECORD_BYTES) || isOpenSegmentFull) {
       buffer = valueEnd > MAX_RETAINED_BUFFER_BYTES ? new ByteWriter() : buffer;
       storeAlone(
-          new Entry(Arrays.copyOf(bytes, keyEnd), Arrays.copyOfRange(bytes, keyEnd, valueEnd)),
+          Arrays.copyOf(bytes, keyEnd),
+          new ByteSlice().wrap(bytes, keyEnd, valueEnd - keyEnd),
           --lastSingleHandle);
       return lastSingleHandle;
     }
@@ -197,7 +198,9 @@ public final class TransientLog {
       segments
           .getFirst()
           .forEachLiveRecord(
-              keyspace, (record, index) -> storeAlone(record, toHandle(number, index)));
+              keyspace,
+              (record, index) ->
+                  storeAlone(record.key(), ByteSlice.of(record.value()), toHandle(number, index)));
       deleteFirstSegment();
     }
     while (!segments.isEmpty() && !segments.getFirst().hasLiveRecord()) {
@@ -223,9 +226,9 @@ public final class TransientLog {
     store.deleteTransient(TransientSegment.encodeKey(keyspace, number));
   }
 
-  private void storeAlone(Entry record, long handle) {
-    keysOfSingleRecords.put(handle, record.key());
-    store.putTransient(record.key(), record.value());
+  private void storeAlone(byte[] key, ByteSlice value, long handle) {
+    keysOfSingleRecords.put(handle, key);
+    store.putTransient(ByteSlice.of(key), value);
   }
 
   private static long toHandle(long segmentNumber, int index) {

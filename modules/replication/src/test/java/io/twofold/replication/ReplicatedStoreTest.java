@@ -184,6 +184,20 @@ class ReplicatedStoreTest {
   }
 
   @Test
+  void writesOfALargeUnappliedBatchAreRead() {
+    replica.run(
+        () -> {
+          store.put(encode("large"), new byte[1 << 20]);
+          store.put(KEY, encode("a"));
+          store.get(KEY, _ -> {});
+          store.append(KEY, encode("b"));
+          store.append(KEY, encode("c"));
+        });
+
+    assertThat(replica.get(KEY)).isEqualTo(encode("abc"));
+  }
+
+  @Test
   void writeBacklogLastsFromTheOpenBatchUntilItIsApplied() {
     replica.run(
         () -> {

@@ -81,7 +81,7 @@ final class CommandExecutor {
       branch.reject(rejection.toError(commands.operationIndex()));
       return;
     }
-    branch.completeExecution();
+    participant.completeExecution(branch);
   }
 
   /** Returns false if the request was refused for lack of memory. */

@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.TransactionError;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.DurabilityQueue;
+import io.twofold.replication.LargeWriteQueue;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
@@ -47,6 +48,7 @@ final class RowParticipant implements Participant<RowBranch> {
   private final CommandExecutor executor;
   private final WriteApplier applier;
   private final CommitQueue commitQueue;
+  private final LargeWriteQueue largeWrites;
   private long commitCount;
   private boolean isRecovered;
 
@@ -68,6 +70,7 @@ final class RowParticipant implements Participant<RowBranch> {
     this.executor = new CommandExecutor(this, restrictions);
     this.applier = new WriteApplier(store);
     this.commitQueue = new CommitQueue(store, this::applyCommit);
+    this.largeWrites = new LargeWriteQueue(store, context.budgets().largeWrites());
     this.prepareLog = new TransientLog(store, RowKeys.PREPARE_KEYSPACE);
     this.preparing =
         new DurabilityQueue<>(
@@ -196,6 +199,15 @@ final class RowParticipant implements Participant<RowBranch> {
     }
   }
 
+  /** Ends a request whose commands have run. A large prepare first waits for the node's window. */
+  void completeExecution(RowBranch branch) {
+    if (branch.isPrepareRequested() && largeWrites.isLarge(branch.changeBytes)) {
+      largeWrites.submitWrite(branch.changeBytes, branch::completeExecution);
+    } else {
+      branch.completeExecution();
+    }
+  }
+
   private void refuseUnpreparedBranches(TransactionError error) {
     for (RowBranch branch : List.copyOf(server.getBranches())) {
       if (!branch.isPrepared()) {
@@ -233,7 +245,11 @@ final class RowParticipant implements Participant<RowBranch> {
       store.confirmLeadership(branch::acknowledgeCommit);
       return;
     }
-    commitQueue.submitCommit(branch);
+    if (largeWrites.isLarge(branch.writtenBytes)) {
+      largeWrites.submitWrite(branch.writtenBytes, () -> applyCommit(branch));
+    } else {
+      commitQueue.submitCommit(branch);
+    }
   }
 
   private void applyCommit(RowBranch branch) {

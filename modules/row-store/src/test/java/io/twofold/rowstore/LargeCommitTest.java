@@ -13,6 +13,7 @@ import io.twofold.model.Result;
 import io.twofold.model.TableSchema;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.RowShardFixture.Transaction;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.store.SimulatedStore;
 import io.twofold.transaction.ParticipantRequest.Commit;
@@ -67,6 +68,38 @@ class LargeCommitTest {
 
     assertThat(shard.listPrepareRecords()).isEmpty();
     assertThat(readStock()).isEqualTo(ADD_COUNT);
+  }
+
+  @Test
+  void largePreparesWaitForTheReplicationOfEarlierOnes() {
+    shard.store.loseQuorum();
+    long initialBytes = shard.store.getWrittenBytes();
+
+    IntStream.range(0, 20).forEach(id -> shard.begin().prepare(putLargeDepot(id)));
+
+    assertThat(shard.store.getWrittenBytes() - initialBytes)
+        .isBetween((long) NOTE_BYTES, 10L * NOTE_BYTES);
+  }
+
+  @Test
+  void largeWritesWaitWhileAnotherShardFillsTheWindowAndSmallOnesDoNot() {
+    Transaction voted = shard.begin().prepare(putLargeDepot(0));
+    ByteWindow.Share otherShard = shard.budgets.largeWrites().openShare(Runnable::run, 1);
+    assertThat(otherShard.tryReserve(Integer.MAX_VALUE)).isTrue();
+    long initialBytes = shard.store.getWrittenBytes();
+
+    sendCommits(List.of(voted));
+    shard.begin().prepare(putLargeDepot(1)).abort();
+    Transaction waiting = shard.begin().prepare(putLargeDepot(2));
+    shard.commit(
+        new Operation.RowPut("depots", toColumns("id", 3), toColumns("stock", 0, "note", "")));
+
+    assertThat(shard.store.getWrittenBytes() - initialBytes).isLessThan(NOTE_BYTES);
+    otherShard.close();
+    shard.world.runFor(100);
+    assertThat(voted.listResponses(Committed.class)).isNotEmpty();
+    waiting.commit();
+    assertThat(shard.listPrepareRecords()).isEmpty();
   }
 
   @Test

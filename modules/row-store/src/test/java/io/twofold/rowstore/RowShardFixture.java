@@ -19,6 +19,7 @@ import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardRouter;
 import io.twofold.replication.TransientLog;
 import io.twofold.rowstore.format.RowKeys;
+import io.twofold.runtime.BufferBudgets;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Settings;
@@ -53,6 +54,7 @@ final class RowShardFixture implements ShardRouter {
   Catalog catalog = Catalog.EMPTY;
   long coordinatorTerm = 1;
   SimulatedStore store;
+  BufferBudgets budgets;
   private final RowBinder binder = new RowBinder(SHARD_COUNTS);
   private final SimulatedNode shardNode;
   private final EventLoop coordinatorLoop;
@@ -73,10 +75,10 @@ final class RowShardFixture implements ShardRouter {
             runtime -> {
               store =
                   new SimulatedStore(SHARD, ++shardTerm, runtime.loops().getFirst(), durableData);
-              new RowStore(
-                      new ClusterContext(
-                          SHARD_COUNTS, this, () -> catalog, settings, runtime.meters()))
-                  .start(store);
+              ClusterContext context =
+                  new ClusterContext(SHARD_COUNTS, this, () -> catalog, settings, runtime.meters());
+              budgets = context.budgets();
+              new RowStore(context).start(store);
             });
     world.runFor(5);
   }

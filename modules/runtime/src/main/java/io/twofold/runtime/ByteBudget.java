@@ -130,6 +130,18 @@ public final class ByteBudget {
       return true;
     }
 
+    /**
+     * Counts bytes that cannot be refused (R30), even past the capacity. Does nothing after {@link
+     * #close}.
+     */
+    public void forceReserve(long byteCount) {
+      if (!isClosed && byteCount > 0) {
+        usedBytes.addAndGet(byteCount);
+        reservedBytes += byteCount;
+        accountBytes += byteCount;
+      }
+    }
+
     /** As {@link ByteBudget#release}. Does nothing after {@link #close}. */
     public void release(long byteCount) {
       if (isClosed || byteCount == 0) {

@@ -22,6 +22,9 @@ public final class ByteWriter {
   /** Room beyond a large write, so that the few bytes after it do not double the array. */
   private static final int SPARE_BYTES = 256;
 
+  /** A larger array grows by a quarter, since no budget counts its unused capacity. */
+  private static final int MAX_DOUBLED_BYTES = 4 << 20;
+
   private final @Nullable SegmentBuilder segments;
   private byte[] buffer;
   private int size;
@@ -223,6 +226,7 @@ public final class ByteWriter {
 
   private void grow(int byteCount) {
     int minCapacity = Math.addExact(size, byteCount + Math.min(byteCount, SPARE_BYTES));
-    buffer = Arrays.copyOf(buffer, Math.max(minCapacity, buffer.length * 2));
+    int growthBytes = buffer.length > MAX_DOUBLED_BYTES ? buffer.length / 4 : buffer.length;
+    buffer = Arrays.copyOf(buffer, Math.max(minCapacity, buffer.length + growthBytes));
   }
 }

@@ -142,6 +142,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
     return requestNumber;
   }
 
+  /** Returns whether the running request ends with a prepare. */
+  public final boolean isPrepareRequested() {
+    return isPrepareRequested;
+  }
+
   /** Returns the version of the catalog that the latest request was bound to. */
   public final long getCatalogVersion() {
     return catalogVersion;

@@ -1,5 +1,6 @@
 package io.twofold.coordinator.gateway;
 
+import com.dynatrace.hash4j.hashing.HashStream128;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.coordinator.Work;
 import io.twofold.model.ErrorCode;
@@ -11,6 +12,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a request's bound operations, and groups them by shard. Reusable. */
 final class WorkBuilder {
@@ -23,8 +25,12 @@ final class WorkBuilder {
   private static final ThreadLocal<WorkBuilder> BUILDERS =
       ThreadLocal.withInitial(WorkBuilder::new);
 
-  private final BoundOperation operation = new BoundOperation();
+  private BoundOperation operation = new BoundOperation();
   private final ByteWriter meanings = new ByteWriter(1024);
+
+  /** Has consumed the bytes that precede {@link #meanings}, or is null if there are none. */
+  private @Nullable HashStream128 meaningHash;
+
   private final ByteWriter commands = new ByteWriter(1024);
   private final ByteWriter parts = new ByteWriter(1024);
 
@@ -43,7 +49,9 @@ final class WorkBuilder {
   static WorkBuilder acquire(int requestBytes) {
     WorkBuilder builder = requestBytes <= MAX_REUSED_BYTES ? BUILDERS.get() : new WorkBuilder();
     builder.meanings.truncate(0);
+    builder.meaningHash = null;
     builder.commands.truncate(0);
+    builder.commands.reserve(requestBytes);
     builder.parts.truncate(0);
     builder.commandOffsets.clear();
     builder.commandOffsets.add(0);
@@ -83,11 +91,31 @@ final class WorkBuilder {
       routes.add((long) operation.getShardCode(index) << Integer.SIZE | indexAndFlag);
     }
     commandOffsets.add(commands.writeRaw(operation.commandWriter()).size());
-    meanings.writeBoolean(isRowOperation).writeBytes(operation.meaningWriter());
+    addMeaning(isRowOperation, operation.meaningWriter());
     writes |= isWrite;
   }
 
+  /** Hashes a large meaning without copying it. */
+  private void addMeaning(boolean isRowOperation, ByteWriter meaning) {
+    meanings.writeBoolean(isRowOperation).writeVarint(meaning.size());
+    if (meanings.size() + meaning.size() <= MAX_REUSED_BYTES) {
+      meanings.writeRaw(meaning);
+      return;
+    }
+    if (meaningHash == null) {
+      meaningHash = Hashing.xxh3_128().hashStream();
+    }
+    meaningHash
+        .putBytes(meanings.array(), 0, meanings.size())
+        .putBytes(meaning.array(), 0, meaning.size());
+    meanings.truncate(0);
+  }
+
   Work build(long catalogVersion, int groupKey, byte[] feedWrites) {
+    if (byteCount > MAX_REUSED_BYTES) {
+      // Each large buffer is freed before the next copy is allocated.
+      operation = new BoundOperation();
+    }
     parts.reserve((int) byteCount + MAX_FRAMING_BYTES * routes.size());
     long[] sorted = routes.elements();
     LongArrays.quickSort(sorted, 0, routes.size());
@@ -110,7 +138,11 @@ final class WorkBuilder {
       }
       Work.endPart(parts, partOffset);
     }
-    byte[] fingerprint = computeFingerprint(meanings.array(), meanings.size());
+    commands.clear(2 * MAX_REUSED_BYTES);
+    byte[] fingerprint =
+        meaningHash == null
+            ? computeFingerprint(meanings.array(), meanings.size())
+            : meaningHash.putBytes(meanings.array(), 0, meanings.size()).get().toByteArray();
     return new Work(
         catalogVersion, fingerprint, writes, parts.toByteArray(), List.of(), groupKey, feedWrites);
   }

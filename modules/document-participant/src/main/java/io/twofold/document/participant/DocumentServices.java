@@ -80,6 +80,8 @@ public final class DocumentServices {
               databases.getDatabase(host.shard()),
               context.catalog(),
               createWorker(host),
+              windows,
+              context.budgets().participants(),
               attachment -> Intent.decode(attachment).patch().decodeEdits());
       store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
       views.start(

@@ -1,7 +1,7 @@
 package io.twofold.document.participant;
 
-import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.Patch;
 import io.twofold.document.store.PatchValidator;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.ByteKey;
@@ -53,15 +53,16 @@ final class PatchValidation {
       onValidated.run();
       return;
     }
-    List<Edit> edits = hold.getDraft().getPatch().decodeEdits();
+    Patch patch = hold.getDraft().getPatch();
     validator.validatePatch(
         hold.key,
         hold.version,
-        edits,
+        patch,
+        branch::isActive,
         obstacle -> {
           if (obstacle != null) {
             // Both lists end with the same writes. A draft omits those before a replacement.
-            int laterCount = edits.size() - 1 - obstacle.editIndex();
+            int laterCount = patch.editCount() - 1 - obstacle.editIndex();
             int index = indexes.get(Math.max(0, indexes.size() - 1 - laterCount));
             recordRejection(hold.key, obstacle.cause(), index);
           }

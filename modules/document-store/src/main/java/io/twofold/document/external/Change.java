@@ -28,16 +28,21 @@ record Change(ByteKey key, List<Edit> patch, Document result) implements Message
     List<Edit> edits = new ArrayList<>();
     for (Change change : changes) {
       if (change.version() > recordVersion) {
-        for (Edit edit : change.patch) {
-          // A deleted record has no version, so the edits before its deletion must not be repeated.
-          if (edit.discardsBody()) {
-            edits.clear();
-          }
-          edits.add(edit);
-        }
+        appendEdits(edits, change.patch);
       }
     }
     return edits;
+  }
+
+  /** Adds {@code laterEdits} to {@code edits}, and drops all that precede a replaced body. */
+  static void appendEdits(List<Edit> edits, List<Edit> laterEdits) {
+    for (Edit edit : laterEdits) {
+      // A deleted record has no version, so the edits before its deletion must not be repeated.
+      if (edit.discardsBody()) {
+        edits.clear();
+      }
+      edits.add(edit);
+    }
   }
 
   long version() {

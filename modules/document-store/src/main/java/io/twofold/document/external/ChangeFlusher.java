@@ -94,6 +94,7 @@ final class ChangeFlusher {
       store.runOnWorker(
           Edit.estimateSize(edits),
           usesBody ? state.outline().size() : 0,
+          () -> true,
           () -> PatchPlan.compute(store.database, state, document, edits),
           plan -> {
             switch (plan) {

@@ -9,6 +9,7 @@ import io.twofold.document.json.Outline;
 import io.twofold.document.json.Patch;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.document.store.AbsentVersions;
+import io.twofold.document.store.BodyWindows;
 import io.twofold.document.store.BodyWorker;
 import io.twofold.document.store.CollectionDirectory;
 import io.twofold.document.store.Document;
@@ -20,7 +21,9 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
+import io.twofold.runtime.ByteWindow;
 import io.twofold.runtime.EventLoop;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -45,10 +48,18 @@ public final class ExternalDocumentStore
   private static final long REPORT_INTERVAL_MS = 250;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
+  /** About how many copies of its input a {@link PatchPlan} makes. */
+  private static final int PLAN_COPY_COUNT = 6;
+
   final ReplicatedStore log;
   final EventLoop loop;
   final DocumentDatabase database;
   private final BodyWorker worker;
+  private final ByteWindow.Share planWindow;
+
+  /** Counts committed patches until they are flushed, so that they keep new large attempts out. */
+  private final ByteBudget.Account account;
+
   private final CollectionDirectory collections;
   private final DatabaseHealth health;
   final DataProblems problems;
@@ -68,11 +79,17 @@ public final class ExternalDocumentStore
       DocumentDatabase database,
       Supplier<Catalog> catalog,
       BodyWorker worker,
+      BodyWindows windows,
+      ByteBudget budget,
       Consumer<byte[]> attachmentValidator) {
     this.log = log;
     this.loop = log.loop();
     this.database = database;
     this.worker = worker;
+    this.planWindow = windows.largeRewrites().openShare(loop, Long.MAX_VALUE);
+    this.account = budget.openAccount();
+    log.onClose(planWindow::close);
+    log.onClose(account::close);
     this.collections = new CollectionDirectory(catalog);
     this.health = new DatabaseHealth(loop, log.shard(), database.getName());
     this.problems = new DataProblems(collections);
@@ -80,7 +97,7 @@ public final class ExternalDocumentStore
         new DatabaseSession(
             log, database, collections, health, problems, attachmentValidator, this::isDrained);
     this.absentVersions = new AbsentVersions(loop, session.issueVersion());
-    this.changes = new UnflushedChanges(log);
+    this.changes = new UnflushedChanges(log, account);
     this.flusher = new ChangeFlusher(this, changes);
     this.projections = new ProjectionQueue(worker, session);
   }
@@ -138,16 +155,21 @@ public final class ExternalDocumentStore
   @Override
   public void compareAndSet(
       ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
-    compareAndSet(key, expectedVersion, patch.decodeEdits(), attachment, callback);
+    int byteCount = patch.size();
+    account.forceReserve(byteCount);
+    planAndLogChange(
+        key,
+        expectedVersion,
+        patch,
+        attachment,
+        version -> {
+          account.release(byteCount);
+          callback.accept(version);
+        });
   }
 
-  @Override
-  public void compareAndSet(
-      ByteKey key,
-      long expectedVersion,
-      List<Edit> patch,
-      byte[] attachment,
-      LongConsumer callback) {
+  private void planAndLogChange(
+      ByteKey key, long expectedVersion, Patch patch, byte[] attachment, LongConsumer callback) {
     Consumer<PatchPlan.@Nullable Ready> compareAndLog =
         ready ->
             read(
@@ -166,7 +188,7 @@ public final class ExternalDocumentStore
                     callback.accept(CONFLICT);
                   }
                 });
-    if (patch.isEmpty()) {
+    if (patch.editCount() == 0) {
       compareAndLog.accept(null);
       return;
     }
@@ -176,6 +198,7 @@ public final class ExternalDocumentStore
         patch,
         false,
         false,
+        () -> true,
         (state, plan) -> {
           if (plan instanceof PatchPlan.Ready ready) {
             compareAndLog.accept(ready);
@@ -188,7 +211,7 @@ public final class ExternalDocumentStore
                 key,
                 false,
                 () -> true,
-                _ -> compareAndSet(key, expectedVersion, patch, attachment, callback));
+                _ -> planAndLogChange(key, expectedVersion, patch, attachment, callback));
           } else {
             callback.accept(INVALID_PATCH);
           }
@@ -198,17 +221,22 @@ public final class ExternalDocumentStore
 
   @Override
   public void validatePatch(
-      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable Obstacle> callback) {
+      ByteKey key,
+      long version,
+      Patch patch,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Obstacle> callback) {
     planPatch(
         key,
         version,
         patch,
         true,
         false,
+        isNeeded,
         (_, plan) ->
             callback.accept(
                 plan instanceof PatchPlan.Invalid(var cause, int validCount)
-                    ? new Obstacle(cause, Math.min(validCount, patch.size() - 1))
+                    ? new Obstacle(cause, Math.min(validCount, patch.editCount() - 1))
                     : null),
         () -> callback.accept(null));
   }
@@ -287,9 +315,10 @@ public final class ExternalDocumentStore
   private void planPatch(
       ByteKey key,
       long version,
-      List<Edit> patch,
+      Patch patch,
       boolean isVote,
       boolean usesBody,
+      BooleanSupplier isNeeded,
       BiConsumer<RecordState, PatchPlan> onPlanned,
       Runnable onConflict) {
     Consumer<RecordState> onFound =
@@ -297,18 +326,20 @@ public final class ExternalDocumentStore
           List<Edit> unflushed = listEdits(key, state);
           StoredDocument document = usesBody ? state.document() : null;
           runOnWorker(
-              Edit.estimateSize(unflushed) + Edit.estimateSize(patch),
+              Edit.estimateSize(unflushed) + patch.size(),
               usesBody ? state.outline().size() : 0,
+              isNeeded,
               () -> {
                 PatchPlan plan =
-                    PatchPlan.compute(database, state, document, unflushed, patch, isVote);
+                    PatchPlan.compute(
+                        database, state, document, unflushed, patch.decodeEdits(), isVote);
                 return isVote
                     ? plan.checkIndexes(database, DocumentKeys.getCollectionId(key))
                     : plan;
               },
               plan -> {
                 if (plan instanceof PatchPlan.NeedsBody) {
-                  planPatch(key, version, patch, isVote, true, onPlanned, onConflict);
+                  planPatch(key, version, patch, isVote, true, isNeeded, onPlanned, onConflict);
                 } else {
                   onPlanned.accept(state, plan);
                 }
@@ -409,15 +440,41 @@ public final class ExternalDocumentStore
     return problems.getInvalidationCount(key);
   }
 
-  /** Is {@link BodyWorker#run} for a task that applies edits to a body from the database. */
-  <T> void runOnWorker(long editBytes, int bodyBytes, Supplier<T> task, Consumer<T> callback) {
-    session.retainBody(bodyBytes);
-    worker.run(
-        editBytes + bodyBytes,
-        task,
-        result -> {
+  /**
+   * Is {@link BodyWorker#run} for a task that applies edits to a body from the database. A large
+   * one waits for the node's window, and is dropped unless {@code isNeeded} at its turn (R31).
+   */
+  <T> void runOnWorker(
+      long editBytes,
+      int bodyBytes,
+      BooleanSupplier isNeeded,
+      Supplier<T> task,
+      Consumer<T> callback) {
+    long inputBytes = editBytes + bodyBytes;
+    if (worker.isInline(inputBytes)) {
+      callback.accept(task.get());
+      return;
+    }
+    Runnable releaser =
+        () -> {
           session.releaseBody(bodyBytes);
-          callback.accept(result);
+          planWindow.releaseBytes(PLAN_COPY_COUNT * inputBytes);
+        };
+    session.retainBody(bodyBytes);
+    planWindow.reserveBytes(
+        PLAN_COPY_COUNT * inputBytes,
+        () -> {
+          if (!isNeeded.getAsBoolean()) {
+            releaser.run();
+            return;
+          }
+          worker.run(
+              inputBytes,
+              task,
+              result -> {
+                releaser.run();
+                callback.accept(result);
+              });
         });
   }
 

@@ -99,8 +99,10 @@ sealed interface PatchPlan {
             "the size would be %d bytes, the limit is %d"
                 .formatted(draft.getSize(), Limits.MAX_DOCUMENT_BYTES));
       }
-      EncodedPatch encoded =
-          database.encodePatch(draft.getPatch().decodeEdits(), state.storedSize(), document);
+      List<Edit> effectiveEdits = new ArrayList<>();
+      Change.appendEdits(effectiveEdits, unflushed);
+      Change.appendEdits(effectiveEdits, edits);
+      EncodedPatch encoded = database.encodePatch(effectiveEdits, state.storedSize(), document);
       return encoded == null ? new NeedsBody() : new Ready(encoded, draft.getOutline(), edits);
     } catch (EditException e) {
       return new Invalid(e, validCount);

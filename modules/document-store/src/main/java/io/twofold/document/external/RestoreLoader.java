@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.Patch;
 import io.twofold.document.store.DocumentFormat;
 import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.DocumentStore;
@@ -111,7 +112,8 @@ final class RestoreLoader {
             store.validatePatch(
                 key,
                 version,
-                patch,
+                Patch.of(patch),
+                () -> true,
                 obstacle -> reportFailure(key, obstacle == null ? null : obstacle.cause()));
           } else if (result == DocumentStore.CONFLICT && !store.isDropped(key)) {
             writeIfAbsent(key, patch, onWritten);

@@ -8,6 +8,7 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
+import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.EventLoop;
@@ -27,22 +28,28 @@ final class UnflushedChanges {
       new InternalLimit("unflushed_change_count", 4_000, 16);
   private static final long MAX_BYTES = 32 << 20;
 
-  private record Entry(long handle, long addedAtMs, boolean hasPatch) {}
+  private record Entry(long handle, long addedAtMs, boolean hasPatch, long chargedBytes) {}
 
   private final EventLoop loop;
   private final TransientLog records;
+  private final ByteBudget.Account account;
   private final Map<ByteKey, List<Change>> changesByKey = new HashMap<>();
   private final Map<Long, Entry> entriesByVersion = new HashMap<>();
   private long patchBytes;
 
-  UnflushedChanges(ReplicatedStore log) {
+  UnflushedChanges(ReplicatedStore log, ByteBudget.Account account) {
+    this.account = account;
     this.loop = log.loop();
     this.records = new TransientLog(log, DocumentFormat.UNFLUSHED_KEYSPACE);
   }
 
   void recover(Runnable onRecovered) {
     records.recover(
-        (record, handle) -> index(Change.decode(new ByteReader(record.value())), handle),
+        (record, handle) -> {
+          Change change = Change.decode(new ByteReader(record.value()));
+          // No attempt of this term has reserved an inherited attachment.
+          index(change, handle, change.result().attachment().length);
+        },
         () -> {
           Comparator<Change> byVersion = Comparator.comparingLong(Change::version);
           changesByKey.values().forEach(changes -> changes.sort(byVersion));
@@ -61,7 +68,7 @@ final class UnflushedChanges {
     if (!changes.isEmpty() && changes.getLast().patch().isEmpty()) {
       removeRecord(changes.removeLast());
     }
-    index(change, records.add(writer -> Versions.encode(change.version(), writer), change));
+    index(change, records.add(writer -> Versions.encode(change.version(), writer), change), 0);
   }
 
   /** Removes a document's changes up to {@code version}, except one with its current attachment. */
@@ -104,15 +111,20 @@ final class UnflushedChanges {
         .summaryStatistics();
   }
 
-  private void index(Change change, long handle) {
+  private void index(Change change, long handle, int inheritedBytes) {
+    long byteCount = Edit.estimateSize(change.patch());
     changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>(2)).add(change);
     entriesByVersion.put(
-        change.version(), new Entry(handle, loop.nowMs(), !change.patch().isEmpty()));
-    patchBytes += Edit.estimateSize(change.patch());
+        change.version(),
+        new Entry(handle, loop.nowMs(), !change.patch().isEmpty(), byteCount + inheritedBytes));
+    patchBytes += byteCount;
+    account.forceReserve(byteCount + inheritedBytes);
   }
 
   private void removeRecord(Change change) {
-    records.remove(requireNonNull(entriesByVersion.remove(change.version())).handle);
+    Entry entry = requireNonNull(entriesByVersion.remove(change.version()));
+    records.remove(entry.handle);
     patchBytes -= Edit.estimateSize(change.patch());
+    account.release(entry.chargedBytes);
   }
 }

@@ -1,9 +1,9 @@
 package io.twofold.document.store;
 
-import io.twofold.document.json.Edit;
 import io.twofold.document.json.EditException;
+import io.twofold.document.json.Patch;
 import io.twofold.runtime.ByteKey;
-import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +19,13 @@ public interface PatchValidator {
   /**
    * Checks that the store can attach {@code patch} to a version, and then apply it (R9).
    *
+   * @param isNeeded once it returns false, the check may end without a callback
    * @param callback receives the obstacle; null if there is none, or if {@code version} is outdated
    */
   void validatePatch(
-      ByteKey key, long version, List<Edit> patch, Consumer<@Nullable Obstacle> callback);
+      ByteKey key,
+      long version,
+      Patch patch,
+      BooleanSupplier isNeeded,
+      Consumer<@Nullable Obstacle> callback);
 }

@@ -1,6 +1,5 @@
 package io.twofold.mongodb.bson;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.twofold.document.json.Draft;
@@ -10,6 +9,7 @@ import io.twofold.document.json.ParsedJson;
 import io.twofold.document.json.ValueMapping;
 import io.twofold.model.ErrorCode;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.bson.BsonArray;
 import org.bson.BsonDocument;
@@ -22,7 +22,7 @@ public enum BsonMapping implements ValueMapping {
 
   @Override
   public byte[] normalize(byte[] value) {
-    return BsonToJson.format(JsonToBson.parse(value)).getBytes(UTF_8);
+    return BsonToJson.formatStream(sink -> JsonToBson.streamValue(value, sink), value.length);
   }
 
   @Override
@@ -34,7 +34,9 @@ public enum BsonMapping implements ValueMapping {
           return false;
         }
         // A program may write back what it has read, and its encoder drops the literal spelling.
-        streamDateObjects(JsonToBson.parse(requireNonNull(draft.read("")))).forEach(dates::remove);
+        JsonToBson.streamValue(
+            requireNonNull(draft.read("")),
+            value -> streamDateObjects(value).forEach(dates::remove));
       }
       requireNoInvalidDate(dates);
     }
@@ -93,7 +95,8 @@ public enum BsonMapping implements ValueMapping {
   }
 
   private static byte[] toComparableText(byte[] value) {
-    return BsonToJson.formatWithPlainNumbers(JsonToBson.parse(value)).getBytes(UTF_8);
+    return BsonToJson.formatWithPlainNumbers(
+        sink -> JsonToBson.streamValue(value, sink), value.length);
   }
 
   /** Parses the value at {@code path} only if it has a type's name, since it may be large. */
@@ -109,8 +112,15 @@ public enum BsonMapping implements ValueMapping {
     }
   }
 
-  /** Returns whether {@code value} has an ordinary object with the members of a valid wrapper. */
-  public static boolean hasObjectInWrapperForm(BsonValue value) {
+  /** Returns whether {@code text} has an ordinary object with the members of a valid wrapper. */
+  public static boolean hasObjectInWrapperForm(byte[] text) {
+    AtomicBoolean isFound = new AtomicBoolean();
+    JsonToBson.streamValue(
+        text, value -> isFound.compareAndSet(false, hasObjectInWrapperForm(value)));
+    return isFound.get();
+  }
+
+  private static boolean hasObjectInWrapperForm(BsonValue value) {
     return switch (value) {
       case BsonArray array -> array.stream().anyMatch(BsonMapping::hasObjectInWrapperForm);
       case BsonDocument object ->

@@ -1,5 +1,7 @@
 package io.twofold.mongodb.bson;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,26 +18,70 @@ import org.bson.BsonString;
 import org.bson.BsonValue;
 
 /** Writes compact JSON text. A value has a wrapper if plain JSON would give it another type. */
-public final class BsonToJson {
+public final class BsonToJson implements BsonSink {
   private final StringBuilder text = new StringBuilder();
   private final boolean hasPlainNumbers;
 
-  private BsonToJson(BsonValue value, boolean hasPlainNumbers) {
+  private BsonToJson(Consumer<BsonSink> producer, boolean hasPlainNumbers, int expectedSize) {
     this.hasPlainNumbers = hasPlainNumbers;
-    writeValue(value);
+    text.ensureCapacity(expectedSize);
+    producer.accept(this);
   }
 
   /** Returns text from which {@link JsonToBson} recovers {@code value}. */
   public static String format(BsonValue value) {
-    return new BsonToJson(value, false).text.toString();
+    return new BsonToJson(sink -> sink.writeValue(value), false, 0).text.toString();
   }
 
-  /** As {@link #format}, but no finite number has a wrapper. */
-  static String formatWithPlainNumbers(BsonValue value) {
-    return new BsonToJson(value, true).text.toString();
+  /** As {@link #format}, in UTF-8, for the value that {@code producer} writes. */
+  public static byte[] formatStream(Consumer<BsonSink> producer, int expectedSize) {
+    return new BsonToJson(producer, false, expectedSize).text.toString().getBytes(UTF_8);
   }
 
-  private void writeValue(BsonValue value) {
+  /** As {@link #formatStream}, but no finite number has a wrapper. */
+  static byte[] formatWithPlainNumbers(Consumer<BsonSink> producer, int expectedSize) {
+    return new BsonToJson(producer, true, expectedSize).text.toString().getBytes(UTF_8);
+  }
+
+  @Override
+  public void startObject() {
+    writeSeparator();
+    text.append('{');
+  }
+
+  @Override
+  public void writeName(String name) {
+    writeSeparator();
+    writeString(name);
+    text.append(':');
+  }
+
+  @Override
+  public void endObject() {
+    text.append('}');
+  }
+
+  @Override
+  public void startArray() {
+    writeSeparator();
+    text.append('[');
+  }
+
+  @Override
+  public void endArray() {
+    text.append(']');
+  }
+
+  /** Writes a comma if the text ends with a value. */
+  private void writeSeparator() {
+    if (!text.isEmpty() && "{[:".indexOf(text.charAt(text.length() - 1)) < 0) {
+      text.append(',');
+    }
+  }
+
+  @Override
+  public void writeValue(BsonValue value) {
+    writeSeparator();
     switch (value) {
       case BsonString string -> writeString(string.getValue());
       case BsonInt32 integer -> text.append(integer.getValue());
@@ -76,23 +122,18 @@ public final class BsonToJson {
   }
 
   private void writeObject(BsonDocument object, Consumer<BsonValue> memberWriter) {
-    int start = text.append('{').length();
+    text.append('{');
     for (Map.Entry<String, BsonValue> member : object.entrySet()) {
-      text.append(text.length() > start ? "," : "");
-      writeString(member.getKey());
-      text.append(':');
+      writeName(member.getKey());
       memberWriter.accept(member.getValue());
     }
-    text.append('}');
+    endObject();
   }
 
   private void writeArray(BsonArray array) {
-    int start = text.append('[').length();
-    for (BsonValue element : array) {
-      text.append(text.length() > start ? "," : "");
-      writeValue(element);
-    }
-    text.append(']');
+    text.append('[');
+    array.forEach(this::writeValue);
+    endArray();
   }
 
   private void writeString(String string) {

@@ -3,8 +3,6 @@ package io.twofold.mongodb.bson;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
-import java.util.HashSet;
-import java.util.Set;
 import org.bson.BsonBinaryReader;
 import org.bson.BsonType;
 import org.bson.RawBsonDocument;
@@ -12,29 +10,34 @@ import org.bson.io.ByteBufferBsonInput;
 
 /** Detects invalid UTF-8, which the driver replaces, and repeated names, which it merges. */
 public final class DecodingLossDetector {
-  private DecodingLossDetector() {}
+  private final ByteBuffer bytes;
+
+  private DecodingLossDetector(ByteBuffer bytes) {
+    this.bytes = bytes;
+  }
 
   public static boolean isLossless(RawBsonDocument document) {
     ValidatingInput input = new ValidatingInput(document);
     try (BsonBinaryReader reader = new BsonBinaryReader(input)) {
-      return readObject(reader) && !input.hasInvalidUtf8;
+      return new DecodingLossDetector(input.bytes).readObject(reader) && !input.hasInvalidUtf8;
     }
   }
 
-  /** Reads every string of an object. Returns false at the first repeated name, at any depth. */
-  private static boolean readObject(BsonBinaryReader reader) {
-    Set<String> names = new HashSet<>();
+  /** Reads every string of an object. Returns false for a repeated name, at any depth. */
+  private boolean readObject(BsonBinaryReader reader) {
+    MemberNames names = new MemberNames(bytes);
     reader.readStartDocument();
-    while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
-      if (!names.add(reader.readName()) || !readValue(reader)) {
+    while (names.advanceToMember(reader)) {
+      reader.readName();
+      if (!readValue(reader)) {
         return false;
       }
     }
     reader.readEndDocument();
-    return true;
+    return names.areDistinct();
   }
 
-  private static boolean readArray(BsonBinaryReader reader) {
+  private boolean readArray(BsonBinaryReader reader) {
     reader.readStartArray();
     while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
       if (!readValue(reader)) {
@@ -45,7 +48,7 @@ public final class DecodingLossDetector {
     return true;
   }
 
-  private static boolean readValue(BsonBinaryReader reader) {
+  private boolean readValue(BsonBinaryReader reader) {
     switch (reader.getCurrentBsonType()) {
       case DOCUMENT -> {
         return readObject(reader);

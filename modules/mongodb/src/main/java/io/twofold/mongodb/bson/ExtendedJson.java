@@ -102,6 +102,12 @@ final class ExtendedJson {
     }
   }
 
+  /** Returns whether any wrapper has a member with {@code name}. Its value is never an array. */
+  static boolean isWrapperMemberName(String name) {
+    return name.startsWith("$")
+        && (TYPE_NAMES.contains(name) || name.equals("$type") || name.equals("$scope"));
+  }
+
   /** Returns whether {@code object} has the members of a valid wrapper. */
   static boolean hasWrapperForm(BsonDocument object) {
     return !unwrap(object).isDocument();

@@ -9,19 +9,22 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.twofold.document.json.EditException;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Limits;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.Set;
-import org.bson.BsonArray;
 import org.bson.BsonBoolean;
 import org.bson.BsonDocument;
 import org.bson.BsonNull;
 import org.bson.BsonString;
 import org.bson.BsonValue;
+import org.jspecify.annotations.Nullable;
 
 /** Parses compact JSON text. */
-public final class JsonToBson {
+public final class JsonToBson extends BsonSource {
   /** The text has been validated, so only the document's size limits it. */
   private static final JsonFactory FACTORY =
       JsonFactory.builder()
@@ -40,34 +43,47 @@ public final class JsonToBson {
    */
   static final String LITERAL_NAME_PREFIX = "\"$\\u00";
 
-  private final String text;
-  private final boolean mayHaveLiteralName;
-  private final Set<String> invalidDates = new LinkedHashSet<>();
+  private static final int MAX_COPIED_BYTES = 32 << 10;
 
-  private JsonToBson(byte[] text) {
-    this.text = new String(text, UTF_8);
-    this.mayHaveLiteralName = this.text.contains(LITERAL_NAME_PREFIX);
+  private static final byte[] LITERAL_PREFIX_BYTES = LITERAL_NAME_PREFIX.getBytes(UTF_8);
+
+  private final byte[] text;
+  private final JsonParser parser;
+  private final Set<String> invalidDates = new LinkedHashSet<>();
+  private boolean isLiteralName;
+
+  // The offsets in text of the quotes around the last name or string.
+  private int openingOffset;
+  private int closingOffset = -1;
+  private boolean hasEscape;
+
+  private JsonToBson(byte[] text) throws IOException {
+    this.text = text;
+    parser =
+        text.length > MAX_COPIED_BYTES
+            ? FACTORY.createParser(new InputStreamReader(new ByteArrayInputStream(text), UTF_8))
+            : FACTORY.createParser(new String(text, UTF_8));
+    readToken();
   }
 
   /** Throws {@link EditException} if BSON cannot represent the value. */
   public static BsonValue parse(byte[] text) {
-    return new JsonToBson(text).parseText();
+    return BsonTreeBuilder.buildTree(sink -> streamValue(text, sink));
   }
 
   /** Returns each date that would be stored as an object, unless it is spelled as one. */
   static Set<String> listInvalidDates(byte[] text) {
-    JsonToBson converter = new JsonToBson(text);
-    converter.parseText();
-    return converter.invalidDates;
+    return streamValue(text, _ -> {});
   }
 
-  private BsonValue parseText() {
-    // The parser reads a long string in chunks, and the offset of a name that spans two is wrong.
-    try (JsonParser parser =
-        mayHaveLiteralName
-            ? FACTORY.createParser(text.toCharArray())
-            : FACTORY.createParser(text)) {
-      return parseValue(parser, parser.nextToken());
+  /** As {@link #parse}, but passes the value to {@code sink}. Returns {@link #listInvalidDates}. */
+  public static Set<String> streamValue(byte[] text, BsonSink sink) {
+    try {
+      JsonToBson source = new JsonToBson(text);
+      try (source.parser) {
+        source.transferValue(sink);
+      }
+      return source.invalidDates;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -82,38 +98,96 @@ public final class JsonToBson {
     return requireWellFormed(name);
   }
 
-  private BsonValue parseValue(JsonParser parser, JsonToken token) throws IOException {
+  @Override
+  boolean isObject() {
+    return parser.hasToken(JsonToken.START_OBJECT);
+  }
+
+  @Override
+  boolean isArray() {
+    return parser.hasToken(JsonToken.START_ARRAY);
+  }
+
+  @Override
+  void enterContainer() {}
+
+  @Override
+  @Nullable String readName() {
+    if (readToken() == JsonToken.END_OBJECT) {
+      return null;
+    }
+    int prefixEnd = Math.min(openingOffset + LITERAL_PREFIX_BYTES.length, closingOffset);
+    isLiteralName =
+        Arrays.equals(
+            text, openingOffset, prefixEnd, LITERAL_PREFIX_BYTES, 0, LITERAL_PREFIX_BYTES.length);
+    String name = requireValidName(readText());
+    readToken();
+    return name;
+  }
+
+  @Override
+  boolean isLiteralName() {
+    return isLiteralName;
+  }
+
+  @Override
+  boolean advanceToElement() {
+    return readToken() != JsonToken.END_ARRAY;
+  }
+
+  @Override
+  BsonValue readScalar() {
+    JsonToken token = parser.currentToken();
     return switch (token) {
-      case START_OBJECT -> parseObject(parser);
-      case START_ARRAY -> {
-        BsonArray array = new BsonArray();
-        for (JsonToken next; (next = parser.nextToken()) != JsonToken.END_ARRAY; ) {
-          array.add(parseValue(parser, next));
-        }
-        yield array;
-      }
-      case VALUE_STRING -> new BsonString(requireWellFormed(parser.getText()));
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> BsonNumbers.parseNumber(parser.getText());
+      case VALUE_STRING -> new BsonString(requireWellFormed(readText()));
+      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> BsonNumbers.parseNumber(readText());
       case VALUE_TRUE, VALUE_FALSE -> BsonBoolean.valueOf(token == JsonToken.VALUE_TRUE);
       case VALUE_NULL -> BsonNull.VALUE;
-      default -> throw new IllegalStateException("token " + token + " does not start a value");
+      default -> throw new IllegalStateException("token " + token + " is not a scalar");
     };
   }
 
-  private BsonValue parseObject(JsonParser parser) throws IOException {
-    BsonDocument object = new BsonDocument();
-    boolean isLiteral = false;
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      isLiteral |=
-          mayHaveLiteralName
-              && text.startsWith(
-                  LITERAL_NAME_PREFIX, (int) parser.currentTokenLocation().getCharOffset());
-      object.put(requireValidName(name), parseValue(parser, parser.nextToken()));
+  private JsonToken readToken() {
+    try {
+      JsonToken token = parser.nextToken();
+      if (token == JsonToken.FIELD_NAME || token == JsonToken.VALUE_STRING) {
+        locateNextString();
+      }
+      return token;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    if (isLiteral) {
-      return object;
+  }
+
+  private void locateNextString() {
+    openingOffset = closingOffset + 1;
+    while (text[openingOffset] != '"') {
+      openingOffset++;
     }
-    BsonValue value = ExtendedJson.unwrap(object);
+    hasEscape = false;
+    closingOffset = openingOffset + 1;
+    while (closingOffset < text.length && text[closingOffset] != '"') {
+      boolean isEscape = text[closingOffset] == '\\';
+      hasEscape |= isEscape;
+      closingOffset += isEscape ? 2 : 1;
+    }
+  }
+
+  private String readText() {
+    if (parser.hasToken(JsonToken.VALUE_STRING) && !hasEscape) {
+      // The parser's buffers would take three more times the string's size.
+      return new String(text, openingOffset + 1, closingOffset - openingOffset - 1, UTF_8);
+    }
+    try {
+      return parser.getText();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Override
+  BsonValue unwrapObject(BsonDocument object) {
+    BsonValue value = super.unwrapObject(object);
     if (value.isDocument() && ExtendedJson.hasDateForm(object)) {
       invalidDates.add(object.getString("$date").getValue());
     }

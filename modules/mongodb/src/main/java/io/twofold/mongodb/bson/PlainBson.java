@@ -1,8 +1,7 @@
 package io.twofold.mongodb.bson;
 
 import io.twofold.model.Limits;
-import java.util.HashSet;
-import java.util.Set;
+import java.nio.ByteBuffer;
 import org.bson.BsonBinaryReader;
 import org.bson.BsonBinarySubType;
 import org.bson.BsonType;
@@ -16,7 +15,11 @@ public final class PlainBson {
   /** Leaves two levels for a wrapper of Extended JSON. */
   private static final int MAX_DEPTH = Limits.MAX_NESTING_DEPTH - 2;
 
-  private PlainBson() {}
+  private final ByteBuffer bytes;
+
+  private PlainBson(ByteBuffer bytes) {
+    this.bytes = bytes;
+  }
 
   /**
    * Returns false if {@code document} may have invalid UTF-8, a repeated name, an object in the
@@ -24,27 +27,24 @@ public final class PlainBson {
    */
   public static boolean isPlain(RawBsonDocument document) {
     try (BsonBinaryReader reader = new BsonBinaryReader(document.getByteBuffer().asNIO())) {
-      return isPlainObject(reader, 1);
+      return new PlainBson(document.getByteBuffer().asNIO()).isPlainObject(reader, 1);
     }
   }
 
-  private static boolean isPlainObject(BsonBinaryReader reader, int depth) {
-    Set<String> names = new HashSet<>();
+  private boolean isPlainObject(BsonBinaryReader reader, int depth) {
+    MemberNames names = new MemberNames(bytes);
     reader.readStartDocument();
-    while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
+    while (names.advanceToMember(reader)) {
       String name = reader.readName();
-      if (name.startsWith("$")
-          || !isPlainText(name)
-          || !names.add(name)
-          || !isPlainValue(reader, depth)) {
+      if (name.startsWith("$") || !isPlainText(name) || !isPlainValue(reader, depth)) {
         return false;
       }
     }
     reader.readEndDocument();
-    return true;
+    return names.areDistinct();
   }
 
-  private static boolean isPlainArray(BsonBinaryReader reader, int depth) {
+  private boolean isPlainArray(BsonBinaryReader reader, int depth) {
     reader.readStartArray();
     while (reader.readBsonType() != BsonType.END_OF_DOCUMENT) {
       if (!isPlainValue(reader, depth)) {
@@ -55,7 +55,7 @@ public final class PlainBson {
     return true;
   }
 
-  private static boolean isPlainValue(BsonBinaryReader reader, int parentDepth) {
+  private boolean isPlainValue(BsonBinaryReader reader, int parentDepth) {
     return switch (reader.getCurrentBsonType()) {
       case DOCUMENT -> parentDepth < MAX_DEPTH && isPlainObject(reader, parentDepth + 1);
       case ARRAY -> parentDepth < MAX_DEPTH && isPlainArray(reader, parentDepth + 1);

@@ -3,6 +3,7 @@ package io.twofold.server.access;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
@@ -17,6 +18,13 @@ public final class LargeRequests {
           Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
           Thread.ofPlatform().name("large-request-", 0).daemon().factory());
 
+  /** Decoding takes up to eight times a request's size, and may use a third of the heap. */
+  private static final int MAX_DECODING_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 1, Integer.MAX_VALUE);
+
+  /** One permit for each byte of the requests on the workers. A larger request runs alone. */
+  private static final Semaphore DECODING_PERMITS = new Semaphore(MAX_DECODING_BYTES, true);
+
   private LargeRequests() {}
 
   /** Starts {@code call} at once, or on a worker if its request has many bytes. */
@@ -24,7 +32,7 @@ public final class LargeRequests {
     if (call.getEncodedRequest().length <= MAX_INLINE_BYTES) {
       call.start();
     } else {
-      WORKERS.execute(call::start);
+      runOnWorker(call.getEncodedRequest().length, call::start);
     }
   }
 
@@ -33,6 +41,20 @@ public final class LargeRequests {
       int byteCount, Supplier<CompletableFuture<T>> starter) {
     return byteCount <= MAX_INLINE_BYTES
         ? starter.get()
-        : CompletableFuture.supplyAsync(starter, WORKERS).thenCompose(started -> started);
+        : CompletableFuture.supplyAsync(starter, task -> runOnWorker(byteCount, task))
+            .thenCompose(started -> started);
+  }
+
+  private static void runOnWorker(int byteCount, Runnable task) {
+    int permitCount = Math.min(byteCount, MAX_DECODING_BYTES);
+    WORKERS.execute(
+        () -> {
+          DECODING_PERMITS.acquireUninterruptibly(permitCount);
+          try {
+            task.run();
+          } finally {
+            DECODING_PERMITS.release(permitCount);
+          }
+        });
   }
 }

@@ -47,7 +47,9 @@ public final class Session {
   /** Decodes and submits a request. The future completes normally, with INVALID for bad input. */
   public CompletableFuture<Reply> submit(@Nullable String id, Supplier<Request> decoder) {
     try {
-      return submitEncoded(RequestWire.encode(decoder.get()));
+      byte[] encoded = RequestWire.encode(decoder.get());
+      // A large request is bound in a task of its own, when its JSON is no longer reachable.
+      return LargeRequests.start(encoded.length, () -> submitEncoded(encoded));
     } catch (RuntimeException e) {
       return CompletableFuture.completedFuture(createFailureReply(id, e));
     }

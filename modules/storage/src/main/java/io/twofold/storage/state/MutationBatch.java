@@ -17,6 +17,9 @@ public final class MutationBatch {
   private final ByteWriter writer = new ByteWriter(1 << 10);
   private final @Nullable RecentKeys recentKeys;
 
+  /** The log entry of a large closed batch, which holds the writes in place of {@link #writer}. */
+  private byte @Nullable [] sharedEntry;
+
   public MutationBatch() {
     this(null);
   }
@@ -27,7 +30,7 @@ public final class MutationBatch {
   }
 
   public int getByteCount() {
-    return writer.size();
+    return sharedEntry == null ? writer.size() : BatchCodec.getMutationBytes(sharedEntry);
   }
 
   public void put(ByteSlice key, ByteSlice value) {
@@ -60,13 +63,27 @@ public final class MutationBatch {
     return BatchCodec.encode(writer);
   }
 
+  /** As {@link #encode}. No write may follow before {@link #clear}. */
+  byte[] closeAndEncode() {
+    byte[] entry = encode();
+    if (writer.size() > BatchCodec.MAX_COMPRESSED_BYTES) {
+      sharedEntry = entry;
+      writer.clear(0);
+    }
+    return entry;
+  }
+
   public void clear() {
+    sharedEntry = null;
     writer.truncate(0);
   }
 
   /** Moves {@code reader} to the writes from {@code offset} on. */
   ByteReader read(int offset, ByteReader reader) {
-    return reader.wrap(writer.array(), offset, writer.size() - offset);
+    int length = getByteCount() - offset;
+    return sharedEntry == null
+        ? reader.wrap(writer.array(), offset, length)
+        : reader.wrap(sharedEntry, sharedEntry.length - length, length);
   }
 
   private ByteWriter beginWrite(Mutation.Type type, ByteSlice key) {

@@ -97,7 +97,7 @@ final class UnappliedWrites {
 
   /** Returns the log entry of the open batch, and opens the next one. */
   byte[] closeBatch() {
-    byte[] entry = openBatch.encode();
+    byte[] entry = openBatch.closeAndEncode();
     openBatch = openNextBatch();
     recentKeys.openNextBatch();
     return entry;
@@ -180,7 +180,8 @@ final class UnappliedWrites {
   private void indexRestOfBatch() {
     Batch batch = requireNonNull(batches.find(unindexedBatchNumber));
     batch.writes.read(unindexedOffset, reader);
-    for (; reader.hasRemaining(); unindexedOffset = reader.position()) {
+    int byteCount = batch.writes.getByteCount();
+    for (; reader.hasRemaining(); unindexedOffset = byteCount - reader.remaining()) {
       mutation.decode(reader);
       if (mutation.isTransient()) {
         continue;

@@ -1,0 +1,17 @@
+# BSON trees of many small values exhausted the heap
+
+Entry: `recheck-memory-3`. Found by a tester of the memory limits.
+
+**Symptom.** With MongoDB and 384 MiB, a committed document of 380,000 nested objects could not be read. One put of 8 million zeros ended nodes instead of being TOO_LARGE.
+
+**Cause.** Each conversion between JSON and BSON built a whole tree, and the size was checked afterwards. So did the checks of dates and of indexes.
+The check for repeated names kept a string for each name.
+
+**Fix.** A `BsonSource` passes a value in parts to a `BsonSink`. `FieldEncoder` stops writing at the size limit. Repeated names are found by sorting their offsets.
+
+A tree is still built for an object directly under a leading Extended JSON name such as `$scope`, for an object with such a name that an edit's path leads through,
+and for a record whose top-level fields may have to be merged: one with misplaced appends of release 0.2.0, or with reserved names that another program wrote.
+
+**Test.** `ConversionMemoryTest` converts such documents in a process with 128 MiB. Its case for a large `$scope` is expected to fail.
+
+**Cost.** The TOO_LARGE message names the limit but no longer the document's size as BSON.

@@ -38,5 +38,6 @@ spend its timeout on the dead ones.
 
 **Fix.** The node sends an empty batch every 50 ms while a message is partly received and has grown within 5 s. The client cannot measure this itself,
 since socket buffers and proxies accept megabytes at once. Released clients need no change.
+These batches [hid slow links](upload-heartbeats-hide-a-slow-link.md), and progress reports have replaced them.
 
 **Test.** `SlowUploadTest`, against the real server.

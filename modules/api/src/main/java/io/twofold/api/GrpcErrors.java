@@ -14,6 +14,7 @@ import java.net.ConnectException;
 import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.security.cert.CertificateException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,15 @@ public final class GrpcErrors {
     }
     io.grpc.Status status = io.grpc.Status.fromThrowable(failure);
     String cause =
-        status.getCause() == null ? status.getDescription() : status.getCause().getMessage();
+        status.getCause() == null ? status.getDescription() : describeFailure(status.getCause());
     return TwofoldException.unavailable("call to " + address + " failed: " + cause);
+  }
+
+  /** OpenSSL has one message for every rejected certificate, and the reason in its cause. */
+  private static @Nullable String describeFailure(Throwable failure) {
+    return failure.getCause() instanceof CertificateException rejection
+        ? "the certificate was rejected: " + rejection.getMessage()
+        : failure.getMessage();
   }
 
   private static String truncateToBytes(String message, int maxBytes) {

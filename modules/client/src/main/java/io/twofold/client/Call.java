@@ -50,6 +50,12 @@ final class Call extends CompletableFuture<Reply> {
 
   int sendCount;
 
+  /** The number, on its stream, of the batch with the last send. */
+  long batchNumber;
+
+  /** Whether the call has been in flight on a stream that failed as silent or slow. */
+  boolean hasFailedOver;
+
   /** The time of the last send, or of the next one while the call is in its backoff. */
   long sendNanos;
 

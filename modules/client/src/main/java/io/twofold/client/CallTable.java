@@ -44,6 +44,11 @@ final class CallTable {
     freeTags[freeTagCount++] = tag;
   }
 
+  boolean anyMatch(Predicate<Call> filter) {
+    return Arrays.stream(calls, 0, usedTagCount)
+        .anyMatch(call -> call != null && filter.test(call));
+  }
+
   /** Removes and returns the matching calls. Their tags stay reserved. */
   List<Call> removeIf(Predicate<Call> filter) {
     List<Call> removedCalls = new ArrayList<>();

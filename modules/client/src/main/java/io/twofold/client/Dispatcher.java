@@ -380,7 +380,9 @@ final class Dispatcher implements Batcher.Sink<Call>, NodeStream.Listener {
     }
     boolean wasReady = stream.isReady();
     // Without another node to turn to, a short silence is no reason to resend.
-    stream.checkLiveness(readyStreams.size() > 1 ? silenceTicks : NodeStream.CONNECT_TICKS);
+    boolean hasOtherNode = readyStreams.size() > 1;
+    stream.checkLiveness(
+        hasOtherNode ? silenceTicks : NodeStream.CONNECT_TICKS, hasOtherNode && options.resend());
     if (wasReady && !stream.isReady()) {
       silenceTicks = Math.min(2 * silenceTicks, NodeStream.CONNECT_TICKS);
       lastSilenceTick = tickCount;

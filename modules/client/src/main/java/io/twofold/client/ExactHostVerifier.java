@@ -21,10 +21,10 @@ record ExactHostVerifier(String host)
 
   /**
    * Returns credentials that trust the same authority, and require {@code host} among a
-   * certificate's DNS names. Credentials without an authority of their own are returned unchanged.
+   * certificate's DNS names. Credentials without TLS are returned unchanged.
    */
   static ChannelCredentials createCredentials(ChannelCredentials credentials, String host) {
-    if (!(credentials instanceof TlsChannelCredentials tls) || tls.getRootCertificates() == null) {
+    if (!(credentials instanceof TlsChannelCredentials tls)) {
       return credentials;
     }
     try {
@@ -34,12 +34,17 @@ record ExactHostVerifier(String host)
                   AdvancedTlsX509TrustManager.Verification.CERTIFICATE_ONLY_VERIFICATION)
               .setSslSocketAndEnginePeerVerifier(new ExactHostVerifier(host))
               .build();
-      trustManager.updateTrustCredentials(
-          CertificateUtils.getX509Certificates(
-              new ByteArrayInputStream(tls.getRootCertificates())));
+      if (tls.getRootCertificates() == null) {
+        trustManager.useSystemDefaultTrustCerts();
+      } else {
+        trustManager.updateTrustCredentials(
+            CertificateUtils.getX509Certificates(
+                new ByteArrayInputStream(tls.getRootCertificates())));
+      }
       return TlsChannelCredentials.newBuilder().trustManager(trustManager).build();
     } catch (GeneralSecurityException | IOException e) {
-      throw new IllegalArgumentException("caFile has no valid certificate", e);
+      throw new IllegalArgumentException(
+          "caFile or the JVM's trust store has no valid certificate", e);
     }
   }
 

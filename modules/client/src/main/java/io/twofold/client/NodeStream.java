@@ -48,6 +48,9 @@ final class NodeStream {
   /** A ping queues behind earlier requests. This allows for their upload at 5 MiB/s. */
   private static final int UPLOAD_BYTES_PER_TICK = 256 << 10;
 
+  /** A shorter upload is not worth the new connection that cancelling it needs. */
+  private static final int SLOW_UPLOAD_TICKS = 400 / TICK_MS;
+
   /** The connection counts as congested while gRPC holds this many unwritten bytes. */
   private static final int MAX_BUFFERED_BYTES = 2 * Batcher.TARGET_MESSAGE_BYTES;
 
@@ -76,9 +79,11 @@ final class NodeStream {
   private final ManagedChannel channel;
   private final CallStreamObserver<InputStream> sender;
   private final CallTable calls = new CallTable();
+  private final UploadProgress upload = new UploadProgress();
   private final WireWriter batch = new WireWriter(1024);
   private long earliestDeadlineNanos = System.nanoTime();
   private long sentCount;
+  private long sentBatchCount;
   private long requestLimit = Long.MAX_VALUE;
   private int silentTicks;
   private int largestInFlightBytes;
@@ -152,7 +157,7 @@ final class NodeStream {
       if (batch.size() == 0) {
         break;
       }
-      batch.sendTo(sender);
+      sendBatch(batch);
       hasSent = true;
     }
     return hasSent;
@@ -181,18 +186,40 @@ final class NodeStream {
         });
   }
 
-  /** Runs every tick. Fails the stream if it is ready and silent for over {@code silenceTicks}. */
-  void checkLiveness(int silenceTicks) {
-    if (isReady && isIdle() && silentTicks < PING_TICKS) {
+  /**
+   * Runs every tick. Fails the stream if it is ready and silent for over {@code silenceTicks}, or
+   * if it is occupied by the upload of calls that have ended.
+   *
+   * @param canFailOver whether calls can be resent to another node. If so, an upload that outlasts
+   *     the silence timeout fails the stream too, but only once for each call.
+   */
+  void checkLiveness(int silenceTicks, boolean canFailOver) {
+    upload.countTick();
+    if (upload.getDurationTicks() > SLOW_UPLOAD_TICKS
+        && !calls.anyMatch(call -> upload.containsCall(call) && !call.isDone())) {
+      fail(
+          TwofoldException.unavailable(
+              "the upload of an ended request to " + address + " was cancelled"));
+      return;
+    }
+    if (isReady && isIdle() && silentTicks < PING_TICKS && !upload.isActive()) {
       silentTicks = 0;
       return;
     }
     int allowedTicks =
         (isReady ? silenceTicks : CONNECT_TICKS) + largestInFlightBytes / UPLOAD_BYTES_PER_TICK;
-    if (++silentTicks > allowedTicks) {
-      fail(
-          TwofoldException.unavailable(
-              address + " was silent for " + allowedTicks * TICK_MS + " ms"));
+    boolean isSlow = canFailOver && upload.getDurationTicks() > allowedTicks;
+    silentTicks++;
+    if ((isSlow || silentTicks > allowedTicks)
+        && upload.isActive()
+        && calls.anyMatch(call -> call.hasFailedOver)) {
+      // The previous node was no faster, and each failover restarts the upload.
+      isSlow = false;
+      allowedTicks = Math.max(allowedTicks, CONNECT_TICKS);
+    }
+    if (isSlow || silentTicks > allowedTicks) {
+      String symptom = isSlow ? " did not receive a request within " : " was silent for ";
+      fail(TwofoldException.unavailable(address + symptom + allowedTicks * TICK_MS + " ms"), true);
     } else if (isReady && silentTicks == PING_TICKS) {
       sendPing();
     }
@@ -200,10 +227,16 @@ final class NodeStream {
 
   /** Closes the connection and reports the unanswered calls. */
   void fail(TwofoldException cause) {
+    fail(cause, false);
+  }
+
+  private void fail(TwofoldException cause, boolean isSilentOrSlow) {
     if (!isClosed) {
       isClosed = true;
       channel.shutdownNow();
-      listener.onFailure(this, cause, calls.removeIf(call -> true));
+      List<Call> unansweredCalls = calls.removeIf(call -> true);
+      unansweredCalls.forEach(call -> call.hasFailedOver |= isSilentOrSlow);
+      listener.onFailure(this, cause, unansweredCalls);
     }
   }
 
@@ -214,11 +247,14 @@ final class NodeStream {
   private void write(Call call, long nowNanos) {
     if (listener.beginSend(call, nowNanos)) {
       // Many large steps in one pass must not exceed the size limit of a message.
-      if (batch.size() >= Batcher.TARGET_MESSAGE_BYTES) {
-        batch.sendTo(sender);
+      // A large call has its own batch, so that its upload can be cancelled when it ends.
+      if (batch.size() > 0
+          && Math.max(batch.size(), call.getRequestSize()) >= Batcher.TARGET_MESSAGE_BYTES) {
+        sendBatch(batch);
       }
       recordInFlight(call);
       sentCount++;
+      call.batchNumber = sentBatchCount + 1;
       StreamWire.addRequest(batch, calls.add(call), call.encodeForSend(nowNanos));
     }
   }
@@ -238,7 +274,12 @@ final class NodeStream {
   }
 
   private void sendPing() {
-    new WireWriter(0).sendTo(sender);
+    sendBatch(new WireWriter(0));
+  }
+
+  private void sendBatch(WireWriter requests) {
+    sentBatchCount++;
+    requests.sendTo(sender);
   }
 
   private final class Receiver implements ClientResponseObserver<InputStream, byte[]> {
@@ -264,6 +305,9 @@ final class NodeStream {
       long nowNanos = System.nanoTime();
       try {
         replies.wrap(batch);
+        if (upload.recordReport(replies.getArrivingBatchNumber()) && !isClosed) {
+          sendPing(); // Its answer shows that the upload has ended.
+        }
         Proto.Leadership leadership = replies.getLeadership();
         if (leadership != null) {
           updateClaims(leadership.getCoordinatorShardsList(), nowNanos);

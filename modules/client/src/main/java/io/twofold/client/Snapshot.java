@@ -73,7 +73,7 @@ public final class Snapshot implements AutoCloseable {
   @Override
   public void close() {
     try {
-      client.await(client.submit(new Request.CloseSnapshot(handle)));
+      client.await(client.submitRelease(new Request.CloseSnapshot(handle)));
     } catch (TwofoldException interrupted) {
       // An interrupt ends only the wait, and the request is still sent.
     }

@@ -111,7 +111,7 @@ public final class Transaction implements AutoCloseable {
         || code == ErrorCode.OVERLOADED) {
       // The coordinator may not have seen the last call, and would wait for the lease to end.
       // A commit that it has seen continues.
-      client.submit(abandon);
+      client.submitRelease(abandon);
     }
   }
 

@@ -33,8 +33,10 @@ import io.twofold.model.TransactionService;
 import io.twofold.model.TwofoldException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -65,12 +67,15 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   private static final TransactionError INTERRUPTED =
       new TransactionError(ErrorCode.UNAVAILABLE, "the calling thread was interrupted");
 
+  private static final int RELEASE_TIMEOUT_MS = 1000;
+
   private final ClientOptions options;
   private final EventLoopGroup ioThreads;
   private final UnaryCaller unaryCaller;
   private final DispatcherPool dispatchers;
   private final List<BiConsumer<Request, CompletableFuture<Reply>>> observers =
       new CopyOnWriteArrayList<>();
+  private final Set<CompletableFuture<Reply>> pendingReleases = ConcurrentHashMap.newKeySet();
   private final AtomicBoolean isClosed = new AtomicBoolean();
 
   TwofoldClient(ClientOptions options) {
@@ -336,13 +341,37 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
     return dispatchers.getStatistics();
   }
 
-  /** Disconnects. Requests in flight complete as UNKNOWN if they may have committed. */
+  /**
+   * Disconnects. Requests in flight complete as UNKNOWN if they may have committed. First waits up
+   * to 1 s, even if interrupted, for unanswered closes of transactions and snapshots.
+   */
   @Override
   public void close() {
     if (isClosed.compareAndSet(false, true)) {
-      dispatchers.close();
-      stopIoThreads(unaryCaller, ioThreads);
+      CompletableFuture<?> releases =
+          CompletableFuture.allOf(pendingReleases.toArray(CompletableFuture<?>[]::new))
+              .completeOnTimeout(null, RELEASE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
+      if (isIoThread()) {
+        releases.thenRun(this::closeConnections);
+      } else {
+        releases.join();
+        closeConnections();
+      }
     }
+  }
+
+  /** Submits a request that frees a handle, and that {@link #close} waits for. */
+  @SuppressWarnings("UndefinedEquals") // A CompletableFuture equals only itself.
+  CompletableFuture<Reply> submitRelease(Request request) {
+    CompletableFuture<Reply> reply = submit(request);
+    pendingReleases.add(reply);
+    reply.thenRun(() -> pendingReleases.remove(reply));
+    return reply;
+  }
+
+  private void closeConnections() {
+    dispatchers.close();
+    stopIoThreads(unaryCaller, ioThreads);
   }
 
   void addObserver(BiConsumer<Request, CompletableFuture<Reply>> observer) {
@@ -363,11 +392,18 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   }
 
   private void requireBlockingAllowed() {
+    if (isIoThread()) {
+      throw new IllegalStateException(
+          "a blocking call on the client's I/O thread would deadlock; use submit or an executor");
+    }
+  }
+
+  private boolean isIoThread() {
     for (EventExecutor ioThread : ioThreads) {
       if (ioThread.inEventLoop()) {
-        throw new IllegalStateException(
-            "a blocking call on the client's I/O thread would deadlock; use submit or an executor");
+        return true;
       }
     }
+    return false;
   }
 }

@@ -130,7 +130,9 @@ final class UnaryCaller {
   private synchronized void skipTarget(Target target) {
     if (channels.remove(target.address, target.channel)) {
       target.channel.shutdown();
-      currentAddress = chooseNextAddress();
+      if (currentAddress.equals(target.address)) {
+        currentAddress = chooseNextAddress();
+      }
     }
   }
 
@@ -144,6 +146,10 @@ final class UnaryCaller {
     int currentIndex = advertisedAddresses.indexOf(currentAddress);
     advertisedIndex = (currentIndex < 0 ? advertisedIndex : currentIndex) + 1;
     return advertisedAddresses.get(Math.floorMod(advertisedIndex, advertisedAddresses.size()));
+  }
+
+  private boolean isSentOnce(MethodDescriptor<?, ?> method) {
+    return !options.resend() && CHANGE_METHODS.contains(method);
   }
 
   private static TwofoldException createClosedException() {
@@ -179,7 +185,7 @@ final class UnaryCaller {
     UnaryCall(
         MethodDescriptor<Q, R> method, Q request, Duration firstTryTimeout, Duration timeout) {
       this.deadlineNanos = System.nanoTime() + timeout.toNanos();
-      this.tryTimeoutNanos = firstTryTimeout.toNanos();
+      this.tryTimeoutNanos = (isSentOnce(method) ? timeout : firstTryTimeout).toNanos();
       this.method = method;
       this.request = request;
     }
@@ -256,9 +262,7 @@ final class UnaryCaller {
         return;
       }
       skipTarget(target);
-      if (!options.resend()
-          && CHANGE_METHODS.contains(method)
-          && !GrpcErrors.isConnectFailure(failure)) {
+      if (isSentOnce(method) && !GrpcErrors.isConnectFailure(failure)) {
         fail(cause);
         return;
       }

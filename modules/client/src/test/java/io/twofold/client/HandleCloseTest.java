@@ -6,6 +6,7 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.Request;
 import io.twofold.model.Status;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -42,6 +43,25 @@ final class HandleCloseTest {
       assertThat(Thread.interrupted()).isTrue();
 
       assertReceived(node, client, "CloseSnapshot");
+    }
+  }
+
+  @Test
+  void closesOnAnInterruptedThreadPrecedeTheCloseOfTheClient() throws IOException {
+    try (FakeNode node = new FakeNode()) {
+      for (int i = 0; i < 20; i++) {
+        node.received.clear();
+        try (TwofoldClient client = node.createClientBuilder().connect()) {
+          Transaction transaction = client.begin(new Request.Begin("id", 0, null));
+          Thread.currentThread().interrupt();
+          transaction.close();
+          new Snapshot(client, "snapshot", null).close();
+        }
+
+        assertThat(Thread.interrupted()).isTrue();
+        FakeNode.waitUntil(
+            () -> node.listReceivedKinds().containsAll(List.of("Abandon", "CloseSnapshot")));
+      }
     }
   }
 

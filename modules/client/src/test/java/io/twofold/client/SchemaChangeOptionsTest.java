@@ -10,6 +10,7 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,6 +29,18 @@ final class SchemaChangeOptionsTest {
       assertThatThrownBy(() -> client.createCollection("c")).isInstanceOf(TwofoldException.class);
 
       assertThat(node.changeTokens).hasSize(1);
+    }
+  }
+
+  @Test
+  void onlySendOfAChangeGetsTheWholeTimeout() throws IOException {
+    try (FakeNode node = new FakeNode();
+        TwofoldClient client =
+            node.createClientBuilder().resend(false).timeout(Duration.ofMinutes(1)).connect()) {
+      node.changeFailures.add(refusal);
+      assertThatThrownBy(() -> client.createCollection("c")).isInstanceOf(TwofoldException.class);
+
+      assertThat(node.changeTimeoutMs).isGreaterThan(10_000);
     }
   }
 

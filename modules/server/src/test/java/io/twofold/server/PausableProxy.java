@@ -7,6 +7,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /** Forwards TCP on loopback. Once paused it is as silent as a stopped process. */
@@ -15,6 +16,7 @@ final class PausableProxy implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private volatile boolean isPaused;
   volatile int uploadBytesPerSecond = Integer.MAX_VALUE;
+  final AtomicLong uploadedBytes = new AtomicLong();
 
   PausableProxy(int targetPort) throws IOException {
     startThread(
@@ -50,6 +52,7 @@ final class PausableProxy implements AutoCloseable {
     for (int length; (length = source.getInputStream().read(buffer)) > 0 && !isPaused; ) {
       destination.getOutputStream().write(buffer, 0, length);
       if (isUpload) {
+        uploadedBytes.addAndGet(length);
         LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(length) / uploadBytesPerSecond);
       }
     }

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.twofold.client.Operations;
 import io.twofold.client.TwofoldClient;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Status;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +15,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client tells a slow upload from a silent node. */
 @Timeout(90)
@@ -46,5 +50,27 @@ final class SlowUploadTest {
 
     assertThat(client.getStatistics().resends()).isZero();
     assertThat(reply.join().status()).isEqualTo(Status.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void uploadOfAnEndedCallDoesNotBlockLaterCalls(boolean isCancelled) {
+    Operation smallPut = Operations.putDocument("c", "k", "1");
+    assertThat(client.transact("first", smallPut).status()).isEqualTo(Status.COMMITTED);
+    String json = '"' + "x".repeat(100 * UPLOAD_BYTES_PER_SECOND) + '"';
+    CompletableFuture<Reply> large =
+        client.submit(
+            new Request.OneShot(
+                "large", List.of(Operations.putDocument("c", "k", json)), isCancelled ? 0 : 2000));
+    if (isCancelled) {
+      Waiting.waitUntil(
+          "the upload starts", () -> proxy.uploadedBytes.get() > UPLOAD_BYTES_PER_SECOND);
+      large.cancel(false);
+    } else {
+      assertThat(large.join().isCommitted()).isFalse();
+    }
+
+    assertThat(client.call(new Request.OneShot("small", List.of(smallPut), 15_000)).status())
+        .isEqualTo(Status.COMMITTED);
   }
 }

@@ -28,12 +28,14 @@ public final class ReplyBatchView {
   private int replyCount;
   private Proto.@Nullable Leadership leadership;
   private long requestLimit;
+  private long arrivingBatchNumber;
 
   public void wrap(byte[] batch) {
     bytes = batch;
     replyCount = 0;
     leadership = null;
     requestLimit = 0;
+    arrivingBatchNumber = 0;
     reader.wrap(batch, 0, batch.length);
     try {
       for (int field; (field = reader.nextField()) != 0; ) {
@@ -42,6 +44,8 @@ public final class ReplyBatchView {
           case Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER ->
               leadership = Proto.Leadership.parseFrom(reader.readBytes());
           case Proto.ReplyBatch.REQUEST_LIMIT_FIELD_NUMBER -> requestLimit = reader.readLong();
+          case Proto.ReplyBatch.ARRIVING_BATCH_NUMBER_FIELD_NUMBER ->
+              arrivingBatchNumber = reader.readLong();
           default -> reader.skipField();
         }
       }
@@ -62,6 +66,11 @@ public final class ReplyBatchView {
   /** Returns 0 if the batch leaves the limit unchanged. */
   public long getRequestLimit() {
     return requestLimit;
+  }
+
+  /** Returns 0 unless the batch reports the progress of an upload. */
+  public long getArrivingBatchNumber() {
+    return arrivingBatchNumber;
   }
 
   public int getReplyCount() {

@@ -80,6 +80,28 @@ public final class RequestView {
     }
   }
 
+  /**
+   * Returns the handle of an Execute or a Commit, even if {@link #open} rejects its other fields.
+   */
+  public static @Nullable String findStepHandle(byte[] bytes) {
+    WireReader reader = new WireReader().wrap(bytes, 0, bytes.length);
+    try {
+      int kindField = reader.nextField();
+      if (kindField == Proto.Request.EXECUTE_FIELD_NUMBER
+          || kindField == Proto.Request.COMMIT_FIELD_NUMBER) {
+        reader.beginMessage();
+        for (int field; (field = reader.nextField()) != 0; reader.skipField()) {
+          if (field == RequestWire.HANDLE) {
+            return reader.readString();
+          }
+        }
+      }
+      return null;
+    } catch (IOException e) {
+      throw WireReader.malformed(e);
+    }
+  }
+
   public Kind kind() {
     return KINDS[kindIndex];
   }

@@ -78,6 +78,10 @@ public final class StreamWire {
     batch.writeBytes(Proto.ReplyBatch.LEADERSHIP_FIELD_NUMBER, leadership.toByteArray());
   }
 
+  public static void addArrivingBatchNumber(WireWriter batch, long batchNumber) {
+    batch.writeVarint(Proto.ReplyBatch.ARRIVING_BATCH_NUMBER_FIELD_NUMBER, batchNumber);
+  }
+
   public static void addRequestLimit(WireWriter batch, long requestLimit) {
     batch.writeVarint(Proto.ReplyBatch.REQUEST_LIMIT_FIELD_NUMBER, requestLimit);
   }

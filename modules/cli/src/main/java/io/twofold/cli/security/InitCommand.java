@@ -169,7 +169,8 @@ public final class InitCommand implements Callable<Integer> {
   private NodeConfig createNode(int id, String hostAndZone, Set<Role> roles) {
     String[] parts = hostAndZone.split("@", 2);
     String host = parts[0];
-    String name = host.replace(':', '-');
+    // A name cannot start with a hyphen, and 0::1 is the same address as ::1.
+    String name = (host.startsWith("::") ? "0" + host : host).replace(':', '-');
     String zone = parts.length == 2 ? parts[1] : name;
     return new NodeConfig(
         id, name, List.copyOf(roles), zone, host, basePort, basePort + 1, basePort + 2);

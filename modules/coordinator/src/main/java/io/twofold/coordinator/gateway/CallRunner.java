@@ -260,7 +260,7 @@ final class CallRunner {
     try {
       request = call.decodeRequest();
     } catch (TwofoldException malformed) {
-      responder.refuse(call, malformed.getStatus(), malformed.getError());
+      renewLease(call, () -> responder.refuse(call, malformed.getStatus(), malformed.getError()));
       return;
     }
     TransactionError error = cause.getError();
@@ -280,9 +280,10 @@ final class CallRunner {
   }
 
   /** Tells the leader of a step that the gateway refuses. Other calls go on at once. */
-  private void renewLease(ClientCall call, Runnable onDone) {
+  void renewLease(ClientCall call, Runnable onDone) {
     CoordinatorRequest renewal =
-        RequestBinder.createLeaseRenewal(call.openRequest(), context.shardCounts().coordinator());
+        RequestBinder.createLeaseRenewal(
+            call.getEncodedRequest(), context.shardCounts().coordinator());
     if (renewal == null) {
       onDone.run();
     } else {

@@ -84,7 +84,8 @@ public final class Gateway implements CallService {
         return;
       }
     } catch (TwofoldException e) {
-      call.complete(Reply.ofError(null, e.getStatus(), e.getError()));
+      runner.renewLease(
+          call, () -> call.complete(Reply.ofError(null, e.getStatus(), e.getError())));
       return;
     }
     runner.start(call, request);

@@ -82,12 +82,13 @@ final class RequestBinder {
   }
 
   /** Returns a check that only renews a step's lease, or null without a step or a valid handle. */
-  static @Nullable CoordinatorRequest createLeaseRenewal(RequestView request, int shardCount) {
-    if (request.kind() != RequestView.Kind.EXECUTE && request.kind() != RequestView.Kind.COMMIT) {
-      return null;
-    }
+  static @Nullable CoordinatorRequest createLeaseRenewal(byte[] encodedRequest, int shardCount) {
     try {
-      Handle handle = Handle.parse(request.handle());
+      String handleText = RequestView.findStepHandle(encodedRequest);
+      if (handleText == null) {
+        return null;
+      }
+      Handle handle = Handle.parse(handleText);
       return handle.coordinatorShard() < shardCount
           ? new CoordinatorRequest.CheckId(
               handle.id(), toAttemptId(handle), 0, LEASE_RENEWAL_TIMEOUT_MS, null)

@@ -55,6 +55,20 @@ public final class Session {
     }
   }
 
+  /** Like {@link #submit}, for a step. Even bad input restarts the lease of {@code handle}. */
+  public CompletableFuture<Reply> submitStep(@Nullable String handle, Supplier<Request> decoder) {
+    try {
+      return submitEncoded(RequestWire.encode(decoder.get()));
+    } catch (RuntimeException e) {
+      Reply refusal = createFailureReply(null, e);
+      // Steps count from 1, so the gateway refuses step 0, and renews the lease as for any refusal.
+      return handle == null
+          ? CompletableFuture.completedFuture(refusal)
+          : submit(null, () -> new Request.Execute(handle, 0, List.of(), 0))
+              .thenApply(_ -> refusal);
+    }
+  }
+
   /** Like {@link #submit}, for the wire bytes of a request. */
   public CompletableFuture<Reply> submitEncoded(byte[] encodedRequest) {
     CompletableFuture<Reply> future = new CompletableFuture<>();

@@ -31,9 +31,6 @@ final class RequestStream implements StreamObserver<InputStream> {
   private static final int MAX_IN_FLIGHT_REQUESTS = 1 << 17;
   private static final int TICK_MS = 50;
 
-  /** How long a partly received message counts as arriving after its latest bytes. */
-  private static final int UPLOAD_STALL_TICKS = 5000 / TICK_MS;
-
   /** What a request counts against the node's budget beyond its encoded size. */
   static final int REQUEST_OVERHEAD_BYTES = 256;
 
@@ -52,7 +49,10 @@ final class RequestStream implements StreamObserver<InputStream> {
 
   private int inFlightCount;
   private int batchRefusalCount;
-  private int remainingUploadTicks;
+  private long receivedBatchCount;
+
+  /** Whether a partly received batch has grown since the last report to the client. */
+  private boolean hasUploadProgress;
 
   /** The results in {@link #batch}, for which {@link #replyBuffer} is charged. */
   private long batchResultBytes;
@@ -86,9 +86,7 @@ final class RequestStream implements StreamObserver<InputStream> {
     sender.setOnCancelHandler(stream::close);
     CallMemory.CURRENT
         .get()
-        .observeUpload(
-            receivedBytes ->
-                stream.remainingUploadTicks = receivedBytes > 0 ? UPLOAD_STALL_TICKS : 0);
+        .observeUpload(receivedBytes -> stream.hasUploadProgress = receivedBytes > 0);
     stream.ticker =
         scheduler.ioThread.scheduleWithFixedDelay(stream::tick, 0, TICK_MS, TimeUnit.MILLISECONDS);
     return stream;
@@ -97,6 +95,7 @@ final class RequestStream implements StreamObserver<InputStream> {
   @Override
   public void onNext(InputStream message) {
     isReading = false;
+    receivedBatchCount++;
     batchArrivalNanos = System.nanoTime();
     batchRefusalCount = 0;
     try {
@@ -238,9 +237,12 @@ final class RequestStream implements StreamObserver<InputStream> {
       StreamWire.addLeadership(
           batch, Proto.Leadership.newBuilder().addAllCoordinatorShards(shardIndexes).build());
       sendBatch();
-    } else if (!isReading || remainingUploadTicks > 0) {
-      // Pings go unread during a pause or an upload, which the client must not take for a failure.
-      remainingUploadTicks = Math.max(0, remainingUploadTicks - 1);
+    } else if (!isReading) {
+      // Pings go unread during a pause, which the client must not take for a failure.
+      sendBatch();
+    } else if (hasUploadProgress) {
+      hasUploadProgress = false;
+      StreamWire.addArrivingBatchNumber(batch, receivedBatchCount + 1);
       sendBatch();
     }
   }

@@ -59,8 +59,8 @@ final class Routes {
     add("POST", "/v1/transactions", call -> submit(call, RequestJson::readOneShot));
     add("POST", "/v1/transactions/batch", Routes::submitBatch);
     add("POST", "/v1/transactions/begin", call -> submit(call, RequestJson::readBegin));
-    add("POST", "/v1/transactions/execute", call -> submit(call, RequestJson::readExecute));
-    add("POST", "/v1/transactions/commit", call -> submit(call, RequestJson::readCommit));
+    add("POST", "/v1/transactions/execute", call -> submitStep(call, RequestJson::readExecute));
+    add("POST", "/v1/transactions/commit", call -> submitStep(call, RequestJson::readCommit));
     add("POST", "/v1/transactions/rollback", call -> submit(call, RequestJson::readRollback));
     add("POST", "/v1/transactions/abandon", call -> submit(call, RequestJson::readAbandon));
     add("POST", "/v1/snapshots", Routes::openSnapshot);
@@ -225,6 +225,15 @@ final class Routes {
   private static CompletableFuture<Reply> submit(
       Session session, JsonInput input, Function<JsonInput, Request> reader) {
     return session.submit(input.findString("id"), () -> reader.apply(input));
+  }
+
+  private static CompletableFuture<Response> submitStep(
+      HttpCall call, Function<JsonInput, Request> reader) {
+    Session session = call.openSession();
+    JsonInput input = call.parseBody();
+    return session
+        .submitStep(input.findString("handle"), () -> reader.apply(input))
+        .thenApply(Response::ofReply);
   }
 
   private static CompletableFuture<Response> submitBatch(HttpCall call) {

@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -39,6 +40,9 @@ final class MetadataClient {
   private final MetadataCodec codec = new MetadataCodec();
   private final ArrayDeque<Fetch> fetches = new ArrayDeque<>();
   private boolean isFetching;
+
+  /** Only the first has a proposal in flight, since at most one for each version can succeed. */
+  private final ArrayDeque<Update> proposers = new ArrayDeque<>();
 
   private record Fetch(
       CompletableFuture<ClusterMetadata> result,
@@ -81,27 +85,32 @@ final class MetadataClient {
     }
   }
 
+  /** The request lasts until its last caller expires, since the first may be about to. */
   private void sendFetch() {
-    while (!fetches.isEmpty() && loop.nowMs() >= fetches.getFirst().deadlineMs) {
-      fetches.removeFirst().result.completeExceptionally(createTimeoutError(Status.RETRY));
-    }
     // The response may miss a change that precedes a later caller.
-    int callerCount = fetches.size();
-    isFetching = callerCount > 0;
+    ArrayDeque<Fetch> callers = new ArrayDeque<>(fetches);
+    fetches.clear();
+    isFetching = !expireFetches(callers);
     if (isFetching) {
       new LeaderCall(
               localMetadata.get(),
               null,
-              fetches.getFirst().deadlineMs,
+              () -> expireFetches(callers),
               this::sendFetch,
               current -> {
-                for (int index = 0; index < callerCount; index++) {
-                  fetches.removeFirst().onResponse.accept(current);
-                }
+                callers.forEach(caller -> caller.onResponse.accept(current));
                 sendFetch();
               })
           .sendIfDue();
     }
+  }
+
+  /** Fails and removes the expired {@code callers}, and returns whether none remains. */
+  private boolean expireFetches(ArrayDeque<Fetch> callers) {
+    while (!callers.isEmpty() && loop.nowMs() >= callers.getFirst().deadlineMs) {
+      callers.removeFirst().result.completeExceptionally(createTimeoutError(Status.RETRY));
+    }
+    return callers.isEmpty();
   }
 
   /**
@@ -111,7 +120,7 @@ final class MetadataClient {
   private final class LeaderCall {
     private final List<KnownCatalog> catalogs = new ArrayList<>();
     private final @Nullable Message encodedProposal;
-    private final long deadlineMs;
+    private final BooleanSupplier isExpired;
     private final Runnable onTimeout;
     private final Consumer<ClusterMetadata> onResponse;
     private final List<Cancellable> sends = new ArrayList<>();
@@ -123,10 +132,10 @@ final class MetadataClient {
     LeaderCall(
         ClusterMetadata base,
         @Nullable ClusterMetadata proposal,
-        long deadlineMs,
+        BooleanSupplier isExpired,
         Runnable onTimeout,
         Consumer<ClusterMetadata> onResponse) {
-      this.deadlineMs = deadlineMs;
+      this.isExpired = isExpired;
       this.onTimeout = onTimeout;
       this.onResponse = onResponse;
       catalogs.add(codec.describeCatalog(base.catalog()));
@@ -139,7 +148,7 @@ final class MetadataClient {
     }
 
     void sendIfDue() {
-      if (loop.nowMs() >= deadlineMs) {
+      if (isExpired.getAsBoolean()) {
         sends.forEach(Cancellable::cancel);
         onTimeout.run();
         return;
@@ -199,6 +208,7 @@ final class MetadataClient {
     private final UnaryOperator<ClusterMetadata> change;
     private final CompletableFuture<ClusterMetadata> result;
     private final long deadlineMs;
+    private @Nullable ClusterMetadata fetched;
 
     Update(
         UnaryOperator<ClusterMetadata> change,
@@ -210,32 +220,94 @@ final class MetadataClient {
     }
 
     void start() {
-      queueFetch(new Fetch(result, deadlineMs, current -> onResponse(null, current)));
+      queueFetch(new Fetch(result, deadlineMs, this::onFetched));
+    }
+
+    private void onFetched(ClusterMetadata current) {
+      ClusterMetadata proposal = createProposal(null, current);
+      if (proposal != null) {
+        fetched = current;
+        proposers.add(this);
+        if (proposers.size() == 1) {
+          sendProposal(current, proposal);
+        }
+      }
+    }
+
+    /** Returns whether it has sent a proposal. Otherwise {@link #result} is complete. */
+    private boolean resumeUpdate(ClusterMetadata previous) {
+      ClusterMetadata own = requireNonNull(fetched);
+      ClusterMetadata base = previous.version() > own.version() ? previous : own;
+      ClusterMetadata proposal = createProposal(null, base);
+      if (proposal != null) {
+        sendProposal(base, proposal);
+      }
+      return proposal != null;
     }
 
     private void sendProposal(ClusterMetadata base, ClusterMetadata proposal) {
       new LeaderCall(
               base,
               proposal,
-              deadlineMs,
-              () -> result.completeExceptionally(createTimeoutError(Status.UNKNOWN)),
-              current -> onResponse(proposal, current))
+              MetadataClient.this::expireProposers,
+              () -> {
+                // The oldest may expire before any response, so the newest proposes next.
+                proposers.removeFirst();
+                if (!proposers.isEmpty()) {
+                  proposers.addFirst(proposers.removeLast());
+                }
+                resumeNextProposer(base);
+              },
+              current -> {
+                ClusterMetadata next = createProposal(proposal, current);
+                if (next == null) {
+                  proposers.removeFirst();
+                  resumeNextProposer(current);
+                } else {
+                  sendProposal(current, next);
+                }
+              })
           .sendIfDue();
     }
 
-    private void onResponse(@Nullable ClusterMetadata proposal, ClusterMetadata current) {
+    /** Returns the successor of {@code current}, or completes {@link #result} and returns null. */
+    private @Nullable ClusterMetadata createProposal(
+        @Nullable ClusterMetadata lastProposal, ClusterMetadata current) {
+      if (result.isDone()) {
+        return null;
+      }
       ClusterMetadata changed;
       try {
-        changed = current.equals(proposal) ? current : change.apply(current);
+        changed = current.equals(lastProposal) ? current : change.apply(current);
       } catch (TwofoldException e) {
         result.completeExceptionally(e);
-        return;
+        return null;
       }
       if (changed.equals(current)) {
         result.complete(current);
-      } else {
-        sendProposal(current, changed.withNextVersion());
+        return null;
+      }
+      return changed.withNextVersion();
+    }
+  }
+
+  private void resumeNextProposer(ClusterMetadata current) {
+    while (!proposers.isEmpty() && !proposers.getFirst().resumeUpdate(current)) {
+      proposers.removeFirst();
+    }
+  }
+
+  /** Fails the expired {@link #proposers}, and returns whether the first is among them. */
+  private boolean expireProposers() {
+    for (Update update : proposers) {
+      if (!update.result.isDone() && loop.nowMs() >= update.deadlineMs) {
+        update.result.completeExceptionally(
+            createTimeoutError(
+                update.equals(proposers.getFirst()) ? Status.UNKNOWN : Status.RETRY));
       }
     }
+    Update first = proposers.getFirst();
+    proposers.removeIf(update -> !update.equals(first) && update.result.isDone());
+    return first.result.isDone();
   }
 }

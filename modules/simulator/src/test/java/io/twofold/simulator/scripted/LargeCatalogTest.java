@@ -16,7 +16,9 @@ import io.twofold.simulator.Host;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -70,6 +72,48 @@ final class LargeCatalogTest extends ScriptedCluster {
   }
 
   @Test
+  void readsRecoverUnderLoadFromAnOutageThatExceedsTheirTimeout() {
+    startCluster(StoreKind.ROWS);
+    Host gateway = findFollowerGateway();
+    Predicate<Envelope> responses = matchAddress(gateway, METADATA_RESPONSE_ADDRESS);
+    var outage = network.drop(responses);
+    List<CompletableFuture<Catalog>> replies = sendReads(gateway, 800);
+    outage.cancel();
+
+    Interceptor delayedResponses = network.hold(responses);
+    sendReads(gateway, 130);
+    // Only responses that are at least 50 ms old arrive.
+    network.hold(
+        Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)
+            .and(Messages.matchSender(gateway)));
+    sendReads(gateway, 5);
+    delayedResponses.release();
+    world.runFor(50);
+
+    assertThat(replies.stream().filter(reply -> reply.state() == Future.State.SUCCESS).count())
+        .isPositive();
+  }
+
+  @Test
+  void concurrentCreationsSendEachCatalogOnce() {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createWideTable());
+    world.runFor(1_000);
+    Interceptor proposals =
+        network.record(
+            CATALOG_TRANSFERS.and(Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)));
+
+    List<CompletableFuture<Catalog>> replies =
+        IntStream.range(0, 24)
+            .mapToObj(index -> new SchemaChange.CreateCollection("collection" + index))
+            .map(findFollowerGateway().node().cluster()::changeSchema)
+            .toList();
+    replies.forEach(this::waitFor);
+
+    assertThat(proposals.messages().size()).isEqualTo(replies.size());
+  }
+
+  @Test
   void nodeThatLostACopyOfTheCatalogGetsAnother() {
     startCluster(StoreKind.ROWS);
     Host lagging = getLeader(first.shard());
@@ -80,6 +124,16 @@ final class LargeCatalogTest extends ScriptedCluster {
     outage.cancel();
 
     assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  /** Sends one read every 10 ms. */
+  private List<CompletableFuture<Catalog>> sendReads(Host gateway, int readCount) {
+    List<CompletableFuture<Catalog>> replies = new ArrayList<>();
+    for (int index = 0; index < readCount; index++) {
+      replies.add(gateway.node().cluster().getCatalog());
+      world.runFor(10);
+    }
+    return replies;
   }
 
   private static Predicate<Envelope> matchAddress(Host receiver, int address) {

@@ -89,6 +89,7 @@ public final class SchemaProtos {
           .setSchema(toProto(table.schema(), true))
           .addAllDroppedIndexes(table.droppedIndexes())
           .setAlteredVersion(table.alteredVersion())
+          .setAttachedVersion(table.attachedVersion())
           .addAllCheckedColumns(
               table.checkedColumns().stream().map(column -> toProto(column, true)).toList());
     }
@@ -165,6 +166,7 @@ public final class SchemaProtos {
               fromProto(table.getSchema(), true),
               List.copyOf(table.getDroppedIndexesList()),
               table.getAlteredVersion(),
+              table.getAttachedVersion(),
               table.getCheckedColumnsList().stream()
                   .map(column -> fromProto(column, true))
                   .toList()));

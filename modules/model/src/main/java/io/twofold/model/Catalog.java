@@ -42,6 +42,7 @@ public record Catalog(
    *
    * @param droppedIndexes the value indexes of dropped columns
    * @param alteredVersion the last version that ended the open transactions on the table, or 0
+   * @param attachedVersion the last version that recorded an attachment of the table, or 0
    * @param checkedColumns for each column whose narrower bounds are still being checked, its
    *     definition with the bounds that every row is known to satisfy
    */
@@ -50,6 +51,7 @@ public record Catalog(
       TableSchema schema,
       List<Integer> droppedIndexes,
       long alteredVersion,
+      long attachedVersion,
       List<Column> checkedColumns) {
     public Table {
       droppedIndexes = List.copyOf(droppedIndexes);
@@ -57,11 +59,12 @@ public record Catalog(
     }
 
     public Table(int id, TableSchema schema) {
-      this(id, schema, List.of(), 0, List.of());
+      this(id, schema, List.of(), 0, 0, List.of());
     }
 
     public Table withSchema(TableSchema newSchema) {
-      return new Table(id, newSchema, droppedIndexes, alteredVersion, checkedColumns);
+      return new Table(
+          id, newSchema, droppedIndexes, alteredVersion, attachedVersion, checkedColumns);
     }
 
     /** Returns a column with the bounds that every row is known to satisfy. */
@@ -93,7 +96,7 @@ public record Catalog(
     }
 
     Table withCheckedColumns(List<Column> columns) {
-      return new Table(id, schema, droppedIndexes, alteredVersion, columns);
+      return new Table(id, schema, droppedIndexes, alteredVersion, attachedVersion, columns);
     }
 
     List<Column> listCheckedColumnsExcept(String name) {
@@ -217,7 +220,12 @@ public record Catalog(
       newTables.replaceAll(
           (name, table) ->
               new Table(
-                  table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
+                  table.id,
+                  table.schema,
+                  table.droppedIndexes,
+                  version + 1,
+                  table.attachedVersion,
+                  table.checkedColumns));
     }
     return new Catalog(
         version + 1,
@@ -328,7 +336,12 @@ public record Catalog(
       newTables.put(
           attach.name(),
           new Table(
-              table.id, table.schema, table.droppedIndexes, version + 1, table.checkedColumns));
+              table.id,
+              table.schema,
+              table.droppedIndexes,
+              version + 1,
+              version + 1,
+              table.checkedColumns));
     } else if (change instanceof SchemaChange.DropTable drop) {
       newTables.remove(getTable(drop.name()).schema.name());
       newImports.remove(StoreImport.getTableKey(drop.name()));

@@ -84,6 +84,7 @@ final class ColumnChanges {
             replaceColumn(column, column.withName(newName))),
         table.droppedIndexes(),
         hasFeed ? newVersion : table.alteredVersion(),
+        table.attachedVersion(),
         checkedColumns);
   }
 
@@ -103,6 +104,7 @@ final class ColumnChanges {
         createSchema(columns),
         droppedIndexes,
         newVersion,
+        table.attachedVersion(),
         table.listCheckedColumnsExcept(name));
   }
 
@@ -125,6 +127,7 @@ final class ColumnChanges {
             createSchema(replaceColumn(old, changed)),
             table.droppedIndexes(),
             newVersion,
+            table.attachedVersion(),
             checkedColumns);
   }
 

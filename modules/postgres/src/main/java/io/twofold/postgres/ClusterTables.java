@@ -28,11 +28,13 @@ final class ClusterTables {
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
+  private final ReleasedTables releasedTables;
 
   private ClusterTables(SqlSession session, String foundingId) throws SQLException {
     this.session = session;
     this.foundingId = foundingId;
     this.schemaName = RecordedCatalog.query(session, foundingId).schemaName();
+    this.releasedTables = new ReleasedTables(session, foundingId);
   }
 
   /**
@@ -173,8 +175,11 @@ final class ClusterTables {
       throw createPendingError(name);
     }
     requireOrdinaryTable(name);
-    if (!isTableChanged(table)) {
+    if (!isTableChanged(table) || hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
       return;
+    }
+    if (!isOwner(name)) {
+      releasedTables.addTable(table.id());
     }
     // The guard's lock keeps writers out while the rows are checked.
     TableGuard.install(session, qualifyName(name), foundingId);
@@ -214,6 +219,17 @@ final class ClusterTables {
   void cancelAttachment(String name) throws SQLException {
     if (!isRelationRecorded(name)) {
       TableGuard.dropTriggers(session, qualifyName(name), foundingId);
+      return;
+    }
+    for (StoredTable table : queryRecords().tables()) {
+      if (table.name().equals(name) && hasRecord(table.id(), name, TableGuard.HAS_PENDING_GUARD)) {
+        if (releasedTables.containsTable(table.id())) {
+          TableGuard.dropTriggers(session, qualifyName(name), foundingId);
+        } else {
+          session.execute(
+              "ALTER TABLE %s DISABLE TRIGGER twofold_guard".formatted(qualifyName(name)));
+        }
+      }
     }
   }
 
@@ -226,10 +242,10 @@ final class ClusterTables {
     return recorded;
   }
 
-  /** Also makes the reattached tables readable that {@code catalog} has altered since. */
+  /** Also makes the reattached tables readable whose attachment {@code catalog} records. */
   private void recordVersion(RecordedCatalog recorded, Catalog catalog) throws SQLException {
     for (Catalog.Table table : catalog.tables().values()) {
-      if (table.alteredVersion() > recorded.version()) {
+      if (table.attachedVersion() > recorded.version()) {
         session.update(
             "UPDATE twofold_internal.tables SET guard_version = replace(guard_version, ?, '') WHERE founding_id = ? AND table_id = ?",
             TableGuard.PENDING_PREFIX,
@@ -304,6 +320,7 @@ final class ClusterTables {
     String name = table.schema().name();
     if (hasRelation(name)
         && (TableGuard.findOwner(session, qualifyName(name)) == null
+            || releasedTables.containsTable(table.id())
             || queryRecords().tables().stream()
                 .anyMatch(stored -> stored.id() == table.id() && stored.isReattached()))
         && new TableMonitor()
@@ -474,15 +491,17 @@ final class ClusterTables {
   private void dropTable(StoredTable table, boolean mayDeleteRows) throws SQLException {
     if (!isNameOfOtherTable(table)) {
       // An administrator may have dropped it, and someone else have used its name since.
-      // The guard of an attachment that no catalog records does not undo a release.
+      // No attachment undoes a release, and the guard of an unrecorded one proves no ownership.
       if (mayDeleteRows
           && !table.isReattached()
+          && !releasedTables.containsTable(table.id())
           && foundingId.equals(TableGuard.findOwner(session, qualifyName(table.name())))) {
         session.execute("DROP TABLE " + qualifyName(table.name()));
       } else {
         TableGuard.dropTriggers(session, qualifyName(table.name()), foundingId);
       }
     }
+    releasedTables.removeTable(table.id());
     session.update(
         "DELETE FROM twofold_internal.tables WHERE founding_id = ? AND table_id = ?",
         foundingId,

@@ -9,7 +9,8 @@ import java.util.List;
  */
 final class InternalSchema {
   /**
-   * Version 3 adds row triggers on each table, {@link GuardPublication} and {@link RehearsedDrops}.
+   * Version 3 adds row triggers on each table, {@link GuardPublication}, {@link RehearsedDrops} and
+   * {@link ReleasedTables}.
    */
   static final int FORMAT_VERSION = 3;
 
@@ -87,7 +88,35 @@ final class InternalSchema {
       session.execute(VERSION_2);
       session.execute(TableGuard.FUNCTION);
     }
-    RehearsedDrops.createIfMissing(session);
+    createTableIdSet(session, "rehearsed_drops");
+    createTableIdSet(session, "released_tables");
+  }
+
+  /**
+   * Creates table {@code name} if it is missing. The schema's owner gets it, also if a superuser's
+   * cluster shares the schema.
+   */
+  private static void createTableIdSet(SqlSession session, String name) throws SQLException {
+    if (!hasTable(session, name)) {
+      String owner =
+          session
+              .queryStrings(
+                  "SELECT nspowner::regrole FROM pg_namespace WHERE nspname = ?",
+                  session.selectInternalSchema())
+              .getFirst();
+      session.execute(
+          """
+          CREATE TABLE twofold_internal.%1$s (
+            founding_id text, table_id int4, PRIMARY KEY (founding_id, table_id));
+          ALTER TABLE twofold_internal.%1$s OWNER TO %2$s
+          """
+              .formatted(name, owner));
+    }
+  }
+
+  static boolean hasTable(SqlSession session, String name) throws SQLException {
+    return session.hasResult(
+        "SELECT WHERE to_regclass(?) NOTNULL", session.selectInternalSchema() + "." + name);
   }
 
   static boolean isCreated(SqlSession session) throws SQLException {

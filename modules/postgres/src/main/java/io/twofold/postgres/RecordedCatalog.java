@@ -73,7 +73,7 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
       Catalog.Table target = newTables.remove(stored.id());
       if (target == null
           || stored.hasOutdatedGuard()
-          || (stored.isReattached() && target.alteredVersion() > version)
+          || (stored.isReattached() && target.attachedVersion() > version)
           || !TableDefinition.listColumnNames(target).equals(stored.columnNames())) {
         changes.add(new TableChange(stored.id(), stored.name(), stored, target));
       }

@@ -8,34 +8,11 @@ import java.sql.SQLException;
  * lacks a table's release also lacks this later record, so it keeps the table.
  */
 record RehearsedDrops(SqlSession session, String foundingId) {
-  /** The schema's owner gets the table, also if a superuser's cluster shares the schema. */
-  static void createIfMissing(SqlSession session) throws SQLException {
-    if (!isCreated(session)) {
-      String owner =
-          session
-              .queryStrings(
-                  "SELECT nspowner::regrole FROM pg_namespace WHERE nspname = ?",
-                  session.selectInternalSchema())
-              .getFirst();
-      session.execute(
-          """
-          CREATE TABLE twofold_internal.rehearsed_drops (
-            founding_id text, table_id int4, PRIMARY KEY (founding_id, table_id));
-          ALTER TABLE twofold_internal.rehearsed_drops OWNER TO %s
-          """
-              .formatted(owner));
-    }
-  }
-
-  private static boolean isCreated(SqlSession session) throws SQLException {
-    return session.hasResult(
-        "SELECT WHERE to_regclass(?) NOTNULL", session.selectInternalSchema() + ".rehearsed_drops");
-  }
-
   /** Commits a record for each table of {@code current} that {@code next} lacks. */
   void recordDrops(Catalog current, Catalog next) throws SQLException {
     for (Catalog.Table table : current.tables().values()) {
-      if (!next.tables().containsKey(table.schema().name()) && isCreated(session)) {
+      if (!next.tables().containsKey(table.schema().name())
+          && InternalSchema.hasTable(session, "rehearsed_drops")) {
         session.begin();
         session.execute("SET LOCAL synchronous_commit = on");
         session.update(

@@ -76,9 +76,15 @@ final class TableGuard {
 
   /**
    * Marks the guard version of a table whose changed rows were accepted. It matches no guard, so
-   * the table stays unreadable until a catalog alters it, which ends all use of its cached rows.
+   * the table stays unreadable until a catalog records its attachment, which ends all use of its
+   * cached rows.
    */
   static final String PENDING_PREFIX = "pending ";
+
+  /** Whether a table with {@link #PENDING_PREFIX} is unchanged since its rows were checked. */
+  static final String HAS_PENDING_GUARD =
+      "(%s AND guard_version = '%s' || %s)"
+          .formatted(HAS_RECORDED_COLUMNS, PENDING_PREFIX, VERSION);
 
   /** The guard version of a table that was found changed. Only attaching it again replaces this. */
   static final String CHANGED_VERSION = "changed";

@@ -8,6 +8,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ChangeToken;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.Request;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
 import io.twofold.model.TableSchema;
@@ -63,6 +64,105 @@ class OverlappingAttachmentTest extends TestServer {
 
     assertThat(reply).isCompletedExceptionally();
     assertThat(runSql(url, UPDATE)).containsExactly("2");
+  }
+
+  @Test
+  void dropAfterTheEndOfAFeedKeepsTheReleasedTable() {
+    cluster.submit(new Request.EnableFeed(issueToken()));
+    runSql(url, RELEASE);
+
+    CompletableFuture<Catalog> reply =
+        attachWithPause(
+            "reattachTable",
+            () -> {
+              cluster.submit(new Request.DisableFeed(issueToken()));
+              cluster.world.runFor(1_000);
+              cluster.waitForChange(DROP);
+            });
+
+    assertThat(reply).isCompletedExceptionally();
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
+  }
+
+  @Test
+  void endOfAFeedDoesNotCompleteAnAttachment() {
+    cluster.submit(new Request.EnableFeed(issueToken()));
+    runSql(url, "ALTER TABLE t DISABLE TRIGGER twofold_guard");
+
+    CompletableFuture<Catalog> reply =
+        attachWithPause(
+            "reattachTable",
+            () -> {
+              cluster.submit(new Request.DisableFeed(issueToken()));
+              cluster.world.runFor(1_000);
+              assertThat(
+                      runSql(url, "SELECT guard_version FROM twofold_internal.tables").getFirst())
+                  .startsWith(TableGuard.PENDING_PREFIX);
+            });
+
+    assertThat(reply).isCompleted();
+    assertThat(cluster.scanTable("t")).hasSize(1);
+  }
+
+  /** The caller of a recorded attachment may have received UNKNOWN, or no reply. */
+  @Test
+  void dropAfterARecordedAttachmentKeepsTheReleasedTable() {
+    runSql(url, RELEASE);
+    cluster.waitForChange(ATTACHMENT);
+
+    cluster.waitForChange(DROP);
+
+    assertThat(runSql(url, UPDATE)).containsExactly("2");
+    cluster.waitForChange(ATTACHMENT);
+    cluster.waitForChange(DROP);
+    assertThat(runSql(url, "SELECT 1 FROM pg_class WHERE relname = 't'")).isEmpty();
+  }
+
+  @Test
+  void attachmentReusesAnIntactPendingGuard() {
+    String selectVersion = "SELECT xmin FROM pg_trigger WHERE tgname = 'twofold_guard'";
+    runSql(url, RELEASE);
+
+    CompletableFuture<Catalog> reply =
+        attachWithPause(
+            "reattachTable",
+            () -> {
+              var version = runSql(url, selectVersion);
+              cluster.waitForChange(ATTACHMENT);
+              assertThat(runSql(url, selectVersion)).isEqualTo(version);
+            });
+
+    assertThat(reply).isCompleted();
+  }
+
+  @Test
+  void attachmentChecksTheTableAgainIfAPendingGuardWasBypassed() {
+    runSql(url, RELEASE);
+
+    var _ =
+        attachWithPause(
+            "reattachTable",
+            () -> {
+              runSql(url, RELEASE + "; ALTER TABLE t DROP level");
+              assertThatThrownBy(() -> cluster.waitForChange(ATTACHMENT))
+                  .hasMessageContaining("level");
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {RELEASE, "ALTER TABLE t DISABLE TRIGGER twofold_guard"})
+  void attachmentThatOneServerRefusesLeavesTheTableOpenOnTheOther(String guardChange) {
+    String firstUrl = createDatabase();
+    String secondUrl = createDatabase();
+    try (RowCluster twoServers = RowCluster.createOnPostgres(1, firstUrl, secondUrl)) {
+      twoServers.changeSchema(new SchemaChange.CreateTable(schema));
+      runSql(firstUrl, guardChange);
+      runSql(secondUrl, RELEASE + "; ALTER TABLE t DROP level");
+
+      assertThatThrownBy(() -> twoServers.waitForChange(ATTACHMENT)).hasMessageContaining("level");
+
+      assertThat(runSql(firstUrl, "INSERT INTO t VALUES (1) RETURNING id")).containsExactly("1");
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
+import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
 import io.twofold.replication.LeaderService;
@@ -14,7 +15,9 @@ import io.twofold.rowstore.RowStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -91,9 +94,30 @@ public final class ExternalRows implements ExternalStore {
         .thenApply(_ -> isChanged.get());
   }
 
+  /** If one server refuses the table as INVALID, the others reopen it to its owner. */
   @Override
   public CompletableFuture<?> reattach(Catalog catalog, String name) {
-    return callServers(database -> database.reattachTable(foundingId.get(), catalog, name));
+    Set<RowDatabase> guardedDatabases = ConcurrentHashMap.newKeySet();
+    CompletableFuture<?> result =
+        callServers(
+            database -> {
+              database.reattachTable(foundingId.get(), catalog, name);
+              guardedDatabases.add(database);
+            });
+    SchemaCall cancellation =
+        database -> {
+          if (guardedDatabases.contains(database)) {
+            database.cancelAttachment(foundingId.get(), name);
+          }
+        };
+    return result
+        .handle(
+            (_, failure) ->
+                failure != null
+                    && failure.getCause() instanceof TwofoldException cause
+                    && cause.getStatus() == Status.INVALID)
+        .thenCompose(isInvalid -> isInvalid ? callServers(cancellation) : CompletableFuture.allOf())
+        .thenCompose(_ -> result);
   }
 
   @Override
@@ -189,7 +213,7 @@ public final class ExternalRows implements ExternalStore {
     }
   }
 
-  private CompletableFuture<?> callServers(SchemaCall call) {
+  private CompletableFuture<Void> callServers(SchemaCall call) {
     return CompletableFuture.allOf(
         servers.stream()
             .map(DatabaseWorkers::database)

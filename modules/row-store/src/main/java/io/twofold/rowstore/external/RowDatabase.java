@@ -124,7 +124,10 @@ public interface RowDatabase extends AutoCloseable {
   /** Closes an existing table to other writers and returns its schema, or throws INVALID. */
   TableSchema attachTable(String foundingId, String name) throws DatabaseException;
 
-  /** Reopens a table of {@link #attachTable} to other writers, unless a catalog has adopted it. */
+  /**
+   * Reopens a table of {@link #attachTable} or {@link #reattachTable} to other writers, unless a
+   * catalog has adopted it.
+   */
   void cancelAttachment(String foundingId, String name) throws DatabaseException;
 
   /**

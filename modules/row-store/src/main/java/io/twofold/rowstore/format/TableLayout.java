@@ -141,6 +141,7 @@ public final class TableLayout {
             new TableSchema(schema.name(), schema.partitionKey(), schema.clusteringKey(), columns),
             table.droppedIndexes().stream().filter(index -> index < valueCount).toList(),
             table.alteredVersion(),
+            table.attachedVersion(),
             List.of()));
   }
 

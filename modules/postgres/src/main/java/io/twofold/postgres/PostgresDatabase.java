@@ -408,7 +408,8 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     requireCallerCatalog(fence, caller);
     if (fence.changedTable() != null) {
-      throw new DatabaseException(TableMonitor.describeForeignChange(fence.changedTable()), null);
+      throw DatabaseException.ofChangedTable(
+          TableMonitor.describeForeignChange(fence.changedTable()));
     }
     return fence;
   }

@@ -140,6 +140,9 @@ final class CommandExecutor {
               ErrorCode.LOCK_LOST, "a table of the transaction was dropped or altered"));
       return null;
     }
+    if (restrictions.mayAcceptForeignRows()) {
+      branch.recordTable(tableId);
+    }
     if (restrictions.deferUntilTableIsReady(tableId, branch)) {
       return null;
     }

@@ -5,6 +5,7 @@ import io.twofold.runtime.ByteKey;
 import io.twofold.transaction.Branch;
 import io.twofold.transaction.LockToken;
 import io.twofold.transaction.lock.Hold;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,8 +43,22 @@ final class RowBranch extends Branch implements Runnable {
 
   @Nullable ScanExecution runningScan;
 
+  /** The external tables that its commands have used, or null if there is none. */
+  private @Nullable Set<Integer> tableIds;
+
   RowBranch(RowParticipant participant) {
     this.participant = participant;
+  }
+
+  void recordTable(int tableId) {
+    if (tableIds == null) {
+      tableIds = HashSet.newHashSet(1);
+    }
+    tableIds.add(tableId);
+  }
+
+  boolean usesTable(int tableId) {
+    return tableIds != null && tableIds.contains(tableId);
   }
 
   @Nullable RowHold getFirstRowHold() {

@@ -208,9 +208,9 @@ final class RowParticipant implements Participant<RowBranch> {
     }
   }
 
-  private void refuseUnpreparedBranches(TransactionError error) {
+  private void refuseUnpreparedBranches(@Nullable Integer tableId, TransactionError error) {
     for (RowBranch branch : List.copyOf(server.getBranches())) {
-      if (!branch.isPrepared()) {
+      if (!branch.isPrepared() && (tableId == null || branch.usesTable(tableId))) {
         branch.refuse(error);
       }
     }

@@ -3,7 +3,6 @@ package io.twofold.rowstore;
 import io.twofold.model.TransactionError;
 import io.twofold.rowstore.format.TableLayout;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What an external database can refuse and the built-in storage cannot: reads, and some values. */
@@ -12,6 +11,11 @@ public interface StoreRestrictions {
 
   /** A committed row, with its table's altered version, modulo 2^32, when it was loaded. */
   record PinnedRow(byte[] value, int alteredVersion) {}
+
+  interface ReadFailureHandler {
+    /** Refuses the unprepared attempts that use table {@code tableId}, or all if that is null. */
+    void refuseAttempts(@Nullable Integer tableId, TransactionError error);
+  }
 
   /** Returns the error for new requests while the rows cannot be read, and otherwise null. */
   default @Nullable TransactionError findOutage() {
@@ -44,9 +48,10 @@ public interface StoreRestrictions {
 
   /**
    * Until this call a failed read is repeated. After it, a failure drops the callbacks of all
-   * pending reads of rows, and {@code handler} must refuse the attempts that wait for them.
+   * pending reads of the affected tables, and {@code handler} must refuse the attempts that wait
+   * for them.
    */
-  default void setReadFailureHandler(Consumer<TransactionError> handler) {}
+  default void setReadFailureHandler(ReadFailureHandler handler) {}
 
   /** Sets the test for whether a view would settle a prepared add differently from its commit. */
   default void setOutdatedAddCheck(BooleanSupplier check) {}

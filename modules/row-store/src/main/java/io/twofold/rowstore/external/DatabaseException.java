@@ -9,6 +9,7 @@ public final class DatabaseException extends Exception {
   private enum Kind {
     TRANSIENT,
     STALE_CATALOG,
+    CHANGED_TABLE,
     REJECTION
   }
 
@@ -43,6 +44,15 @@ public final class DatabaseException extends Exception {
   public static DatabaseException ofPendingChange(String tableName, long fence) {
     return new DatabaseException(
         "a change of table %s is pending".formatted(tableName), null, Kind.STALE_CATALOG, fence);
+  }
+
+  public static DatabaseException ofChangedTable(String message) {
+    return new DatabaseException(message, null, Kind.CHANGED_TABLE, null);
+  }
+
+  /** Returns whether one of the call's tables was changed outside Twofold. */
+  boolean isTableChanged() {
+    return kind == Kind.CHANGED_TABLE;
   }
 
   /** Returns the caller's fence if {@link #isCatalogStale}, and otherwise null. */

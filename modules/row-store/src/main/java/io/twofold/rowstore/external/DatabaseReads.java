@@ -9,6 +9,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.ReadCancellation;
+import io.twofold.rowstore.StoreRestrictions.ReadFailureHandler;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteWindow;
@@ -49,7 +50,7 @@ final class DatabaseReads {
   private final long startTimeMs;
   private final Map<ByteKey, PendingRead> pendingReads = new LinkedHashMap<>();
   private int pendingScanCount;
-  private @Nullable Consumer<TransactionError> failureHandler;
+  private @Nullable ReadFailureHandler failureHandler;
   private @Nullable String problem;
   private boolean hasAnswered;
   private boolean isReading;
@@ -131,7 +132,7 @@ final class DatabaseReads {
     return pendingReads.size() + pendingScanCount;
   }
 
-  void setFailureHandler(Consumer<TransactionError> handler) {
+  void setFailureHandler(ReadFailureHandler handler) {
     failureHandler = handler;
   }
 
@@ -372,8 +373,7 @@ final class DatabaseReads {
     // An open transaction may have passed the check of its table already.
     problems.entrySet().stream()
         .filter(entry -> !entry.getValue().equals(previous.get(entry.getKey())))
-        .findFirst()
-        .ifPresent(entry -> refusePendingReads(entry.getValue().message()));
+        .forEach(entry -> refusePendingReads(entry.getKey(), entry.getValue().message()));
   }
 
   private void completeBatch(
@@ -408,6 +408,14 @@ final class DatabaseReads {
 
   private void onFailure(
       DatabaseException failure, RowDatabase.FenceCheck fenceCheck, Runnable retry) {
+    if (failure.isTableChanged() && failureHandler != null) {
+      // The next inspection identifies the table, and refuses only the attempts that use it.
+      isCatalogSuspect = true;
+      link.workers().inspections().discardResult();
+      scheduleBatch();
+      loop.schedule(RETRY_DELAY_MS, retry);
+      return;
+    }
     Long fence = failure.findFence();
     if (fence == null) {
       failReads(failure.getMessage());
@@ -436,13 +444,16 @@ final class DatabaseReads {
 
   private void failReads(String cause) {
     problem = cause;
-    refusePendingReads(cause);
+    refusePendingReads(null, cause);
   }
 
-  private void refusePendingReads(String cause) {
+  /** A null {@code tableId} selects all tables. */
+  private void refusePendingReads(@Nullable Integer tableId, String cause) {
     if (failureHandler != null) {
-      pendingReads.clear();
-      failureHandler.accept(link.createError(cause));
+      pendingReads
+          .keySet()
+          .removeIf(key -> tableId == null || RowKeys.decodeTableId(key.bytes()) == tableId);
+      failureHandler.refuseAttempts(tableId, link.createError(cause));
     }
   }
 }

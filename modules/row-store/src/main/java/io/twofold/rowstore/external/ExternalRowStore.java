@@ -230,7 +230,7 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
   }
 
   @Override
-  public void setReadFailureHandler(Consumer<TransactionError> handler) {
+  public void setReadFailureHandler(ReadFailureHandler handler) {
     reads.setFailureHandler(handler);
   }
 

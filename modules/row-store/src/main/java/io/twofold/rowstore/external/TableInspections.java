@@ -19,6 +19,10 @@ final class TableInspections {
     this.database = database;
   }
 
+  void discardResult() {
+    latest = null;
+  }
+
   RowDatabase.Inspection inspectTables(RowDatabase.Caller caller, long nowMs)
       throws DatabaseException {
     CachedResult cached = latest;

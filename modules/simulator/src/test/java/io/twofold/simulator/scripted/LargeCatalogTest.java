@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.Column;
@@ -21,6 +22,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The catalog travels only to a node that lacks it, and not again while it is on its way. */
 final class LargeCatalogTest extends ScriptedCluster {
@@ -31,6 +34,8 @@ final class LargeCatalogTest extends ScriptedCluster {
       Messages.matchEndpoint(Endpoint.RAFT, ShardId.METADATA)
           .negate()
           .and(envelope -> envelope.payload().length > CATALOG_BYTES);
+  private static final Predicate<Envelope> PROPOSALS =
+      CATALOG_TRANSFERS.and(Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA));
 
   @Test
   void repeatedCreationsTransferNoCatalog() {
@@ -99,18 +104,36 @@ final class LargeCatalogTest extends ScriptedCluster {
     startCluster(StoreKind.ROWS);
     cluster.changeSchema(createWideTable());
     world.runFor(1_000);
-    Interceptor proposals =
-        network.record(
-            CATALOG_TRANSFERS.and(Messages.matchEndpoint(Endpoint.METADATA, ShardId.METADATA)));
+    Interceptor proposals = network.record(PROPOSALS);
 
-    List<CompletableFuture<Catalog>> replies =
-        IntStream.range(0, 24)
-            .mapToObj(index -> new SchemaChange.CreateCollection("collection" + index))
-            .map(findFollowerGateway().node().cluster()::changeSchema)
-            .toList();
+    List<CompletableFuture<Catalog>> replies = createCollections();
     replies.forEach(this::waitFor);
 
     assertThat(proposals.messages().size()).isEqualTo(replies.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each creation needs its own proposal",
+      withExceptions = MultipleFailuresError.class)
+  void concurrentCreationsSucceedDespiteSlowProposals() {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createWideTable());
+    world.runFor(1_000);
+
+    List<CompletableFuture<Catalog>> replies = createCollections();
+    for (int index = 0; index < 2 * replies.size(); index++) {
+      Interceptor proposals = network.hold(PROPOSALS);
+      world.runFor(300);
+      proposals.release();
+    }
+
+    assertSoftly(
+        softly ->
+            softly
+                .assertThat(replies)
+                .extracting(Future::state)
+                .containsOnly(Future.State.SUCCESS));
   }
 
   @Test
@@ -124,6 +147,13 @@ final class LargeCatalogTest extends ScriptedCluster {
     outage.cancel();
 
     assertThat(readCounts(first)).containsExactly(0L);
+  }
+
+  private List<CompletableFuture<Catalog>> createCollections() {
+    return IntStream.range(0, 24)
+        .mapToObj(index -> new SchemaChange.CreateCollection("collection" + index))
+        .map(findFollowerGateway().node().cluster()::changeSchema)
+        .toList();
   }
 
   /** Sends one read every 10 ms. */

@@ -28,13 +28,18 @@ final class ClusterTables {
   private final SqlSession session;
   private final String foundingId;
   private final String schemaName;
-  private final ReleasedTables releasedTables;
+
+  /**
+   * The listed tables that an attachment has found without their guard. A drop keeps them however
+   * that attachment ended, since its caller may not know the outcome.
+   */
+  private final TableIdSet releasedTables;
 
   private ClusterTables(SqlSession session, String foundingId) throws SQLException {
     this.session = session;
     this.foundingId = foundingId;
     this.schemaName = RecordedCatalog.query(session, foundingId).schemaName();
-    this.releasedTables = new ReleasedTables(session, foundingId);
+    this.releasedTables = new TableIdSet(session, foundingId, "released_tables");
   }
 
   /**
@@ -42,6 +47,7 @@ final class ClusterTables {
    */
   static ClusterTables open(SqlSession session, String clusterId, String foundingId)
       throws SQLException {
+    session.selectCluster(foundingId);
     InternalSchema.beginTransaction(session);
     session.update(
         "INSERT INTO twofold_internal.clusters VALUES (?, ?, current_schema(), 0) ON CONFLICT DO NOTHING",
@@ -94,12 +100,28 @@ final class ClusterTables {
     }
     recorded.requireAncestorOf(catalog);
     recordVersion(recorded, catalog);
+    boolean hasCurrentFormat = InternalSchema.hasCurrentFormat(session, foundingId);
     for (TableChange change : queryRecords().listChanges(catalog)) {
+      if (!hasCurrentFormat && change.target() == null) {
+        // Earlier formats recorded no rehearsal, and the drop may stay pending after the migration.
+        new RehearsedDrops(session, foundingId).addRecord(change.tableId());
+      }
       tryChange(change.tableId(), change.name(), () -> applyCommittedChange(change), failures);
     }
-    if (!InternalSchema.hasCurrentFormat(session, foundingId)) {
+    // The tables are in use, and their flushes queue behind a lock request.
+    session.execute("SET LOCAL lock_timeout = '100ms'");
+    if (!hasCurrentFormat) {
       addRowTriggers().forEach(failures::putIfAbsent);
     }
+    GuardPublication publication = new GuardPublication(session, foundingId);
+    publication
+        .findMissingTables()
+        .forEach(
+            (tableId, name) -> {
+              if (!failures.containsKey(tableId)) {
+                tryChange(tableId, name, () -> publication.addTable(qualifyName(name)), failures);
+              }
+            });
     return failures;
   }
 
@@ -387,10 +409,10 @@ final class ClusterTables {
     session.update(
         """
         UPDATE twofold_internal.tables t SET guard_version = ? FROM twofold_internal.clusters c
-        WHERE t.founding_id = ? AND c.founding_id = t.founding_id AND split_part(creation_xid, '/', -1) = %s
+        WHERE t.founding_id = ? AND c.founding_id = t.founding_id AND %s
           AND split_part(guard_version, '/', 1) <> split_part(%s, '/', 1)
         """
-            .formatted(InternalSchema.ORIGINAL_XID, TableGuard.VERSION),
+            .formatted(InternalSchema.HAS_ORIGINAL_XID, TableGuard.VERSION),
         TableGuard.CHANGED_VERSION,
         foundingId);
     session.update(
@@ -425,8 +447,6 @@ final class ClusterTables {
    * @return by table id, why a table still lacks its row triggers
    */
   private Map<Integer, String> addRowTriggers() throws SQLException {
-    // The tables are in use, and their flushes queue behind a lock request.
-    session.execute("SET LOCAL lock_timeout = '100ms'");
     Map<Integer, String> failures = new TreeMap<>();
     for (StoredTable table : queryRecords().tables()) {
       // Attaching a changed table again installs them, and only an owner can.

@@ -3,6 +3,8 @@ package io.twofold.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.sql.SQLException;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
@@ -10,6 +12,32 @@ import java.util.UUID;
  * tables unlogged, after which a crash would empty them.
  */
 record GuardPublication(SqlSession session, String foundingId) {
+  /** Locks no table. The CASE skips the guard's lookups for a table in the publication. */
+  private static final String MISSING_TABLES =
+      """
+      SELECT table_id, name
+      FROM twofold_internal.tables JOIN twofold_internal.clusters USING (founding_id)
+        LEFT JOIN pg_publication p ON pubname = ?, format('%%I.%%I', schema_name, name) used
+      WHERE founding_id = ?
+        AND CASE WHEN (SELECT oid FROM pg_publication_rel WHERE prrelid = relation AND prpubid = p.oid) ISNULL THEN
+          coalesce(pg_has_role(pubowner, 'USAGE'), has_database_privilege(current_database(), 'CREATE'))
+          AND pg_has_role((SELECT relowner FROM pg_class WHERE oid = relation), 'USAGE') AND %s AND %s END
+      """
+          .formatted(TableGuard.HAS_RECORDED_COLUMNS, TableGuard.HAS_RECORDED_GUARD);
+
+  /** Returns, by id, the names of the unchanged tables that {@link #addTable} would add. */
+  Map<Integer, String> findMissingTables() throws SQLException {
+    Map<Integer, String> namesById = new TreeMap<>();
+    session
+        .query(
+            MISSING_TABLES,
+            row -> Map.entry(row.getInt(1), row.getString(2)),
+            getName(),
+            foundingId)
+        .forEach(table -> namesById.put(table.getKey(), table.getValue()));
+    return namesById;
+  }
+
   /**
    * Skips an unlogged table, which {@link TableInspector} reports, and a role without the
    * privilege.

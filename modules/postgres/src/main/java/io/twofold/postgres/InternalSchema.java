@@ -10,18 +10,19 @@ import java.util.List;
 final class InternalSchema {
   /**
    * Version 3 adds row triggers on each table, {@link GuardPublication}, {@link RehearsedDrops} and
-   * {@link ReleasedTables}.
+   * a {@link TableIdSet} of released tables.
    */
   static final int FORMAT_VERSION = 3;
 
   /**
    * The transaction that created the schema in this server's system catalogs. A restore of the
    * whole database, or {@code pg_upgrade}, changes it together with each guard's version. New
-   * servers assign equal transaction ids, so a table's OID and the server's identifier follow.
+   * servers assign equal transaction ids, so a table's OID and the server's identifier follow. The
+   * last is omitted unless {@link #loadSystemIdentifier} could read it.
    */
   static final String ORIGINAL_XID =
       """
-      (SELECT concat_ws(':', a.xmin, attrelid, (SELECT system_identifier FROM pg_control_system()))
+      (SELECT concat_ws(':', a.xmin, attrelid, nullif(current_setting('twofold.system_identifier', true), ''))
         FROM pg_attribute a JOIN pg_type y ON typrelid = attrelid
         WHERE y.oid = pg_typeof(NULL::twofold_internal.tables) AND attnum = 1)
       """;
@@ -33,6 +34,24 @@ final class InternalSchema {
   static final String CREATION_XID =
       "(SELECT concat_ws('/', nullif(xmin::text, split_part(%1$s, ':', 1)), %1$s) FROM pg_type WHERE oid = pg_typeof(NULL::twofold_internal.tables))"
           .formatted(ORIGINAL_XID);
+
+  /** Whether the column {@code creation_xid} matches {@link #CREATION_XID}. */
+  static final String HAS_CREATION_XID = formatXidMatch("creation_xid", CREATION_XID);
+
+  /**
+   * Whether the column {@code creation_xid} was recorded in these system catalogs, under any owner.
+   * Format version 2 stored one transaction id: of the creation, or of a later change of owner.
+   */
+  static final String HAS_ORIGINAL_XID =
+      """
+      CASE WHEN creation_xid ~ '^[0-9]+$'
+        THEN creation_xid::int8 BETWEEN split_part(%s, ':', 1)::int8 AND substring(%s, '^[0-9]+')::int8
+        ELSE %s END
+      """
+          .formatted(
+              ORIGINAL_XID,
+              CREATION_XID,
+              formatXidMatch("split_part(creation_xid, '/', -1)", ORIGINAL_XID));
 
   private static final String VERSION_1 =
       """
@@ -65,6 +84,29 @@ final class InternalSchema {
 
   private InternalSchema() {}
 
+  /** Stores the server's identifier in a session setting, if the role may read it. */
+  static void loadSystemIdentifier(SqlSession session) throws SQLException {
+    // A statement needs the privilege even for a call that it never evaluates.
+    if (session.hasResult(
+        "SELECT WHERE has_function_privilege('pg_control_system()', 'EXECUTE')")) {
+      session.execute(
+          "SELECT set_config('twofold.system_identifier', system_identifier::text, false) FROM pg_control_system()");
+    }
+  }
+
+  /**
+   * Returns a condition that compares the server's identifier only if both expressions have one, so
+   * that a grant or a revocation is not treated as a restore.
+   */
+  private static String formatXidMatch(String stored, String current) {
+    return """
+        (SELECT strpos(%1$s, ':') > 0
+            AND (starts_with(%1$s || ':', current_xid || ':') OR starts_with(current_xid, %1$s || ':'))
+          FROM unnest(ARRAY[%2$s]) current_xid)
+        """
+        .formatted(stored, current);
+  }
+
   /** Takes the lock of {@link #beginTransaction}, or throws instead of queueing for it. */
   static void lockWithoutWaiting(SqlSession session) throws SQLException {
     session.begin();
@@ -88,35 +130,6 @@ final class InternalSchema {
       session.execute(VERSION_2);
       session.execute(TableGuard.FUNCTION);
     }
-    createTableIdSet(session, "rehearsed_drops");
-    createTableIdSet(session, "released_tables");
-  }
-
-  /**
-   * Creates table {@code name} if it is missing. The schema's owner gets it, also if a superuser's
-   * cluster shares the schema.
-   */
-  private static void createTableIdSet(SqlSession session, String name) throws SQLException {
-    if (!hasTable(session, name)) {
-      String owner =
-          session
-              .queryStrings(
-                  "SELECT nspowner::regrole FROM pg_namespace WHERE nspname = ?",
-                  session.selectInternalSchema())
-              .getFirst();
-      session.execute(
-          """
-          CREATE TABLE twofold_internal.%1$s (
-            founding_id text, table_id int4, PRIMARY KEY (founding_id, table_id));
-          ALTER TABLE twofold_internal.%1$s OWNER TO %2$s
-          """
-              .formatted(name, owner));
-    }
-  }
-
-  static boolean hasTable(SqlSession session, String name) throws SQLException {
-    return session.hasResult(
-        "SELECT WHERE to_regclass(?) NOTNULL", session.selectInternalSchema() + "." + name);
   }
 
   static boolean isCreated(SqlSession session) throws SQLException {
@@ -184,8 +197,7 @@ final class InternalSchema {
   static boolean hasGuardVersions(SqlSession session, String foundingId) throws SQLException {
     return hasVersion2(session)
         && session.hasResult(
-            "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND creation_xid = "
-                + CREATION_XID,
+            "SELECT FROM twofold_internal.clusters WHERE founding_id = ? AND " + HAS_CREATION_XID,
             foundingId);
   }
 }

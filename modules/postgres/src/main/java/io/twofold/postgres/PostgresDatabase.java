@@ -127,7 +127,11 @@ public final class PostgresDatabase implements RowDatabase {
                   .toList();
           Map<Integer, TableProblem> problems =
               monitor.findProblems(session, caller.foundingId(), readyTables);
-          boolean hasCurrentFormat = InternalSchema.hasCurrentFormat(session, caller.foundingId());
+          boolean hasCurrentFormat =
+              InternalSchema.hasCurrentFormat(session, caller.foundingId())
+                  && new GuardPublication(session, caller.foundingId())
+                      .findMissingTables()
+                      .isEmpty();
           requireOwnTables(ShardFence.query(session, caller, List.of()), caller);
           pool.release(session);
           return new Inspection(recorded.version(), pendingTableIds, problems, hasCurrentFormat);
@@ -203,6 +207,7 @@ public final class PostgresDatabase implements RowDatabase {
       throws DatabaseException {
     return runOnPooledSession(
         session -> {
+          session.selectCluster(caller.foundingId());
           InternalSchema.lockWithoutWaiting(session);
           fenceCheck.requireIntact(ShardFence.queryBatchNumber(session, caller));
           Map<Integer, String> failures =
@@ -310,6 +315,7 @@ public final class PostgresDatabase implements RowDatabase {
       SqlSession session = pool.acquire();
       KnownTables tables = null;
       try {
+        session.selectCluster(caller.foundingId());
         tables = loadTables(session, caller);
         return call.run(session, tables);
       } catch (SQLException e) {

@@ -19,6 +19,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.postgresql.PGProperty;
+import org.postgresql.jdbc.SslMode;
 import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** A {@code postgresql://} URL, split so that its secrets reach the driver only as properties. */
@@ -113,9 +114,10 @@ final class PostgresUrl {
     PGProperty.SOCKET_TIMEOUT.set(login, PGProperty.CONNECT_TIMEOUT.getInt(properties));
     if (isTlsImplied(host)) {
       PGProperty.SSL_MODE.set(login, "verify-full");
-      if (!hasOwnCertificates()) {
-        PGProperty.SSL_FACTORY.set(login, DefaultJavaSSLFactory.class.getName());
-      }
+    }
+    // With verify-ca, any certificate of a public authority would pass.
+    if (SslMode.of(login) == SslMode.VERIFY_FULL && !hasOwnCertificates()) {
+      PGProperty.SSL_FACTORY.set(login, DefaultJavaSSLFactory.class.getName());
     }
     return login;
   }

@@ -52,6 +52,7 @@ record RecordedCatalog(String schemaName, long version, List<StoredTable> tables
 
   /** Returns a cluster's catalog version, or -1 if it is not registered. */
   static long queryVersion(SqlSession session, String foundingId) throws SQLException {
+    session.selectCluster(foundingId);
     return InternalSchema.isCreated(session)
         ? session
             .query(

@@ -11,28 +11,25 @@ record RehearsedDrops(SqlSession session, String foundingId) {
   /** Commits a record for each table of {@code current} that {@code next} lacks. */
   void recordDrops(Catalog current, Catalog next) throws SQLException {
     for (Catalog.Table table : current.tables().values()) {
-      if (!next.tables().containsKey(table.schema().name())
-          && InternalSchema.hasTable(session, "rehearsed_drops")) {
+      if (!next.tables().containsKey(table.schema().name()) && InternalSchema.isCreated(session)) {
         session.begin();
         session.execute("SET LOCAL synchronous_commit = on");
-        session.update(
-            "INSERT INTO twofold_internal.rehearsed_drops VALUES (?, ?) ON CONFLICT DO NOTHING",
-            foundingId,
-            table.id());
+        addRecord(table.id());
         session.commit();
       }
     }
   }
 
-  /**
-   * Returns whether the table had a record, or may have been dropped by a release that wrote none.
-   */
+  void addRecord(int tableId) throws SQLException {
+    getTableIds().addTable(tableId);
+  }
+
+  /** Returns whether the table had a record. */
   boolean consumeRecord(int tableId) throws SQLException {
-    return session.update(
-                "DELETE FROM twofold_internal.rehearsed_drops WHERE founding_id = ? AND table_id = ?",
-                foundingId,
-                tableId)
-            > 0
-        || !InternalSchema.hasCurrentFormat(session, foundingId);
+    return getTableIds().removeTable(tableId);
+  }
+
+  private TableIdSet getTableIds() {
+    return new TableIdSet(session, foundingId, "rehearsed_drops");
   }
 }

@@ -38,6 +38,7 @@ final class SqlSession implements AutoCloseable {
 
   private final Connection connection;
   private InternalSchemaName internalSchema = InternalSchemaName.DEFAULT;
+  private @Nullable String foundingId;
 
   /** Converts the current row of a result. */
   interface RowMapper<T> {
@@ -59,6 +60,7 @@ final class SqlSession implements AutoCloseable {
       session.requireSetting("server_encoding", " = 'UTF8'", "a database with the encoding UTF8");
       session.requireSetting("fsync", " = 'on'", "fsync = on");
       session.execute(SETTINGS);
+      InternalSchema.loadSystemIdentifier(session);
       session.selectInternalSchema();
       return session;
     } catch (SQLException e) {
@@ -83,8 +85,16 @@ final class SqlSession implements AutoCloseable {
    * Looks up and returns the schema that {@code twofold_internal} stands for in later statements.
    */
   String selectInternalSchema() throws SQLException {
-    internalSchema = InternalSchemaName.query(this);
+    internalSchema = InternalSchemaName.query(this, foundingId);
     return internalSchema.name();
+  }
+
+  /** Makes later statements use the internal schema that records cluster {@code foundingId}. */
+  void selectCluster(String foundingId) throws SQLException {
+    if (!foundingId.equals(this.foundingId)) {
+      internalSchema = InternalSchemaName.query(this, foundingId);
+      this.foundingId = foundingId;
+    }
   }
 
   /** Runs statements that have no parameters and no result. */

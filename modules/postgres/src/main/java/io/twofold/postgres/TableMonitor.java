@@ -43,9 +43,9 @@ final class TableMonitor {
       """
       UPDATE twofold_internal.tables t SET guard_version = ?
       WHERE founding_id = ? AND table_id = ? AND guard_version = ?
-        AND (SELECT creation_xid FROM twofold_internal.clusters WHERE founding_id = t.founding_id) = %s
+        AND (SELECT %s FROM twofold_internal.clusters WHERE founding_id = t.founding_id)
       """
-          .formatted(InternalSchema.CREATION_XID);
+          .formatted(InternalSchema.HAS_CREATION_XID);
 
   /** By table id, the last definition in which nothing could reject a flush. */
   private final Map<Integer, Definition> approvedDefinitions = new ConcurrentHashMap<>();

@@ -3,6 +3,7 @@ package io.twofold.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Catalog;
 import io.twofold.model.ErrorCode;
@@ -33,6 +34,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a table's owner can do to it in PostgreSQL while Twofold manages it. */
 class ForeignChangesTest extends TestServer {
@@ -232,9 +235,11 @@ class ForeignChangesTest extends TestServer {
 
   @Test
   void unloggedTableIsNotReadUntilItIsAttachedAgain() {
-    runSql(url, "DROP PUBLICATION " + runSql(url, "SELECT pubname FROM pg_publication").getFirst());
     cluster.commit(addOne("bills", 1));
-    runSql(url, "ALTER TABLE bills SET UNLOGGED");
+    runSql(
+        url,
+        "DROP PUBLICATION %s; ALTER TABLE bills SET UNLOGGED"
+            .formatted(runSql(url, "SELECT pubname FROM pg_publication").getFirst()));
     assertRefused(cluster.execute(List.of(getBill(3))), "bills");
     cluster.world.runFor(DETECTION_TIMEOUT_MS);
     assertRefused(cluster.execute(List.of(addOne("bills", 1))), "UNLOGGED");
@@ -294,9 +299,102 @@ class ForeignChangesTest extends TestServer {
     cluster.commit(addOne("other", 1));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeOfOwnershipDuringTheMigrationFromFormat2DoesNotAcceptAnUnguardedUpdate(
+      boolean wasReassignedBefore) {
+    if (wasReassignedBefore) {
+      reassignOwnership();
+    }
+    cluster.restartNodes(
+        () -> {
+          runSql(url, REVERT_TO_FORMAT_2);
+          runSql(url, UPDATE_WITHOUT_GUARD);
+          runSql(
+              adminUrl,
+              "CREATE ROLE %1$s_next ROLE %1$s; REASSIGN OWNED BY %1$s%2$s TO %1$s_next"
+                  .formatted(getDatabaseName(url), wasReassignedBefore ? "_owner" : ""));
+        });
+    cluster.cluster.waitUntilHealthy();
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void privilegeOnTheSystemIdentifierNeitherStopsTablesNorAcceptsAnUnguardedUpdate(
+      boolean isGrantedAgain) {
+    cluster.restartNodes(
+        () -> runSql(adminUrl, "REVOKE EXECUTE ON FUNCTION pg_control_system() FROM PUBLIC"));
+    cluster.cluster.waitUntilHealthy();
+    assertThat(readAmount(4)).isEqualTo("10.55");
+    if (isGrantedAgain) {
+      // Records creation_xid without the system identifier.
+      reassignOwnership();
+      runSql(adminUrl, "GRANT EXECUTE ON FUNCTION pg_control_system() TO PUBLIC");
+    }
+    cluster.restartNodes(() -> runSql(url, UPDATE_WITHOUT_GUARD));
+    cluster.cluster.waitUntilHealthy();
+    cluster.world.runFor(DETECTION_TIMEOUT_MS);
+
+    assertRefused(cluster.execute(List.of(getBill(3))), "table attach");
+    cluster.commit(addOne("other", 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP PUBLICATION %s", "ALTER PUBLICATION %s DROP TABLE bills"})
+  void guardPublicationIsRestored(String statement) {
+    runSql(url, statement.formatted(runSql(url, "SELECT pubname FROM pg_publication").getFirst()));
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+    assertThatThrownBy(() -> runSql(url, "ALTER TABLE bills SET UNLOGGED"))
+        .hasMessageContaining("publication");
+    cluster.commit(addOne("bills", 1));
+    assertThat(readFlushedAmount(1)).isEqualTo("11.55");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node runs while the publication is missing",
+      withExceptions = MultipleFailuresError.class)
+  void tableThatACrashEmptiedWithoutItsGuardPublicationIsRefused() {
+    String name = runSql(url, "SELECT pubname FROM pg_publication").getFirst();
+    cluster.restartNodes(
+        () -> {
+          runSql(url, "DROP PUBLICATION %s; ALTER TABLE bills SET UNLOGGED".formatted(name));
+          server.kill();
+          server.start();
+          runSql(url, "ALTER TABLE bills SET LOGGED");
+        });
+    cluster.cluster.waitUntilHealthy();
+    Reply reply = cluster.execute(List.of(getBill(3)));
+
+    assertSoftly(softly -> softly.assertThat(reply.status()).isEqualTo(Status.RETRY));
+  }
+
+  @Test
+  void lockedTableIsServedUntilItsGuardPublicationIsRestored() throws SQLException {
+    runSql(url, "DROP PUBLICATION " + runSql(url, "SELECT pubname FROM pg_publication").getFirst());
+    try (SqlSession vacuum = SqlSession.open(new PostgresUrl(url))) {
+      vacuum.begin();
+      vacuum.execute(
+          "SET idle_in_transaction_session_timeout = 0; LOCK bills IN SHARE UPDATE EXCLUSIVE MODE");
+      cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+      cluster.commit(addOne("bills", 3));
+      assertThat(readFlushedAmount(3)).isEqualTo("11.55");
+      vacuum.rollBack();
+    }
+    cluster.world.runFor(2 * DETECTION_TIMEOUT_MS);
+
+    assertThat(runSql(url, "SELECT prrelid::regclass FROM pg_publication_rel"))
+        .containsExactlyInAnyOrder("bills", "other");
+  }
+
   @Test
   void ownerDropsATableAfterASuperuserHasMigratedTheSharedSchema() throws DatabaseException {
-    runSql(url, "DROP TABLE twofold_internal.rehearsed_drops");
     try (PostgresDatabase second = new PostgresDatabase(adminUrl, "second")) {
       applyCatalog(second, "second", Catalog.EMPTY);
     }

@@ -18,6 +18,7 @@ import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteWriter;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -153,6 +154,26 @@ class PostgresDatabaseTest extends TestServer {
 
     assertThat(runSql(standbyUrl, "SELECT to_regclass('t')")).containsExactly("t");
     assertThat(runSql(standbyUrl, "UPDATE t SET b = 1 RETURNING a")).containsExactly("2");
+  }
+
+  @Test
+  void dropThatIsPendingAtTheMigrationFromFormat2DeletesItsTable()
+      throws DatabaseException, SQLException {
+    String url = createDatabase();
+    Catalog next = CATALOG.apply(new SchemaChange.DropTable("t"));
+    try (PostgresDatabase database = new PostgresDatabase(url, "test");
+        SqlSession reader = SqlSession.open(new PostgresUrl(url))) {
+      applyCatalog(database, "founding", CATALOG);
+      runSql(url, "UPDATE twofold_internal.clusters SET format_version = 2");
+      reader.begin();
+      reader.execute("SET idle_in_transaction_session_timeout = 0; LOCK t IN ACCESS SHARE MODE");
+      assertThat(database.applyCatalog(new RowDatabase.Caller("founding", 0, next), _ -> {}))
+          .hasSize(1);
+      reader.rollBack();
+      applyCatalog(database, "founding", next);
+    }
+
+    assertThat(runSql(url, "SELECT to_regclass('t')")).containsOnlyNulls();
   }
 
   @Test
@@ -313,6 +334,69 @@ class PostgresDatabaseTest extends TestServer {
       assertThatThrownBy(() -> second.inspectTables(firstCaller))
           .hasMessageContaining("connect as role twofold");
     }
+  }
+
+  @Test
+  void roleWithOnlyGrantsOnASchemaOfFormat2DropsATable() throws DatabaseException {
+    String url = createDatabase();
+    try (PostgresDatabase owner = new PostgresDatabase(url, "owner");
+        PostgresDatabase grantee = new PostgresDatabase(createRole(url, "grantee"), "test")) {
+      applyCatalog(owner, "owner", Catalog.EMPTY);
+      runSql(
+          url,
+          """
+          DO $$ DECLARE name text; BEGIN
+            FOR name IN SELECT tablename FROM pg_tables
+              WHERE schemaname = 'twofold_internal' AND tablename NOT IN ('clusters', 'tables', 'fences')
+            LOOP EXECUTE 'DROP TABLE twofold_internal.' || name; END LOOP;
+          END $$;
+          GRANT USAGE ON SCHEMA twofold_internal TO grantee;
+          GRANT ALL ON ALL TABLES IN SCHEMA twofold_internal TO grantee
+          """);
+
+      assertThatCode(() -> applyCatalog(grantee, "founding", CATALOG)).doesNotThrowAnyException();
+      grantee.write(CALLER, createBatch(2, 0));
+      Catalog next = CATALOG.apply(new SchemaChange.DropTable("t"));
+      grantee.checkCatalog("founding", CATALOG, next);
+      applyCatalog(grantee, "founding", next);
+      assertThat(runSql(url, "SELECT to_regclass('grantee.t')")).containsOnlyNulls();
+      assertThat(grantee.read(new RowDatabase.Caller("founding", 0, next), List.of()).fence())
+          .isEqualTo(2);
+    }
+  }
+
+  @Test
+  void clustersKeepTheirInternalSchemasWhenOneRoleOwnsBoth() throws DatabaseException {
+    String url = createDatabase();
+    String successorUrl = createRole(url, "successor");
+    RowDatabase.Caller firstCaller = new RowDatabase.Caller("first", 0, CATALOG);
+    try (PostgresDatabase first = new PostgresDatabase(createRole(url, "predecessor"), "test");
+        PostgresDatabase second = new PostgresDatabase(successorUrl, "test")) {
+      applyCatalog(first, "first", CATALOG);
+      first.write(firstCaller, createBatch(2, 0));
+      applyCatalog(second, "founding", CATALOG);
+      second.write(CALLER, createBatch(2, 0));
+    }
+    runSql(url, "REASSIGN OWNED BY predecessor TO successor");
+
+    try (PostgresDatabase database = new PostgresDatabase(successorUrl, "test")) {
+      for (RowDatabase.Caller caller : List.of(firstCaller, CALLER)) {
+        assertThat(database.applyCatalog(caller, fence -> assertThat(fence).isEqualTo(2)))
+            .isEmpty();
+        assertThat(database.read(caller, List.of()).fence()).isEqualTo(2);
+        assertThat(database.inspectTables(caller).problems()).isEmpty();
+        assertThat(database.isTableChanged(caller.foundingId(), CATALOG.getTable("t"))).isFalse();
+      }
+    }
+  }
+
+  /** Creates a role with a default schema of its own, and returns its URL. */
+  private static String createRole(String url, String name) {
+    runSql(
+        url,
+        "CREATE ROLE %1$s LOGIN PASSWORD 'test'; CREATE SCHEMA AUTHORIZATION %1$s; GRANT CREATE ON DATABASE %2$s TO %1$s"
+            .formatted(name, getDatabaseName(url)));
+    return url.replaceFirst("//.*@", "//" + name + ":test@");
   }
 
   /** Applies {@code catalog}, and opens a snapshot of all its tables. */

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.sql.SQLException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.SetSystemProperty;
 import org.postgresql.jdbc.SslMode;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 
 /** The options that a URL yields. Opens no connection. */
 class PostgresUrlTest {
@@ -28,5 +30,23 @@ class PostgresUrlTest {
     PostgresUrl url = new PostgresUrl("postgresql://localhost," + host + "/d" + options);
 
     assertThat(SslMode.of(url.createLoginProperties(host)).value).isEqualTo(expectedMode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'', true",
+    "?sslmode=verify-full, true",
+    "?ssl=true, true",
+    "?sslmode=verify-ca, false",
+    "?sslmode=require, false",
+    "?sslmode=verify-full&sslrootcert=ca.pem, false"
+  })
+  @SetSystemProperty(key = "user.home", value = "/nonexistent")
+  void onlyFullVerificationDefaultsToTheJdkTrustStore(String options, boolean usesJdkTrustStore)
+      throws SQLException {
+    PostgresUrl url = new PostgresUrl("postgresql://localhost,db.example/d" + options);
+
+    assertThat(url.createLoginProperties("db.example").getProperty("sslfactory"))
+        .isEqualTo(usesJdkTrustStore ? DefaultJavaSSLFactory.class.getName() : null);
   }
 }

@@ -41,8 +41,8 @@ public interface RowDatabase extends AutoCloseable {
    * @param catalogVersion the last version that {@link #applyCatalog} was called with
    * @param pendingTableIds the tables that have yet to be created, altered or dropped
    * @param problems by table id, for the other tables
-   * @param hasCurrentFormat false until {@link #applyCatalog} completes a migration, during which
-   *     the tables are usable
+   * @param hasCurrentFormat false until {@link #applyCatalog} completes a migration or a repair,
+   *     during which the tables are usable
    */
   record Inspection(
       long catalogVersion,

@@ -3,12 +3,15 @@ package io.twofold.runtime.system;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import java.util.ArrayDeque;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An endless transfer over a model of a link, in simulated time. */
 class FragmentWindowTest {
@@ -28,6 +31,9 @@ class FragmentWindowTest {
 
   /** Acknowledgements arrive once in this time. */
   private long burstIntervalNs = 1;
+
+  /** An idle link passes this many bytes without a transmission delay. */
+  private int tokenBucketBytes;
 
   @ParameterizedTest
   @CsvSource({"5, 1", "10, 1", "50, 1", "100, 1", "1000, 1", "10, 80", "100, 80"})
@@ -110,6 +116,19 @@ class FragmentWindowTest {
     assertThat(transferFor(2, 10, 60).maxQueueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the window extrapolates the burst that the bucket passes at line rate",
+      withExceptions = MultipleFailuresError.class)
+  void tokenBucketIsNotMistakenForAFastLink() {
+    tokenBucketBytes = 64 << 10;
+    advanceTime(SECONDS.toNanos(1));
+
+    long queueDelayNs = transferFor(2, 10, 60).maxQueueDelayNs;
+
+    assertSoftly(softly -> softly.assertThat(queueDelayNs).isLessThan(MAX_QUEUE_DELAY_NS));
+  }
+
   /** Returns for how long the last frame of the message waited for the window. */
   private long sendMessage(int byteCount, int megabitsPerSecond, int roundTripMs) {
     long startNs = nowNs;
@@ -148,8 +167,10 @@ class FragmentWindowTest {
   private int sendFrame(int megabitsPerSecond, int roundTripMs) {
     int byteCount = window.getFrameBytes(nowNs);
     window.onFrameSent(byteCount, nowNs);
-    linkIdleNs = Math.max(linkIdleNs, nowNs) + 8_000L * byteCount / megabitsPerSecond;
-    long pollCount = Math.ceilDiv(linkIdleNs + MILLISECONDS.toNanos(roundTripMs), pollIntervalNs);
+    long refillNs = 8_000L * tokenBucketBytes / megabitsPerSecond;
+    linkIdleNs = Math.max(linkIdleNs, nowNs - refillNs) + 8_000L * byteCount / megabitsPerSecond;
+    long departureNs = Math.max(linkIdleNs, nowNs);
+    long pollCount = Math.ceilDiv(departureNs + MILLISECONDS.toNanos(roundTripMs), pollIntervalNs);
     long peerTimeNs = pollCount * pollIntervalNs;
     acknowledgements.add(
         new Acknowledgement(

@@ -9,6 +9,7 @@ import io.twofold.model.ClusterService;
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Result;
 import io.twofold.model.Role;
 import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardId;
@@ -150,6 +151,78 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     cluster.waitUntilHealthy();
     Tally moved = getLeader(first.shard()).equals(rowHost) ? first : second;
     assertThat(readCounts(moved)).containsExactly(1L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "metadata copies are ordered by version, which is higher in the discarded history",
+      withExceptions = MultipleFailuresError.class)
+  void collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata() {
+    nodeRoles = Collections.nCopies(3, ROLES);
+    startCluster(StoreKind.ROWS);
+    Host erasedHost = cluster.hosts().get(0);
+    Host laggingHost = cluster.hosts().get(1);
+    Host returningHost = cluster.hosts().get(2);
+    laggingHost.machine().crash(CrashMode.PROCESS_KILL);
+    world.runFor(2_000);
+    cluster.changeSchema(new SchemaChange.CreateCollection("lost_a"));
+    cluster.changeSchema(new SchemaChange.CreateCollection("lost_b"));
+    world.runFor(1_000);
+    returningHost.machine().crash(CrashMode.PROCESS_KILL);
+    erasedHost.machine().crash(CrashMode.PROCESS_KILL);
+    erasedHost.eraseDisk();
+    erasedHost.machine().start();
+    laggingHost.machine().start();
+    world.runFor(5_000);
+    waitFor(
+        laggingHost
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.VouchForDisk(erasedHost.toString())));
+    cluster.waitUntilHealthy();
+    cluster.changeSchema(new SchemaChange.CreateCollection("invoices"));
+    commit(new Operation.DocumentInsert("invoices", "key", "25"));
+
+    returningHost.machine().start();
+    world.runFor(10_000);
+
+    List<String> collectionsWithDocument =
+        Stream.of("invoices", "lost_a", "lost_b")
+            .filter(name -> isDocumentReadable(name, "key"))
+            .toList();
+    assertSoftly(softly -> softly.assertThat(collectionsWithDocument).containsExactly("invoices"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a move ignores that its target's directory is an older copy",
+      withExceptions = MultipleFailuresError.class)
+  void drainWhileTheTargetRunsOnAnOlderCopyLosesNoCommit() {
+    nodeRoles =
+        List.of(List.of(Role.COORDINATOR, Role.DOCUMENT), List.of(Role.ROW), List.of(Role.ROW));
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    Host targetHost = getLeader(first.shard());
+    Host sourceHost = getLeader(second.shard());
+    assertThat(sourceHost).isNotEqualTo(targetHost);
+    Host.Image olderImage = targetHost.takeImage();
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    Host.Image currentImage = targetHost.takeImage();
+    rebootOnImage(targetHost, olderImage);
+    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
+
+    waitFor(
+        getGateway()
+            .node()
+            .cluster()
+            .changeCluster(new ClusterChange.DrainNodes(List.of(sourceHost.toString()))));
+    world.runFor(10_000);
+    rebootOnImage(targetHost, currentImage);
+    world.runFor(5_000);
+
+    List<Long> counts = tryReadCounts(first, second);
+    assertSoftly(softly -> softly.assertThat(counts).containsExactly(1L, 1L));
   }
 
   @Test
@@ -446,6 +519,12 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     return call(createOneShot(createId(), 2_000, reads)).results().stream()
         .map(Tally::parseCount)
         .toList();
+  }
+
+  private boolean isDocumentReadable(String collection, String key) {
+    Operation read = new Operation.DocumentGet(collection, key, "", false);
+    return call(createOneShot(createId(), 2_000, read)).results().stream()
+        .anyMatch(Result.Document.class::isInstance);
   }
 
   private String getWarnings(Host host, ShardId shard) {

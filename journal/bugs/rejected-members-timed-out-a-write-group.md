@@ -7,11 +7,12 @@
 **Causes.** Each turn in the queue removed one rejected member, and a group had about 30. Once that was fixed, 1 to 4% were still refused on arrival:
 the queue multiplied the hold time of a few interactive clients by the number of waiting one-shots.
 
-**Fix.** After a rejection a group splits, by the rejected member's index and the time that it has taken, into at most 32. In a fast queue it stays whole.
-The queue estimates committing and interactive waiters separately (`WaitEstimator`). All valid writes now commit, with a median of 1.8 s.
+**Fix.** The queue estimates committing and interactive waiters separately (`WaitEstimator`). The first cause is open.
 
-**What failed.** A mean over 64 holds instead of 8 still refused 16 of 1,000.
+**What failed.** A mean over 64 holds instead of 8 still refused 16 of 1,000. Splitting a slow group after a rejection committed all valid writes, but was undone
+(`recheck2-locks-2`, found by the tester of that fix): each part needed a replicated commit, which kept the queue slow, so after one stall of 1 s a document
+with 1,000 appends a second and 10% rejections stayed in a convoy, and 26% of its valid appends failed.
 
-**Tests.** `WriteGroupTest.frequentRejectionsInASlowQueueTimeNoMemberOut` and `LockTableTest.slowInteractiveHoldersCauseNoEarlyRefusalOfCommittingRequests`.
+**Untried.** Participants could report all rejected members in one reply, or a rerun could keep its position in the queue.
 
-**Cost.** Each part of a split group needs its own prepare and commit record.
+**Tests.** `LockTableTest.slowInteractiveHoldersCauseNoEarlyRefusalOfCommittingRequests`. `WriteGroupTest.frequentRejectionsInASlowQueueTimeNoMemberOut` is expected to fail.

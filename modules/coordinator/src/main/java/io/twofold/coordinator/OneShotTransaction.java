@@ -46,9 +46,6 @@ final class OneShotTransaction extends Transaction {
    */
   private boolean hasGroupTimedOutOnRow;
 
-  /** When this transaction first ran in a group. */
-  private long firstGroupStartMs = Long.MAX_VALUE;
-
   /** The deadline of the running group that leaves each member time to run alone. */
   private long groupDeadlineMs;
 
@@ -93,7 +90,6 @@ final class OneShotTransaction extends Transaction {
     long deadlineMs =
         group.stream().mapToLong(OneShotTransaction::getDeadlineMs).min().orElseThrow();
     long nowMs = coordinator.loop.nowMs();
-    group.forEach(member -> member.firstGroupStartMs = Math.min(member.firstGroupStartMs, nowMs));
     groupDeadlineMs = (nowMs + deadlineMs) / 2;
     attempt.runStep(
         Work.concatenate(group.stream().map(OneShotTransaction::getWork).toList()),
@@ -189,11 +185,8 @@ final class OneShotTransaction extends Transaction {
     }
     List<OneShotTransaction> group = replaceAttempt();
     group.forEach(member -> member.preparesSeparately = true);
-    int rejectedIndex = Math.max(0, error.operationIndex());
-    long elapsedMs = coordinator.loop.nowMs() - firstGroupStartMs;
-    group.remove(rejectedIndex).runAfter(0);
-    coordinator.loop.execute(
-        () -> coordinator.writeGroups.rerunAfterRejection(group, rejectedIndex, elapsedMs));
+    group.remove(Math.max(0, error.operationIndex())).runAfter(0);
+    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(group));
   }
 
   @Override

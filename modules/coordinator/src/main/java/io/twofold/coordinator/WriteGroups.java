@@ -31,12 +31,6 @@ final class WriteGroups {
   private static final InternalLimit MAX_RERUN_MEMBER_COUNT =
       new InternalLimit("rerun_member_count", 128, 1);
 
-  /** The time that a group may spend on finding its rejected members one by one. */
-  private static final int RERUN_BUDGET_MS = 250;
-
-  /** Bounds the groups that one rejection adds to a slow queue. */
-  private static final int MAX_SPLIT_COUNT = 32;
-
   /**
    * A group that starts before its predecessor has ended only queues behind it. All coordinator
    * shards together must start fewer such groups than a slow document serves, or its queue grows.
@@ -87,21 +81,10 @@ final class WriteGroups {
     }
   }
 
-  /**
-   * Runs the members that a rejection has left, in smaller groups. An attempt reveals only one
-   * rejection, so each group gets as many expected rejections as it has time for attempts.
-   *
-   * @param rejectedIndex the index of the rejected member, which estimates the distance between two
-   * @param elapsedMs the time since the members' first attempt as a group began
-   */
-  void rerunAfterRejection(List<OneShotTransaction> members, int rejectedIndex, long elapsedMs) {
-    long attemptCount = Math.max(1, RERUN_BUDGET_MS / Math.max(1, elapsedMs));
-    long memberCount =
-        Math.max((rejectedIndex + 1) * attemptCount, Math.ceilDiv(members.size(), MAX_SPLIT_COUNT));
+  /** Runs the members that a rejection has left, in smaller groups. */
+  void rerunAfterRejection(List<OneShotTransaction> members) {
     members.stream()
-        .gather(
-            Gatherers.windowFixed(
-                Math.clamp(memberCount, 1, loop.getLimit(MAX_RERUN_MEMBER_COUNT))))
+        .gather(Gatherers.windowFixed(loop.getLimit(MAX_RERUN_MEMBER_COUNT)))
         .forEach(this::runTogether);
   }
 

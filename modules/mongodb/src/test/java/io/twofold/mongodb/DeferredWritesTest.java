@@ -2,6 +2,7 @@ package io.twofold.mongodb;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.WriteConcern;
 import com.mongodb.client.ClientSession;
@@ -35,6 +36,7 @@ import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,6 +50,8 @@ import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
 final class DeferredWritesTest extends MongoStoreContract {
@@ -547,6 +551,24 @@ final class DeferredWritesTest extends MongoStoreContract {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "recording the repair write resets the acceptance that follows it in the oplog",
+      withExceptions = MultipleFailuresError.class)
+  void acceptanceImmediatelyAfterTheRepairResumesTheCollection() {
+    writeAndFlushArray();
+    BsonDocument original = trips.find().first();
+    trips.deleteMany(new BsonDocument());
+    awaitProblem("collection trips");
+
+    // Simulated time does not advance, so no poll of the change stream separates these writes.
+    trips.insertOne(original, new InsertOneOptions().bypassDocumentValidation(true));
+    setAccepted();
+    world.runFor(5_000);
+
+    assertSoftly(softly -> softly.assertThat(state.isServing()).as("%s", state).isTrue());
+  }
+
+  @Test
   void deleteWhileTheCollectionHasAnotherNameStopsIt() {
     writeAndFlushArray();
     MongoCollection<?> renamed = database.getCollection("renamed");
@@ -751,6 +773,42 @@ final class DeferredWritesTest extends MongoStoreContract {
     awaitFlush();
     assertThat(validate(append(path, elements))).contains(ErrorCode.TOO_LARGE);
     assertThat(validate(new Edit.Delete())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the vote does not limit the size of a collation key",
+      withExceptions = MultipleFailuresError.class)
+  void stringWhoseCollationKeyIsTooLargeIsRejectedBeforeTheVote() {
+    writeAndFlushArray();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {name: 1}, collation: {locale: 'en'}}]}");
+    world.runFor(3_000);
+
+    // U+FDFA has 3 bytes in UTF-8, and expands to 18 collation elements.
+    Optional<ErrorCode> error =
+        validate(replace("{\"name\":\"" + Character.toString(0xFDFA).repeat(5_500_000) + "\"}"));
+
+    assertSoftly(softly -> softly.assertThat(error).contains(ErrorCode.TOO_LARGE));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the vote ignores wildcardProjection",
+      withExceptions = MultipleFailuresError.class)
+  void fieldThatAWildcardIndexExcludesDoesNotCountTowardItsLimit() {
+    String elements = "[" + "0,".repeat(40_000) + "0]";
+    write(KEY, replace("{\"telemetry\":{\"" + "n".repeat(1_000) + "\":" + elements + "}}"));
+    awaitFlush();
+    Edit edit = new Edit.Assign("/state", toBytes("1"));
+    assertThat(validate(edit)).isEmpty();
+    runCommand(
+        "{createIndexes: 'trips', indexes: [{name: 'i', key: {'$**': 1}, wildcardProjection: {telemetry: 0}}]}");
+    world.runFor(3_000);
+
+    Optional<ErrorCode> error = validate(edit);
+
+    assertSoftly(softly -> softly.assertThat(error).isEmpty());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.cli.config.ConfigFile;
 import io.twofold.cli.config.DataDirectory;
@@ -15,6 +16,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The founding request that {@code init} and {@code restore} leave. */
 class InitFoundingTest {
@@ -56,6 +59,28 @@ class InitFoundingTest {
     restored.recordRestore("backup");
 
     assertThat(activateRequest(restored)).exists();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the request identifies the directory by the lock file's ctime",
+      withExceptions = MultipleFailuresError.class)
+  void requestOfARestoreSurvivesChown() throws IOException {
+    run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
+    ClusterConfig config = ConfigFile.read(directory.resolve("cluster.yaml"));
+    DataDirectory restored =
+        new DataDirectory(directory.resolve("restored"), config, config.nodes().getLast());
+    restored.recordRestore("backup");
+    Path lockFile = restored.path().resolve(SystemDisk.LOCK_FILE_NAME);
+    Object originalChangeTime = getChangeTime(restored.path());
+
+    // The ctime changes only with the next tick of the file system's clock.
+    while (getChangeTime(restored.path()).equals(originalChangeTime)) {
+      Files.setOwner(lockFile, Files.getOwner(lockFile));
+    }
+
+    Path request = activateRequest(restored);
+    assertSoftly(softly -> softly.assertThat(request).exists());
   }
 
   private static Object getChangeTime(Path dataDirectory) throws IOException {

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
@@ -25,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A transaction that outlives a change of columns reads whole commits, and overwrites none. */
 final class ColumnChangeIsolationTest extends ScriptedCluster {
@@ -177,6 +180,27 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
 
     assertThat(waitFor(commit).resultsOmitted()).isFalse();
     assertThat(findValues(waitFor(commit), second)).containsOnlyKeys("count", "reserved");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the gateway's resend gets STALE_CATALOG, so the original's reply is dropped",
+      withExceptions = MultipleFailuresError.class)
+  void forwardedCommitThatIsResentAfterARenameKeepsItsResults() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    String holder = beginWith(createId(), second.readForUpdate());
+    Request request = createCommit(beginWith(ID, first.read()), second.read(), first.increment());
+    CompletableFuture<Reply> commit = findFollowerGateway().node().transactions().submit(request);
+    world.runFor(20);
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+    world.runFor(2_000);
+    call(new Request.Rollback(holder));
+
+    Reply reply = waitFor(commit);
+    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
+    assertSoftly(softly -> softly.assertThat(reply.results()).hasSize(2));
   }
 
   private Interceptor holdMetadataCopies(Host host) {

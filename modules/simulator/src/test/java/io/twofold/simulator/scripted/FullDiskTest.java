@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchEndpoint;
 import static io.twofold.simulator.scripted.Messages.matchReceiver;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.Operation;
@@ -24,6 +25,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A shard accepts writes for as long as a quorum of its replicas has disk space. */
 final class FullDiskTest extends ScriptedCluster {
@@ -162,6 +165,39 @@ final class FullDiskTest extends ScriptedCluster {
     cluster.waitUntilSettled();
     Host host = getLeader(first.shard());
 
+    long commitCount = exceedQuotaTemporarily(host);
+    cluster.waitUntilSettled();
+
+    assertThat(waitFor(submit("increment-" + commitCount, first.increment())).isCommitted())
+        .isTrue();
+    assertThat(getLeader(first.shard())).isEqualTo(host);
+    assertThat(readCounts(first)).containsExactly(commitCount);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the reopened replica waits for all peers to confirm its disk",
+      withExceptions = MultipleFailuresError.class)
+  void shardResumesAfterAQuotaErrorWhileOneFollowerIsStopped() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Host leader = getLeader(first.shard());
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW) && !host.equals(leader))
+        .findFirst()
+        .orElseThrow()
+        .machine()
+        .crash(CrashMode.PROCESS_KILL);
+    exceedQuotaTemporarily(leader);
+    world.runFor(10_000);
+
+    Reply reply = call(createOneShot(createId(), 2_000, first.increment()));
+
+    assertSoftly(softly -> softly.assertThat(reply.status()).isEqualTo(Status.COMMITTED));
+  }
+
+  /** Returns the number of increments submitted until the quota error stopped {@code host}. */
+  private long exceedQuotaTemporarily(Host host) {
     host.engine().setQuotaExceeded(true);
     host.engine().setOpeningLacksSpace(true);
     long commitCount = 0;
@@ -178,12 +214,7 @@ final class FullDiskTest extends ScriptedCluster {
     assertThat(cluster.findLeader(getGateway(), first.shard()).filter(host::equals)).isEmpty();
     host.engine().setQuotaExceeded(false);
     host.engine().setOpeningLacksSpace(false);
-    cluster.waitUntilSettled();
-
-    assertThat(waitFor(submit("increment-" + commitCount, first.increment())).isCommitted())
-        .isTrue();
-    assertThat(getLeader(first.shard())).isEqualTo(host);
-    assertThat(readCounts(first)).containsExactly(commitCount);
+    return commitCount;
   }
 
   /** Lets the log and the databases of {@code host} share 3 MiB. */

@@ -1,6 +1,7 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -11,8 +12,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Every 2 s a transaction locks a key, and idles until its lease or timeout of 5 s expires. */
 final class IdleHolderTest extends ScriptedCluster {
@@ -68,6 +72,50 @@ final class IdleHolderTest extends ScriptedCluster {
         .isEqualTo(areInteractive);
     assertThat(readCounts(first))
         .containsExactly((long) adds.size() + checkIns.size() - failures.size());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rerun of a preempted one-shot transaction gets a new stepStartTimeMs",
+      withExceptions = MultipleFailuresError.class)
+  void checkInThatDelaysAReaderKeepsItsPositionInTheQueueOfItsDocument() {
+    startCluster(StoreKind.ROWS);
+    Tally document = createTallyInOtherStore();
+    String holder = beginWith(createId(), document.read());
+    String stalledHolder = beginWith(createId(), first.increment());
+    var _ = submit(createId(), first.read());
+    world.runFor(400);
+    // Each stalled check-in triples the age at which adds may pass the next one.
+    for (int index = 0; index < 4; index++) {
+      Tally stalledDocument = createTallyInOtherStore();
+      String nextHolder = beginWith(createId(), stalledDocument.read());
+      var _ = submit(createId(), first.increment(), stalledDocument.increment());
+      world.runFor(15_000);
+      call(new Request.Rollback(stalledHolder));
+      runWithAdds(300);
+      stalledHolder = nextHolder;
+    }
+    // The check-in passes the waiting reader, and is the first waiter for its document.
+    CompletableFuture<Reply> checkIn = submitCheckIn(document, false);
+    world.runFor(100);
+    String laterHandle = call(new Request.Begin(createId(), LONG_TIMEOUT_MS, null)).handle();
+    var _ = submit(createStep(laterHandle, 1, document.readForUpdate()));
+    runWithAdds(2_500);
+    call(new Request.Rollback(stalledHolder));
+    runWithAdds(1_000);
+    assertThat(checkIn).isNotDone();
+
+    call(new Request.Rollback(holder));
+
+    Reply reply = waitFor(checkIn);
+    assertSoftly(softly -> softly.assertThat(reply.status()).isEqualTo(Status.COMMITTED));
+  }
+
+  private void runWithAdds(int durationMs) {
+    for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += 100) {
+      var _ = submit(createId(), first.increment());
+      world.runFor(100);
+    }
   }
 
   private CompletableFuture<Reply> submitCheckIn(Tally document, boolean isInteractive) {

@@ -120,6 +120,32 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
 
   @Test
   @ExpectedToFail(
+      value = "the term of the election at startup outranks every watermark of the earlier term",
+      withExceptions = MultipleFailuresError.class)
+  void olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt() {
+    nodeRoles = List.of(ROLES);
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    Host founder = getGateway();
+    Host.Image image = founder.takeImage();
+    addNodes(1, List.of(Role.COORDINATOR));
+    for (int index = 0; index < 20; index++) {
+      commit(first.increment());
+    }
+    world.runFor(1_000);
+    Host addedHost = cluster.hosts().getLast();
+    addedHost.machine().crash(CrashMode.POWER_LOSS);
+    rebootOnImage(founder, image);
+
+    addedHost.machine().start();
+    world.runFor(10_000);
+
+    List<Long> counts = tryReadCounts(first);
+    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+  }
+
+  @Test
+  @ExpectedToFail(
       value = "with its old file, the founder observes a plain reboot of a cluster of one node",
       withExceptions = MultipleFailuresError.class)
   void olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped() {

@@ -12,6 +12,7 @@ import static io.twofold.cli.ImportedOutcomeTest.startCluster;
 import static io.twofold.cli.ImportedOutcomeTest.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
@@ -45,6 +46,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
 @Timeout(120)
@@ -361,9 +364,69 @@ class ImportLockTest {
     runImport(source, second).assertFailure("+12345", "already exists");
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void rerunAfterAnUnrelatedExportOverwritesNoCommit() throws IOException {
+    Path unrelated = exportUnrelatedCluster();
+    Path later = exportSource("second");
+    runImport(target, later, "--replace", "--keep-extra-keys").assertSuccess();
+    runImport(target, unrelated, "--replace", "--keep-extra-keys").assertSuccess();
+    target.commit("own", ADD, new Operation.DocumentPut("trips", "a", "2"));
+
+    runImport(target, later, "--replace", "--keep-extra-keys");
+
+    Value amount = readAmount(target);
+    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void earlierExportDoesNotUndoALaterOneAfterLegacyImportsOfBoth() throws IOException {
+    Path earlier = exportInFormat3(source, directory.resolve("earlier"));
+    source.commit("deposit", ADD);
+    Path later = exportInFormat3(source, directory.resolve("later"));
+    importWithLegacyBatchIds(earlier, "--replace=false");
+    importWithLegacyBatchIds(later, "--replace=true");
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+
+    runImport(target, earlier, "--replace");
+
+    Value amount = readAmount(target);
+    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void earlierExportDoesNotUndoALaterOneAfterAnOlderUnrelatedExport() throws IOException {
+    Path unrelated = exportUnrelatedCluster();
+    // A store that the unrelated export lacks would keep the backup time of the later export.
+    changeSchema(source, new SchemaChange.DropCollection("trips"));
+    Path earlier = exportSource("earlier");
+    source.commit("deposit", ADD);
+    runImport(target, exportSource("later")).assertSuccess();
+    runImport(target, earlier, "--replace", "--keep-extra-keys").assertFailure("later export");
+    runImport(target, unrelated, "--keep-extra-keys").assertSuccess();
+
+    runImport(target, earlier, "--replace", "--keep-extra-keys");
+
+    Value amount = readAmount(target);
+    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+  }
+
+  /** Exports a cluster that has only {@code stock}, and no key or commit of {@link #source}. */
+  private Path exportUnrelatedCluster() throws IOException {
+    try (EmbeddedCluster cluster = startCluster(directory.resolve("unrelated-source"))) {
+      createTable(cluster, "stock", "amount");
+      cluster.commit("unrelated", createPut(2));
+      return exportCluster(cluster, directory.resolve("unrelated"));
+    }
+  }
+
   /** Imports as earlier releases did, which gave an export's file the ids of a single file. */
   private void importWithLegacyBatchIds(Path input, String option) throws IOException {
-    createStores();
+    if (target.getService().getCatalog().join().tables().isEmpty()) {
+      createStores();
+    }
     runImport(target, input.resolve("tables/stock.jsonl"), "--table", "stock", option)
         .assertSuccess();
     runImport(target, input.resolve("collections/trips.jsonl"), "--collection", "trips", option)

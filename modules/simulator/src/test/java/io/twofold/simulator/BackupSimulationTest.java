@@ -1,7 +1,9 @@
 package io.twofold.simulator;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.Backup;
 import io.twofold.backup.BackupException;
@@ -9,8 +11,11 @@ import io.twofold.backup.BackupWriter;
 import io.twofold.backup.NodeRestorer;
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.ShardRequest.Kind;
+import io.twofold.model.Operation;
 import io.twofold.model.Reply;
+import io.twofold.model.Request;
 import io.twofold.model.Role;
+import io.twofold.model.SchemaChange;
 import io.twofold.model.ShardCounts;
 import io.twofold.model.ShardId;
 import io.twofold.model.Status;
@@ -45,6 +50,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * Backups under load and faults. Set {@code backup.first-seed} and {@code backup.seeds} for more.
@@ -186,21 +193,51 @@ class BackupSimulationTest {
     cluster.getDocumentDatabase().setSnapshotReadDurationMs(readDurationMs);
     long startUs = world.nowUs();
 
+    takeBackupThrough(cluster.hosts().getFirst(), 2 * readDurationMs);
+
+    assertThat((world.nowUs() - startUs) / 1000 / readDurationMs).isEqualTo(shardCount);
+    assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
+  void replicaSendsEachSlowPageOnce() throws IOException {
+    world = new SimulatedWorld(1);
+    Settings settings = Settings.DEFAULTS.with(TopologySettings.DOCUMENT_STORE_SERVERS.key(), "1");
+    cluster = new SimulatedCluster(world, createConfig(3, new ShardCounts(1, 1, 1), settings), 2);
+    cluster.waitUntilHealthy();
+    cluster.changeSchema(new SchemaChange.CreateCollection("trips"));
+    Host gateway = cluster.hosts().getFirst();
+    String json = "\"text of the only document\"";
+    Operation put = new Operation.DocumentPut("trips", "a", json);
+    CompletableFuture<Reply> reply =
+        gateway.node().transactions().submit(new Request.OneShot("put", List.of(put)));
+    assertThat(cluster.waitFor("the put has a reply", reply).status()).isEqualTo(Status.COMMITTED);
+    world.runFor(2000);
+    cluster.getDocumentDatabase().setSnapshotReadDurationMs(25_000);
+    Interceptor pages =
+        world.network().record(message -> new String(message.payload(), ISO_8859_1).contains(json));
+
+    takeBackupThrough(gateway, 50_000);
+
+    int responseCount = pages.messages().size();
+    assertThat(responseCount).isPositive();
+    assertSoftly(softly -> softly.assertThat(responseCount).as("responses with the page").isOne());
+  }
+
+  private void takeBackupThrough(Host gateway, long timeoutMs) throws IOException {
     BackupWriter.takeBackup(
         message -> {
           renewIfDue.run();
           CompletableFuture<byte[]> answer =
-              cluster.hosts().getFirst().node().cluster().exchangeBackupMessage(message);
-          world.runUntil("the node answers", 2 * readDurationMs, answer::isDone);
+              gateway.node().cluster().exchangeBackupMessage(message);
+          world.runUntil("the node answers", timeoutMs, answer::isDone);
           return answer.join();
         },
         directory,
         Runnable::run,
         this::scheduleRenewals,
         (_, _) -> {});
-
-    assertThat((world.nowUs() - startUs) / 1000 / readDurationMs).isEqualTo(shardCount);
-    assertThat(workload.checkBackup(Backup.open(directory), startUs)).isNotEmpty();
   }
 
   @Test

@@ -9,5 +9,3 @@ Entry: `recheck-schemas-4`. Found by the tester who rechecked the fixes of schem
 **Fix.** A repeat passes the same schema checks as a first run, and so may wait for a late catalog.
 
 **Test.** `ColumnChangeIsolationTest.transactionEndsOnceANameFromARepeatedStepMeansAnotherColumn`.
-
-**Lead.** By reading, a gateway can also show the name of a column that was added during the step, before the coordinator knows it.

@@ -217,6 +217,11 @@ final class CallRunner {
   private void decodeReply(ClientCall call, CoordinatorReply reply) {
     if (!responder.tryDecodeReply(call, reply, call.catalog)) {
       markAnswered(call);
+      if (call.openRequest().kind() == RequestView.Kind.EXECUTE) {
+        // The transaction continues, so its coordinator must record the names that the reply shows.
+        restartWithNewestCatalog(call);
+        return;
+      }
       Catalog sentCatalog = call.catalog;
       fetchCatalog(
           call,

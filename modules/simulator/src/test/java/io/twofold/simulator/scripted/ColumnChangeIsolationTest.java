@@ -3,6 +3,7 @@ package io.twofold.simulator.scripted;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
 import io.twofold.model.Operation;
@@ -201,6 +202,34 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
     Reply reply = waitFor(commit);
     assertThat(reply.status()).isEqualTo(Status.COMMITTED);
     assertSoftly(softly -> softly.assertThat(reply.results()).hasSize(2));
+  }
+
+  @Test
+  void transactionEndsOnceANameFromALateReplyMeansAnotherColumn() {
+    startCluster(StoreKind.ROWS);
+    cluster.changeSchema(createAddition("balance"));
+    Host gateway = findFollowerGateway();
+    ClusterService changer = getLeader(ShardId.METADATA).node().cluster();
+    String holder = beginWith(createId(), first.readForUpdate());
+    String handle = call(new Request.Begin(ID, LONG_TIMEOUT_MS, null)).handle();
+    CompletableFuture<Reply> read =
+        gateway.node().transactions().submit(createStep(handle, 1, first.readForUpdate()));
+    world.runFor(20);
+    waitFor(changer.changeSchema(createAddition("reserved")));
+    gateway.machine().pause();
+    callGateway(getLeader(COORDINATOR), createCommit(holder));
+    world.runFor(20);
+    waitFor(
+        changer.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "balance", "total")));
+    gateway.machine().resume();
+    Map<String, Value> values = findValues(waitFor(read), first);
+    assertThat(values).containsKey("total");
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "total", "former"));
+    cluster.changeSchema(createAddition("total"));
+
+    assertThat(call(createCommit(handle, createPut(first, values))).status())
+        .isEqualTo(Status.RETRY);
   }
 
   private Interceptor holdMetadataCopies(Host host) {

@@ -119,6 +119,32 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(readCounts(first)).containsExactly((long) validWrites.size());
   }
 
+  /** The document serves fewer replicated commits in a second than members are rejected. */
+  @Test
+  void documentWithFrequentRejectionsRecoversFromAStall() {
+    startCluster(StoreKind.ROWS);
+    Tally absent = findAbsentTally(first.shard());
+    String blocker = beginWith(ID, createAppend("busy", -1));
+    world.nodes().forEach(node -> node.setMaxWorkerDelayMs(30));
+    List<CompletableFuture<Reply>> validWrites = new ArrayList<>();
+
+    for (int elapsedMs = 0; elapsedMs < 4_000; elapsedMs += 20) {
+      if (elapsedMs == 1_000) {
+        var _ = submit(new Request.Rollback(blocker));
+      }
+      Operation append = createAppend("busy", 0);
+      var _ = submit(createOneShot(createId(), 5_000, append, absent.increment()));
+      for (int index = 0; index < 4; index++) {
+        validWrites.add(submit(createOneShot(createId(), 5_000, append, first.increment())));
+      }
+      world.runFor(20);
+    }
+    world.runFor(500);
+
+    assertThat(validWrites.stream().filter(write -> !write.isDone()).count()).isZero();
+    assertThat(waitForAll(validWrites)).containsOnly(Status.COMMITTED);
+  }
+
   @ParameterizedTest
   @CsvSource({"1,20", "5,20", "1,2300", "5,2300"})
   void memberThatIsResolvedWhileItWaitsOrRunsWritesNothing(int resolvedIndex, int delayMs) {

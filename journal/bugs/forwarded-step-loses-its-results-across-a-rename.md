@@ -1,16 +1,19 @@
-# A forwarded step that waits across a rename loses its results
+# A forwarded step that waited across a rename lost its results
 
-Entry: `recheck2-locks-1`. Found by a tester of the fixes to locks. Open, with no attempt at a fix.
+Entry: `recheck2-locks-1`. Found by a tester of the fixes to locks.
 
-**Symptom.** A step is sent once, through a node that does not lead its coordinator shard. It waits for a lock, a column that it names is renamed, and
-the wait lasts past the gateway's next resend. With an id, `commit` gets COMMITTED with `results_omitted`, and `execute` gets RETRY. Without an id,
-both get INVALID although they run. No data is lost. Release 0.3.0 has the bug too.
+**Symptom.** A step was sent once, through a node that did not lead its coordinator shard. It waited for a lock, a column that it named was renamed, and
+the wait lasted past the gateway's next resend. With an id, `commit` got COMMITTED with `results_omitted`, and `execute` got RETRY. Without an id,
+both got INVALID although they ran. No data was lost. Release 0.3.0 has the bug too.
 
-**Cause.** `Forwarder` resends after 500 ms without a reply. `Coordinator.handleUndecided` answers the copy with `STALE_CATALOG` before it would be
-deferred behind the original. The gateway then drops the original's reply and cannot bind the request again. Also, `Coordinator.checkId` tests
-`running`, which is null without an id, instead of the attempt's owner.
+**Cause.** `Forwarder` resends after 500 ms without a reply. The coordinator answered the copy with `STALE_CATALOG` before it looked for the
+original. The gateway then dropped the original's reply, and could not bind the request again. Without an id, it did not ask whether the step had started.
 
-**Suggested fix (untested).** Defer a `Step` whose attempt has an active call before the `admits` check, and give a copy with the same `callId` the
-original's reply. In `checkId`, use `owner` for `isCommitting` and `hasStartedStep`.
+**Fix.** A step's transaction checks its catalog version, after any running call has ended. A repeat of the last step under the catalog that it ran with
+gets that step's reply, whose column names the transaction has already recorded. A client's own repeat that no longer fits the schemas
+ends the attempt with RETRY, now also without an id.
 
-**Test.** `ColumnChangeIsolationTest.forwardedCommitThatIsResentAfterARenameKeepsItsResults` is expected to fail. It covers only `commit` with an id.
+**Tests.** In `ColumnChangeIsolationTest`: `forwardedStepThatIsResentAfterARenameKeepsItsResults`, `forwardedStepWhoseReplyIsLostBeforeARenameKeepsItsResults`,
+`forwardedStepThatTimesOutAfterARenameGetsItsRefusal` and `stepWithoutAnIdThatIsRepeatedAfterARenameEndsItsTransaction`.
+
+**Cost.** Without an id too, a step that does not fit the schemas gets UNKNOWN instead of INVALID while its coordinator shard has no leader.

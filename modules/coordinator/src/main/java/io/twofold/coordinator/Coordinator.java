@@ -329,7 +329,9 @@ public final class Coordinator {
 
   /** Handles a call whose id, if it has one, has no outcome and belongs to {@code running}. */
   private void handleUndecided(Call call, @Nullable Transaction running) {
-    if (!admits(call.getRequest().work())) {
+    // A step may be a copy of one that has started, which only its transaction can tell.
+    if (!(call.getRequest() instanceof CoordinatorRequest.Step)
+        && !admits(call.getRequest().work())) {
       call.reply(STALE_CATALOG);
       return;
     }
@@ -371,12 +373,17 @@ public final class Coordinator {
         requireNonNull(call.key), outcome, () -> call.reply(outcome.replyTo(call.getRequest())));
   }
 
-  private void checkId(Call call, CoordinatorRequest.CheckId check, @Nullable Transaction running) {
+  private void checkId(
+      Call call, CoordinatorRequest.CheckId check, @Nullable Transaction idHolder) {
+    Transaction running = idHolder;
     Attempt attempt = check.attempt() == null ? null : table.findAttempt(check.attempt());
     if (attempt != null
         && attempt.transaction instanceof InteractiveTransaction owner
         && Objects.equals(check.id(), owner.id)) {
       owner.renewLease();
+      if (owner.id == null) {
+        running = owner;
+      }
     }
     if (running != null && running.isCommitting()) {
       running.defer(call);

@@ -106,6 +106,8 @@ final class InteractiveTransaction extends Transaction {
       call.reply(CoordinatorReply.ofError(Status.RETRY, ABANDONED));
     } else if (activeCall != null) {
       defer(call);
+    } else if (!coordinator.admits(request.work()) && !hasBindingOfLastStep(call)) {
+      call.reply(Coordinator.STALE_CATALOG);
     } else if (request.number() == lastStep + 1
         || (request.number() == 0 && request.action() == Action.COMMIT)) {
       runStep(call);
@@ -300,10 +302,21 @@ final class InteractiveTransaction extends Transaction {
     awaitCatalog(() -> startStep(call, stepBytes));
   }
 
+  /** Returns whether {@code call} repeats the last step under the catalog that it ran with. */
+  private boolean hasBindingOfLastStep(Call call) {
+    return call.getRequest() instanceof CoordinatorRequest.Step step
+        && step.action() == Action.EXECUTE
+        && step.number() == lastStep
+        && step.work().catalogVersion() == boundVersion;
+  }
+
   /** The reply to an older binding could have column names that {@link #seenSchemas} lacks. */
   private boolean refuseOlderBinding(Call call) {
     Work work = call.getRequest().work();
-    if (isCommitting() || work.isEmpty() || !coordinator.catalogFence.isNewerCatalogKnown(work)) {
+    if (isCommitting()
+        || work.isEmpty()
+        || hasBindingOfLastStep(call)
+        || !coordinator.catalogFence.isNewerCatalogKnown(work)) {
       return false;
     }
     renewLease();

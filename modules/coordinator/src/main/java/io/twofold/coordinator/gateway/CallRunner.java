@@ -333,8 +333,8 @@ final class CallRunner {
       CoordinatorRequest check,
       Runnable onUndecided,
       UnaryOperator<TransactionError> conflictDescriber) {
-    if (check.id() == null) {
-      renewLease(call, onUndecided);
+    if (check.id() == null && check.attempt() == null) {
+      onUndecided.run();
       return;
     }
     Consumer<CoordinatorReply> onChecked =

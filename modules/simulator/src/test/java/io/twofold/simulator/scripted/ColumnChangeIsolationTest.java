@@ -1,11 +1,11 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ClusterService;
 import io.twofold.model.Column;
 import io.twofold.model.ColumnType;
+import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
 import io.twofold.model.Reply;
 import io.twofold.model.Request;
@@ -26,9 +26,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A transaction that outlives a change of columns reads whole commits, and overwrites none. */
 final class ColumnChangeIsolationTest extends ScriptedCluster {
@@ -183,25 +182,78 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
     assertThat(findValues(waitFor(commit), second)).containsOnlyKeys("count", "reserved");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "the gateway's resend gets STALE_CATALOG, so the original's reply is dropped",
-      withExceptions = MultipleFailuresError.class)
-  void forwardedCommitThatIsResentAfterARenameKeepsItsResults() {
+  @ParameterizedTest
+  @CsvSource({"transaction, true", "transaction, false", ", true", ", false"})
+  void forwardedStepThatIsResentAfterARenameKeepsItsResults(String id, boolean isCommit) {
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();
     String holder = beginWith(createId(), second.readForUpdate());
-    Request request = createCommit(beginWith(ID, first.read()), second.read(), first.increment());
-    CompletableFuture<Reply> commit = findFollowerGateway().node().transactions().submit(request);
+    String handle = beginWith(id, first.read());
+    Operation[] operations = {second.read(), id == null ? createCountCheck() : first.increment()};
+    Request request =
+        isCommit ? createCommit(handle, operations) : createStep(handle, 2, operations);
+    CompletableFuture<Reply> step = findFollowerGateway().node().transactions().submit(request);
     world.runFor(20);
 
     cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
     world.runFor(2_000);
     call(new Request.Rollback(holder));
 
-    Reply reply = waitFor(commit);
-    assertThat(reply.status()).isEqualTo(Status.COMMITTED);
-    assertSoftly(softly -> softly.assertThat(reply.results()).hasSize(2));
+    Reply reply = waitFor(step);
+    assertThat(reply.status()).isEqualTo(isCommit ? Status.COMMITTED : Status.ACTIVE);
+    assertThat(reply.results()).hasSize(2);
+  }
+
+  @Test
+  void forwardedStepWhoseReplyIsLostBeforeARenameKeepsItsResults() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    Host gateway = findFollowerGateway();
+    String handle = beginWith(ID, first.read());
+    Cancellable loss =
+        network.drop(
+            Messages.matchReceiver(gateway).and(Messages.matchSender(getLeader(COORDINATOR))));
+    CompletableFuture<Reply> step =
+        gateway
+            .node()
+            .transactions()
+            .submit(createStep(handle, 2, second.read(), first.increment()));
+    world.runFor(20);
+    loss.cancel();
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertThat(step).isNotDone();
+    assertThat(findValues(waitFor(step), second)).containsOnlyKeys("count");
+    assertThat(findValues(call(createCommit(handle, first.read())), first))
+        .containsEntry("total", Value.of(1));
+  }
+
+  @Test
+  void forwardedStepThatTimesOutAfterARenameGetsItsRefusal() {
+    startCluster(StoreKind.ROWS);
+    cluster.waitUntilSettled();
+    beginWith(createId(), second.readForUpdate());
+    Request request =
+        new Request.Execute(beginWith(ID, first.read()), 2, List.of(second.increment()), 1_000);
+    CompletableFuture<Reply> step = findFollowerGateway().node().transactions().submit(request);
+    world.runFor(20);
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertThat(waitFor(step).error().code()).isEqualTo(ErrorCode.LOCK_TIMEOUT);
+  }
+
+  @Test
+  void stepWithoutAnIdThatIsRepeatedAfterARenameEndsItsTransaction() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(null, createCountCheck());
+
+    cluster.changeSchema(new SchemaChange.RenameColumn(StoreKind.TABLE, "count", "total"));
+
+    assertThat(call(createStep(handle, 2, createCountCheck())).status()).isEqualTo(Status.INVALID);
+    assertThat(call(createStep(handle, 1, createCountCheck())).status()).isEqualTo(Status.RETRY);
+    assertThat(call(createCommit(handle)).status()).isEqualTo(Status.RETRY);
   }
 
   @Test
@@ -235,6 +287,12 @@ final class ColumnChangeIsolationTest extends ScriptedCluster {
   private Interceptor holdMetadataCopies(Host host) {
     return network.hold(
         Messages.matchReceiver(host).and(envelope -> envelope.address() == METADATA_COPY_ADDRESS));
+  }
+
+  /** Returns a read that names the column {@code count}. */
+  private Operation createCountCheck() {
+    return new Operation.RowCheck(
+        StoreKind.TABLE, toKey(first), null, Map.of("count", Value.of(0)), Map.of(), Map.of());
   }
 
   private static SchemaChange createAddition(String name) {

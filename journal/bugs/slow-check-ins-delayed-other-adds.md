@@ -11,5 +11,5 @@ running aborts. A one-shot transaction or a write group runs again, behind the w
 
 **Test.** `IdleHolderTest.successiveAddersThatAwaitADocumentDelayNoAddAndStarveNoReader`.
 
-**Cost.** A preempted one-shot repeats its work within its timeout, and loses its position in other queues. A preempted `commit` step gets RETRY with `LOCK_LOST`.
+**Cost.** A preempted one-shot repeats its work within its timeout, and at first [lost its position in other queues](preempted-check-in-loses-its-queue-position.md). A preempted `commit` step gets RETRY with `LOCK_LOST`.
 A holder that is already decided, or whose `Preempt` is lost, keeps its lock, and the growing threshold applies to it.

@@ -68,6 +68,12 @@ final class Attempt implements AttemptRef {
   /** The Unix time at which the latest step was first sent. */
   private long stepStartTimeMs;
 
+  /** The loop's time at {@link #stepStartTimeMs}. */
+  private long stepStartLoopTimeMs;
+
+  /** The loop's time by which a replaced attempt was ordered in lock queues. */
+  private long inheritedQueueTimeMs = Long.MAX_VALUE;
+
   /** When the attempt was created, or its latest round or its decision began. */
   private long stageStartMs;
 
@@ -106,6 +112,18 @@ final class Attempt implements AttemptRef {
     this.catalogVersion = Math.max(catalogVersion, work.catalogVersion());
     phase = Phase.AWAITING_LEADERS;
     executeIfLeadersAreKnown();
+  }
+
+  /**
+   * Gives this attempt the position in lock queues that is {@code offsetMs} behind that of {@code
+   * replaced}, which has sent a step.
+   */
+  void inheritQueuePosition(Attempt replaced, int offsetMs) {
+    inheritedQueueTimeMs = replaced.getQueueTimeMs() + offsetMs;
+  }
+
+  private long getQueueTimeMs() {
+    return Math.min(inheritedQueueTimeMs, stepStartLoopTimeMs);
   }
 
   void onResponse(ParticipantResponse response) {
@@ -276,6 +294,7 @@ final class Attempt implements AttemptRef {
       enlistParticipants(partCount);
       isStepConfirmed = false;
       stepStartTimeMs = coordinator.getWallClockMs();
+      stepStartLoopTimeMs = coordinator.loop.nowMs();
       startRound(Phase.EXECUTING);
     }
   }
@@ -346,20 +365,24 @@ final class Attempt implements AttemptRef {
     int partOffset = participants.getPartOffset(index);
     long shardDeadlineMs = getShardDeadlineMs(participants.getShardCode(index));
     ByteSlice view = new ByteSlice();
-    return coordinator.links.execute.set(
-        this,
-        requestNumber,
-        lockToken,
-        getMode(index),
-        transaction.startTimeMs,
-        stepStartTimeMs,
-        catalogVersion,
-        (int) Math.max(1, shardDeadlineMs - coordinator.loop.nowMs()),
-        transaction.isPreemptible(),
-        transaction.isCommitting(),
-        partOffset == NO_PART
-            ? view.wrap(NO_COMMANDS)
-            : PartCursor.wrapCommands(work, partOffset, view));
+    return coordinator
+        .links
+        .execute
+        .set(
+            this,
+            requestNumber,
+            lockToken,
+            getMode(index),
+            transaction.startTimeMs,
+            stepStartTimeMs,
+            catalogVersion,
+            (int) Math.max(1, shardDeadlineMs - coordinator.loop.nowMs()),
+            transaction.isPreemptible(),
+            transaction.isCommitting(),
+            partOffset == NO_PART
+                ? view.wrap(NO_COMMANDS)
+                : PartCursor.wrapCommands(work, partOffset, view))
+        .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()));
   }
 
   private long getShardDeadlineMs(int shardCode) {

@@ -268,12 +268,17 @@ final class OneShotTransaction extends Transaction {
     coordinator.writeGroups.rerunTogether(remaining, 0);
   }
 
+  /** Only the lock that was granted out of turn is at fault, so the rerun keeps its position. */
   @Override
   void onPreempted(TransactionError error) {
+    Attempt preempted = attempt;
     if (members.isEmpty()) {
       onRefused(error);
+      attempt.inheritQueuePosition(preempted, 0);
     } else {
-      coordinator.writeGroups.rerunTogether(replaceAttempt(), 0);
+      List<OneShotTransaction> group = replaceAttempt();
+      group.forEach(member -> member.attempt.inheritQueuePosition(preempted, 0));
+      coordinator.writeGroups.rerunTogether(group, 0);
     }
   }
 

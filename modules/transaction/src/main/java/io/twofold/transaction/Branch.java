@@ -55,6 +55,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
 
   long startTimeMs;
   long stepStartTimeMs;
+  int earlierWaitMs;
   long arrivalTimeMs;
   long lockDeadlineMs;
   long nextInquiryTimeMs;
@@ -177,6 +178,11 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   @Override
   protected final long getStepStartTimeMs() {
     return stepStartTimeMs;
+  }
+
+  @Override
+  protected final int getEarlierWaitMs() {
+    return earlierWaitMs;
   }
 
   @Override

@@ -33,12 +33,13 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private int timeoutMs;
     private boolean isPreemptible;
     private boolean isCommitting;
+    private int earlierWaitMs;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
 
     /**
-     * Sets every field.
+     * Sets every field that has no setter of its own.
      *
      * @param requestNumber ascends over the attempt's Execute and Confirm requests, with gaps; a
      *     repeated number repeats the reply and runs nothing, and a lower one is ignored
@@ -77,6 +78,16 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       this.isCommitting = isCommitting;
       this.commands.wrap(commands.array(), commands.offset(), commands.length());
       return this;
+    }
+
+    /** Moves the request ahead in lock queues by the time that replaced attempts have waited. */
+    public Execute setEarlierWaitMs(int earlierWaitMs) {
+      this.earlierWaitMs = earlierWaitMs;
+      return this;
+    }
+
+    public int earlierWaitMs() {
+      return earlierWaitMs;
     }
 
     public int requestNumber() {
@@ -129,7 +140,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeVarint(catalogVersion)
           .writeVarint(timeoutMs)
           .writeBoolean(isPreemptible)
-          .writeBoolean(isCommitting);
+          .writeBoolean(isCommitting)
+          .writeVarint(earlierWaitMs);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -154,6 +166,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       timeoutMs = reader.readVarintAsInt();
       isPreemptible = reader.readBoolean();
       isCommitting = reader.readBoolean();
+      earlierWaitMs = reader.readVarintAsInt();
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

@@ -103,6 +103,7 @@ final class RequestRunner<A extends Branch> {
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =
         clockOffsets.convertToLoopTimeMs(senderNodeId, request.stepStartTimeMs());
+    branch.earlierWaitMs = request.earlierWaitMs();
     branch.lockDeadlineMs = loop.nowMs() + request.timeoutMs();
     memory.releaseResults(branch);
     branch.content = null;

@@ -15,8 +15,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Every 2 s a transaction locks a key, and idles until its lease or timeout of 5 s expires. */
 final class IdleHolderTest extends ScriptedCluster {
@@ -75,9 +73,6 @@ final class IdleHolderTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the rerun of a preempted one-shot transaction gets a new stepStartTimeMs",
-      withExceptions = MultipleFailuresError.class)
   void checkInThatDelaysAReaderKeepsItsPositionInTheQueueOfItsDocument() {
     startCluster(StoreKind.ROWS);
     Tally document = createTallyInOtherStore();

@@ -32,6 +32,11 @@ public abstract class LockOwner {
   /** Returns the {@link EventLoop#nowMs} at which the coordinator began the running step. */
   protected abstract long getStepStartTimeMs();
 
+  /** Returns how long the attempts waited whose position in the queues the owner takes over. */
+  protected int getEarlierWaitMs() {
+    return 0;
+  }
+
   /** Returns the {@link EventLoop#nowMs} at which a wait fails. */
   protected abstract long getLockDeadlineMs();
 

@@ -99,7 +99,8 @@ final class WaitQueue {
   /** Returns the time by which a request that {@code owner} makes now is ordered. */
   long computeOrderTimeMs(LockOwner owner, long nowMs) {
     return Math.clamp(
-        owner.getStepStartTimeMs(), nowMs - MAX_CLOCK_SKEW_MS, nowMs + MAX_CLOCK_SKEW_MS);
+            owner.getStepStartTimeMs(), nowMs - MAX_CLOCK_SKEW_MS, nowMs + MAX_CLOCK_SKEW_MS)
+        - owner.getEarlierWaitMs();
   }
 
   /** Returns an error that is built once, since a saturated key refuses most of its requests. */

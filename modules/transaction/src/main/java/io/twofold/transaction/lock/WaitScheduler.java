@@ -118,7 +118,9 @@ final class WaitScheduler {
       return false;
     }
     // Without the margin, a queue settles at the length at which half of its waiters time out.
-    if (loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs()) {
+    // The estimate is for the end of the queue.
+    if (owner.getEarlierWaitMs() == 0
+        && loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs()) {
       refuse(owner, queue.getError(Refusal.QUEUE_TOO_SLOW));
       return false;
     }

@@ -23,6 +23,7 @@ import io.twofold.transaction.CommandResults;
 import io.twofold.transaction.ParticipantRequest;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.ParticipantResponse;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +81,9 @@ final class Attempt implements AttemptRef {
   private @Nullable RoundMonitor roundMonitor;
   private @Nullable StepResults results;
   private @Nullable TransactionError rejection;
+
+  /** The indexes of a write group's members that any participant has rejected. */
+  private @Nullable BitSet rejectedMembers;
 
   Attempt(Transaction transaction, long sequence) {
     this.transaction = transaction;
@@ -382,7 +386,8 @@ final class Attempt implements AttemptRef {
             partOffset == NO_PART
                 ? view.wrap(NO_COMMANDS)
                 : PartCursor.wrapCommands(work, partOffset, view))
-        .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()));
+        .setEarlierWaitMs((int) (stepStartLoopTimeMs - getQueueTimeMs()))
+        .setGroup(transaction.isGroupRunning());
   }
 
   private long getShardDeadlineMs(int shardCode) {
@@ -427,6 +432,24 @@ final class Attempt implements AttemptRef {
         && (rejection == null || error.operationIndex() < rejection.operationIndex())) {
       rejection = error;
     }
+    if (error != null && transaction.isGroupRunning()) {
+      addRejectedMembers(error, executed.rejectedMembers());
+    }
+  }
+
+  private void addRejectedMembers(TransactionError error, @Nullable BitSet members) {
+    if (rejectedMembers == null) {
+      rejectedMembers = new BitSet();
+    }
+    rejectedMembers.set(Math.max(0, error.operationIndex()));
+    if (members != null) {
+      rejectedMembers.or(members);
+    }
+  }
+
+  /** Returns whether a rejected group must run again without its member at {@code index}. */
+  boolean isMemberRejected(int index) {
+    return requireNonNull(rejectedMembers).get(index);
   }
 
   private void advanceIfAnswered() {

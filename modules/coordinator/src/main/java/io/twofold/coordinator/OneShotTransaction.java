@@ -14,6 +14,9 @@ import java.util.List;
 final class OneShotTransaction extends Transaction {
   private static final int MAX_RETRY_DELAY_MS = 20;
 
+  /** Exceeds the rounding error between the loop's clock and the Unix time. */
+  private static final int REJECTED_MEMBER_DELAY_MS = 2;
+
   /** A group that has timed out runs again only with a deadline that is this much later. */
   private static final int MIN_DEADLINE_EXTENSION_MS = 100;
 
@@ -176,17 +179,31 @@ final class OneShotTransaction extends Transaction {
     return !members.isEmpty();
   }
 
-  /** A rejection in a group may rest on other members' writes, so its cause runs again alone. */
+  /**
+   * A rejection in a group may rest on other members' writes, so its cause runs again alone. It
+   * starts and queues behind the rest of the group, so that the two do not deadlock.
+   */
   @Override
   void onRejected(TransactionError error) {
     if (members.isEmpty()) {
       super.onRejected(error);
       return;
     }
+    Attempt rejected = attempt;
     List<OneShotTransaction> group = replaceAttempt();
-    group.forEach(member -> member.preparesSeparately = true);
-    group.remove(Math.max(0, error.operationIndex())).runAfter(0);
-    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(group));
+    List<OneShotTransaction> remaining = new ArrayList<>();
+    for (int index = 0; index < group.size(); index++) {
+      OneShotTransaction member = group.get(index);
+      member.preparesSeparately = true;
+      if (rejected.isMemberRejected(index)) {
+        member.attempt.inheritQueuePosition(rejected, REJECTED_MEMBER_DELAY_MS);
+        member.runAfter(REJECTED_MEMBER_DELAY_MS);
+      } else {
+        member.attempt.inheritQueuePosition(rejected, 0);
+        remaining.add(member);
+      }
+    }
+    coordinator.loop.execute(() -> coordinator.writeGroups.rerunAfterRejection(remaining));
   }
 
   @Override

@@ -72,7 +72,7 @@ final class CommandExecutor {
           return;
         }
         command.wrap(commands.bytes());
-        byte[] result = executeCommand(branch);
+        byte[] result = executeOrSkipCommand(branch);
         if (result == null || !completeCommand(branch, result)) {
           return;
         }
@@ -82,6 +82,17 @@ final class CommandExecutor {
       return;
     }
     participant.completeExecution(branch);
+  }
+
+  private byte @Nullable [] executeOrSkipCommand(RowBranch branch) throws Rejection {
+    try {
+      return executeCommand(branch);
+    } catch (Rejection rejection) {
+      if (branch.recordMemberRejection(rejection.toError(branch.getCommands().operationIndex()))) {
+        return NO_RESULT;
+      }
+      throw rejection;
+    }
   }
 
   /** Returns false if the request was refused for lack of memory. */
@@ -309,7 +320,7 @@ final class CommandExecutor {
           lockTable.acquire(branch, row.getKey(), LockMode.EXCLUSIVE, branch) != null;
       return isUpgraded ? applyCommand(branch, layout, hold) : null;
     }
-    if (escrowAdd.reserve(layout, hold)) {
+    if (escrowAdd.reserve(layout, hold, !branch.isGroup())) {
       branch.writtenBytes += isFirstAdd ? row.getKey().length + hold.measureOwnRow() : 0;
       return NO_RESULT;
     }

@@ -50,9 +50,11 @@ final class EscrowAdd {
   }
 
   /**
-   * Reserves the add and returns true, or holds its rejection, or returns false if it must wait.
+   * Reserves the add and returns true, or rejects it, or returns false if it must wait.
+   *
+   * @param holdsRejection whether a rejection must stay true, because a client may see it
    */
-  boolean reserve(TableLayout layout, RowHold hold) throws Rejection {
+  boolean reserve(TableLayout layout, RowHold hold, boolean holdsRejection) throws Rejection {
     LockedRow row = hold.getRow();
     boolean isAlone = row.isUncontendedFor(hold) && fitsCommittedRow(layout, hold);
     if (!isAlone) {
@@ -63,8 +65,10 @@ final class EscrowAdd {
           return false;
         }
         int index = deltas.getColumnIndex(position);
-        row.getOrAddEscrowColumn(index, columns)
-            .holdRejection(hold.getOrAddReservation(index), check);
+        if (holdsRejection) {
+          row.getOrAddEscrowColumn(index, columns)
+              .holdRejection(hold.getOrAddReservation(index), check);
+        }
         throw RowEvaluator.rejectAdd(
             layout, add, position, describeViolation(layout, index, check));
       }

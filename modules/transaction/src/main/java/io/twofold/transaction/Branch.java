@@ -2,11 +2,13 @@ package io.twofold.transaction;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
 import io.twofold.transaction.ParticipantRequest.Mode;
 import io.twofold.transaction.lock.Contender;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.LockOwner;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +47,7 @@ public abstract class Branch extends LockOwner implements AttemptRef {
   boolean isPrepared;
   boolean isPreemptible;
   boolean isCommitting;
+  boolean isGroup;
   boolean isDistributed = true;
 
   /** Whether the latest Execute ends with a prepare. */
@@ -292,9 +295,36 @@ public abstract class Branch extends LockOwner implements AttemptRef {
         : CommandResults.listEmpty(resultCount);
   }
 
+  /** Returns whether the attempt is a write group's, whose rejections no client sees. */
+  public final boolean isGroup() {
+    return isGroup;
+  }
+
+  /**
+   * Records the rejection of a write group's member, so that one execution finds all of them. If
+   * this returns true, the store completes the command without effect, and {@link
+   * #completeExecution} rejects the request. Otherwise the store must call {@link #reject}.
+   */
+  public final boolean recordMemberRejection(TransactionError rejection) {
+    if (!isGroup || rejection.code() == ErrorCode.TOO_LARGE) {
+      return false;
+    }
+    ReplyContent reply = getOrCreateContent();
+    if (reply.rejectedMembers == null) {
+      reply.rejection = rejection;
+      reply.rejectedMembers = new BitSet();
+    }
+    reply.rejectedMembers.set(rejection.operationIndex());
+    return true;
+  }
+
+  public final boolean hasRejectedMember() {
+    return content != null && content.rejectedMembers != null;
+  }
+
   /** Ends {@link Participant#execute} after its last command. */
   public final void completeExecution() {
-    getRunner().onExecuted(this, null);
+    getRunner().onExecuted(this, content == null ? null : content.rejection);
   }
 
   /**

@@ -34,6 +34,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     private boolean isPreemptible;
     private boolean isCommitting;
     private int earlierWaitMs;
+    private boolean isGroup;
 
     /** Whether {@link #commands} outlives the handler of this message. */
     boolean areCommandsImmutable;
@@ -84,6 +85,16 @@ public sealed interface ParticipantRequest extends AttemptMessage {
     public Execute setEarlierWaitMs(int earlierWaitMs) {
       this.earlierWaitMs = earlierWaitMs;
       return this;
+    }
+
+    /** Says that the commands are a write group's, and their operation indexes its members. */
+    public Execute setGroup(boolean isGroup) {
+      this.isGroup = isGroup;
+      return this;
+    }
+
+    public boolean isGroup() {
+      return isGroup;
     }
 
     public int earlierWaitMs() {
@@ -141,7 +152,8 @@ public sealed interface ParticipantRequest extends AttemptMessage {
           .writeVarint(timeoutMs)
           .writeBoolean(isPreemptible)
           .writeBoolean(isCommitting)
-          .writeVarint(earlierWaitMs);
+          .writeVarint(earlierWaitMs)
+          .writeBoolean(isGroup);
     }
 
     /** Returns false, and consumes nothing, unless {@code reader} is at an Execute. */
@@ -167,6 +179,7 @@ public sealed interface ParticipantRequest extends AttemptMessage {
       isPreemptible = reader.readBoolean();
       isCommitting = reader.readBoolean();
       earlierWaitMs = reader.readVarintAsInt();
+      isGroup = reader.readBoolean();
       areCommandsImmutable = reader.isImmutable();
       return this;
     }

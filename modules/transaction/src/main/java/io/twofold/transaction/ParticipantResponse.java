@@ -7,6 +7,7 @@ import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteSlice;
 import io.twofold.runtime.ByteWriter;
 import io.twofold.runtime.DecodingException;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     boolean needsConfirmation;
     List<byte[]> results = List.of();
     @Nullable TransactionError rejection;
+    @Nullable BitSet rejectedMembers;
     long withheldBytes;
     long stamp;
 
@@ -84,6 +86,11 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       return rejection;
     }
 
+    /** Returns the members that {@link Branch#recordMemberRejection} has recorded, or null. */
+    public @Nullable BitSet rejectedMembers() {
+      return rejectedMembers;
+    }
+
     /**
      * Returns 0, or the size of results that are too large to send unasked. The coordinator fetches
      * them with a Confirm once it has the memory.
@@ -111,6 +118,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
       if (hasContent) {
         CommandResults.encode(results, writer)
             .writeOptional(rejection, ErrorCodec::encode)
+            .writeOptional(
+                rejectedMembers, (members, output) -> output.writeBytes(members.toByteArray()))
             .writeVarint(withheldBytes);
       } else {
         writer.writeVarint(results.size());
@@ -132,6 +141,8 @@ public sealed interface ParticipantResponse extends AttemptMessage {
               ? CommandResults.decode(reader)
               : CommandResults.listEmpty(reader.readVarintAsInt());
       rejection = hasContent ? reader.readOptional(ErrorCodec::decode) : null;
+      rejectedMembers =
+          hasContent ? reader.readOptional(input -> BitSet.valueOf(input.readBytes())) : null;
       withheldBytes = hasContent ? reader.readVarint() : 0;
       return this;
     }

@@ -3,6 +3,7 @@ package io.twofold.transaction;
 import io.twofold.model.TransactionError;
 import io.twofold.runtime.Cancellable;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ final class ReplyContent {
   long withheldBytes;
 
   @Nullable TransactionError rejection;
+  @Nullable BitSet rejectedMembers;
   @Nullable TransactionError refusal;
   @Nullable Cancellable expiry;
 

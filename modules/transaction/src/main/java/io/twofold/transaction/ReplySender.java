@@ -72,6 +72,7 @@ final class ReplySender<A extends Branch> {
     executed.voteToken.wrap(voteToken);
     executed.needsConfirmation = branch.needsConfirmation;
     executed.rejection = content == null ? null : content.rejection;
+    executed.rejectedMembers = content == null ? null : content.rejectedMembers;
     executed.withheldBytes = content == null ? 0 : content.withheldBytes;
     executed.results = executed.withheldBytes > 0 ? List.of() : branch.getResults();
     executed.stamp = stamp.getValue();

@@ -99,6 +99,7 @@ final class RequestRunner<A extends Branch> {
     branch.isPrepareRequested = request.mode() == Mode.PREPARE;
     branch.isPreemptible = request.isPreemptible();
     branch.isCommitting = request.isCommitting();
+    branch.isGroup = request.isGroup();
     branch.catalogVersion = request.catalogVersion();
     branch.startTimeMs = request.startTimeMs();
     branch.stepStartTimeMs =

@@ -199,6 +199,9 @@ final class CommandRunner {
   }
 
   private void rejectEdit(DocumentBranch branch, DocumentHold hold, EditException cause) {
+    // The edit may have changed the body in part, and a write group continues with the draft.
+    branch.unloadBodies();
+    branch.addExaminedBytes(hold.getDraft().getSize());
     reject(branch, cause.getCode(), hold.key, "cannot be changed: " + cause.getMessage());
   }
 
@@ -298,11 +301,18 @@ final class CommandRunner {
 
   private void reject(DocumentBranch branch, ErrorCode code, ByteKey key, String predicate) {
     String message = participant.describeKey(key) + " " + predicate;
-    finish(branch, new TransactionError(code, message, branch.getCommands().operationIndex()));
+    TransactionError rejection =
+        new TransactionError(code, message, branch.getCommands().operationIndex());
+    if (branch.recordMemberRejection(rejection)) {
+      branch.writtenDocument = null;
+      completeCommand(branch, CommandResults.EMPTY);
+    } else {
+      finish(branch, rejection);
+    }
   }
 
   private void validateAndFinish(DocumentBranch branch) {
-    if (participant.store() instanceof PatchValidator validator) {
+    if (participant.store() instanceof PatchValidator validator && !branch.hasRejectedMember()) {
       new PatchValidation(branch, validator).run(rejection -> finish(branch, rejection));
     } else {
       finish(branch, null);

@@ -105,7 +105,8 @@ public final class Draft {
 
   /**
    * Applies the edit at a cursor and copies it, or throws {@link EditException}, after which the
-   * draft must be discarded.
+   * draft must be discarded. Unless the code is TOO_LARGE, {@link #unloadBody} also undoes the
+   * edit.
    *
    * @param prefix if the edit becomes the only one, the patch's array is exactly this and the edit
    * @return false, with nothing changed, if the edit needs {@link #loadBody} first

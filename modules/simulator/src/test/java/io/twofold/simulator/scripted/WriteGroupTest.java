@@ -3,7 +3,6 @@ package io.twofold.simulator.scripted;
 import static io.twofold.simulator.scripted.Messages.matchRequests;
 import static io.twofold.simulator.scripted.Messages.matchResponses;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -28,8 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Transactions that count in a row and append to one busy document. */
 class WriteGroupTest extends ScriptedCluster {
@@ -74,25 +71,42 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(readAppendedIndexes()).containsExactly("0", "1", "3", "4", "6", "7", "9");
     assertThat(readCounts(first)).containsExactly(7L);
     assertThat(world.getCounter("twofold.coordinator.grouped.transactions"))
-        .isEqualTo(9 + 8 + 7 + 6);
+        .isEqualTo(9 + 6);
   }
 
   @Test
   void frequentRejectionsByOtherDocumentsTimeNoMemberOut() {
-    checkFrequentRejections(StoreKind.DOCUMENTS);
+    startCluster(StoreKind.DOCUMENTS);
+    checkFrequentRejections(findAbsentTally(first.shard()).increment());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each turn in the queue removes one rejected member",
-      withExceptions = MultipleFailuresError.class)
   void frequentRejectionsInASlowQueueTimeNoMemberOut() {
-    checkFrequentRejections(StoreKind.ROWS);
+    startCluster(StoreKind.ROWS);
+    checkFrequentRejections(findAbsentTally(first.shard()).increment());
   }
 
-  private void checkFrequentRejections(StoreKind kind) {
-    startCluster(kind);
-    Tally absent = findAbsentTally(first.shard());
+  @Test
+  void frequentBoundViolationsInASlowQueueTimeNoMemberOut() {
+    startCluster(StoreKind.ROWS);
+    checkFrequentRejections(first.add(-1_000));
+  }
+
+  @Test
+  void frequentRejectionsUnderAnExclusiveRowLockTimeNoMemberOut() {
+    startCluster(StoreKind.ROWS);
+    checkFrequentRejections(second.insert());
+  }
+
+  @Test
+  void frequentRejectionsByTheBusyDocumentTimeNoMemberOut() {
+    startCluster(StoreKind.ROWS);
+    checkFrequentRejections(
+        new Operation.DocumentAppend(StoreKind.COLLECTION, "busy", "/0", "1", false));
+  }
+
+  private void checkFrequentRejections(Operation rejectedOperation) {
+    List<CompletableFuture<Reply>> rejectedWrites = new ArrayList<>();
     ArrayDeque<String> holders = new ArrayDeque<>();
     List<CompletableFuture<Reply>> validWrites = new ArrayList<>();
 
@@ -106,16 +120,13 @@ class WriteGroupTest extends ScriptedCluster {
       for (int index = 0; index < 3 && elapsedMs < 2_000; index++) {
         Operation append = createAppend("busy", index);
         validWrites.add(submit(createOneShot(createId(), 5_000, append, first.increment())));
-        var _ = submit(createOneShot(createId(), 5_000, append, absent.increment()));
+        rejectedWrites.add(submit(createOneShot(createId(), 5_000, append, rejectedOperation)));
       }
       world.runFor(100);
     }
 
-    assertSoftly(
-        softly ->
-            softly
-                .assertThat(validWrites)
-                .allMatch(write -> write.isDone() && write.join().isCommitted()));
+    assertThat(validWrites).allMatch(write -> write.isDone() && write.join().isCommitted());
+    assertThat(waitForAll(rejectedWrites)).containsOnly(Status.ABORTED);
     assertThat(readCounts(first)).containsExactly((long) validWrites.size());
   }
 

@@ -9,9 +9,15 @@
 **Fix.** Only a request that can idle in turn prolongs such a succession. `Execute` now says whether the client has asked to commit, and such a request passes an interactive holder
 at the first threshold of 250 ms. Committing holders can be slow too, so they have a growing threshold of their own. Idle readers ahead of a writer had the same effect on reads, and have the same fix.
 
+An `execute` step cannot be told from the next idle holder on arrival, so granting it would starve the waiter. Instead, the interactive holders that have passed the waiter are
+[preempted](slow-check-ins-delayed-other-adds.md) at the age of 750 ms, once such a step waits. The waiter is then served, and the step after it.
+
 **Tests.** `IdleHolderTest`, and in `LockTableTest` `successiveIdleAddersDelayNoCommittingAdder` and `committingAndInteractiveHoldersTogetherDoNotStarveAWaiter`.
 
-**Cost.** One byte in each `Execute`.
+**Cost.** One byte in each `Execute`. A slow interactive transaction among fast ones can get RETRY with `LOCK_LOST` before its lease ends.
 
-**What remains.** An `execute` step behind successive idle holders still waits. On arrival it cannot be told from the next
-slow holder, so granting it would starve the waiter, unless slow holders were aborted, as [committing ones now are](slow-check-ins-delayed-other-adds.md). `LockTableTest.successiveIdleAddersDelayNoOtherAdder` is still expected to fail.
+**What remains.** Holders are preempted only if most of the recent interactive holders that passed a waiter ended within 250 ms. Otherwise a step still waits until the
+slow holders end. Preempting them regardless would abort ordinary transactions of an application in which all are slow, which
+`IdleHolderTest.interactiveAddersThatAreAllSlowKeepTheirLocksAndStarveNoReader` forbids. `LockTableTest.successiveIdleAddersDelayNoOtherAdder` has only idle holders before its add, and is still expected to fail.
+
+**Untried.** A reader could be served beside unprepared adds, whose prepares would then wait for it. That needs a lock with holders of two modes, and helps no exclusive waiter.

@@ -160,8 +160,8 @@ final class Attempt implements AttemptRef {
         }
       }
       case ParticipantResponse.Preempt preempt -> {
-        // In any later phase the attempt has all of its locks, and ends without another wait.
-        if (phase == Phase.EXECUTING) {
+        // In any later phase a commit has all of its locks, and ends without another wait.
+        if (phase == Phase.EXECUTING || (phase != Phase.ENDED && !transaction.isCommitting())) {
           transaction.onPreempted(preempt.error());
         }
       }

@@ -208,7 +208,7 @@ public sealed interface ParticipantResponse extends AttemptMessage {
     }
   }
 
-  /** Asks to abort an attempt whose lock blocks a queue, if its step is still running (R2). */
+  /** Asks to abort an attempt whose lock blocks a queue, unless its last step has run (R2). */
   record Preempt(AttemptId attempt, ShardId participant, TransactionError error)
       implements ParticipantResponse, Immutable {
     private static final int TYPE = 6;

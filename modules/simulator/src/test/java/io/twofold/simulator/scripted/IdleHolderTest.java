@@ -1,7 +1,6 @@
 package io.twofold.simulator.scripted;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.Operation;
@@ -11,6 +10,7 @@ import io.twofold.model.Status;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +39,54 @@ final class IdleHolderTest extends ScriptedCluster {
 
     assertThat(waiter).isCompletedWithValueMatching(Reply::isCommitted);
     assertThat(oneShots).map(reply -> waitFor(reply).status()).containsOnly(Status.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void successiveIdleHoldersDelayNoInteractiveStepAndStarveNoWaiter(boolean areHoldersReaders) {
+    startCluster(StoreKind.ROWS);
+    Operation compatible = areHoldersReaders ? first.read() : first.increment();
+    List<String> idleHandles = new ArrayList<>(List.of(startIdleHolder(compatible)));
+    world.runFor(400);
+    CompletableFuture<Reply> waiter =
+        submit(createId(), areHoldersReaders ? first.increment() : first.read());
+
+    long commitCount = 0;
+    for (int elapsedMs = 500; elapsedMs < 14_000; elapsedMs += 100, commitCount++) {
+      if (elapsedMs % 2_000 == 0) {
+        idleHandles.add(startIdleHolder(compatible));
+      }
+      String handle = call(new Request.Begin(createId(), 5_000, null)).handle();
+      Request step = new Request.Execute(handle, 1, List.of(compatible), SHORT_TIMEOUT_MS);
+      assertThat(call(step).status()).isEqualTo(Status.ACTIVE);
+      var _ = submit(createCommit(handle));
+      world.runFor(100);
+    }
+
+    assertThat(waiter).isCompletedWithValueMatching(Reply::isCommitted);
+    List<Reply> commits = idleHandles.stream().map(handle -> call(createCommit(handle))).toList();
+    assertThat(commits.getFirst().error().code()).isEqualTo(ErrorCode.LEASE_EXPIRED);
+    assertThat(commits)
+        .anyMatch(reply -> !reply.isCommitted() && reply.error().code() == ErrorCode.LOCK_LOST);
+    commitCount += commits.stream().filter(Reply::isCommitted).count();
+    assertThat(readCounts(first)).containsExactly(areHoldersReaders ? 1 : commitCount);
+  }
+
+  @Test
+  void interactiveAddersThatAreAllSlowKeepTheirLocksAndStarveNoReader() {
+    startCluster(StoreKind.ROWS);
+    List<CompletableFuture<Reply>> commits = new ArrayList<>();
+    commits.add(submitSlowAdd());
+    world.runFor(100);
+    CompletableFuture<Reply> reader = submit(createId(), first.read());
+
+    for (int elapsedMs = 0; elapsedMs < 6_000; elapsedMs += 250) {
+      commits.add(submitSlowAdd());
+      world.runFor(250);
+    }
+
+    assertThat(reader).isCompletedWithValueMatching(Reply::isCommitted);
+    assertThat(commits).map(reply -> waitFor(reply).status()).containsOnly(Status.COMMITTED);
   }
 
   @ParameterizedTest
@@ -102,8 +150,7 @@ final class IdleHolderTest extends ScriptedCluster {
 
     call(new Request.Rollback(holder));
 
-    Reply reply = waitFor(checkIn);
-    assertSoftly(softly -> softly.assertThat(reply.status()).isEqualTo(Status.COMMITTED));
+    assertThat(waitFor(checkIn).status()).isEqualTo(Status.COMMITTED);
   }
 
   private void runWithAdds(int durationMs) {
@@ -122,8 +169,17 @@ final class IdleHolderTest extends ScriptedCluster {
     return submit(new Request.Commit(handle, 0, operations, 5_000));
   }
 
-  private void startIdleHolder(Operation operation) {
+  /** Adds in an interactive transaction that commits 2 s after the step's reply. */
+  private CompletableFuture<Reply> submitSlowAdd() {
+    String handle = call(new Request.Begin(createId(), 5_000, null)).handle();
+    Executor delayedExecutor = task -> getGateway().machine().loop().schedule(2_000, task);
+    return submit(createStep(handle, 1, first.increment()))
+        .thenComposeAsync(_ -> submit(createCommit(handle)), delayedExecutor);
+  }
+
+  private String startIdleHolder(Operation operation) {
     String handle = call(new Request.Begin(createId(), 5_000, null)).handle();
     var _ = submit(createStep(handle, 1, operation));
+    return handle;
   }
 }

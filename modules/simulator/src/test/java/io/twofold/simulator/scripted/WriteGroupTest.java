@@ -70,8 +70,7 @@ class WriteGroupTest extends ScriptedCluster {
     assertThat(statuses).filteredOn(Status.ABORTED::equals).hasSize(3);
     assertThat(readAppendedIndexes()).containsExactly("0", "1", "3", "4", "6", "7", "9");
     assertThat(readCounts(first)).containsExactly(7L);
-    assertThat(world.getCounter("twofold.coordinator.grouped.transactions"))
-        .isEqualTo(9 + 6);
+    assertThat(world.getCounter("twofold.coordinator.grouped.transactions")).isEqualTo(9 + 6);
   }
 
   @Test

@@ -53,7 +53,7 @@ public abstract class LockOwner {
     return false;
   }
 
-  /** Asks the owner's coordinator to abort it with {@code error}, if its step is still running. */
+  /** Asks the owner's coordinator to abort it with {@code error}, unless its last step has run. */
   protected void requestPreemption(TransactionError error) {}
 
   /** Reports that a lock will not be granted. The error is retryable. */

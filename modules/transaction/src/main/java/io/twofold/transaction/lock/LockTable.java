@@ -110,7 +110,14 @@ public final class LockTable {
   /** Releases one lock early. The owner must not have revealed or written anything under it. */
   public void release(Hold hold) {
     hold.owner.removeHold(hold);
+    removeFromLock(hold);
+  }
+
+  private void removeFromLock(Hold hold) {
     hold.lock.removeHold(hold);
+    if (hold.lock.queue != null) {
+      waits.recordRelease(hold, hold.lock.queue);
+    }
     onLockChanged(hold.lock);
   }
 
@@ -118,8 +125,7 @@ public final class LockTable {
   public void releaseAll(LockOwner owner) {
     cancelWait(owner);
     for (Hold hold = owner.getFirstHold(); hold != null; hold = hold.next) {
-      hold.lock.removeHold(hold);
-      onLockChanged(hold.lock);
+      removeFromLock(hold);
     }
     owner.clearHolds();
   }

@@ -1,6 +1,7 @@
 package io.twofold.transaction.lock;
 
 import static io.twofold.transaction.lock.Waiter.GRANT_ORDER;
+import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ErrorCode;
 import io.twofold.model.TransactionError;
@@ -50,6 +51,12 @@ final class WaitQueue {
    */
   private static final int LATE_HOLDER_STALL_FACTOR = 10;
 
+  /** An interactive holder loses no lock before this multiple of the stall timeout. */
+  private static final int INTERACTIVE_PREEMPTION_FACTOR = 30;
+
+  /** Bounds {@link #shortHoldSurplus}, so that it describes the recent holds. */
+  private static final int MAX_SHORT_HOLD_SURPLUS = 16;
+
   /** Bounds the time by which a delay or a clock jump moves a request in a queue. */
   private static final long MAX_CLOCK_SKEW_MS = 1_000;
 
@@ -82,6 +89,11 @@ final class WaitQueue {
   private @Nullable Map<Refusal, TransactionError> errors;
   private long lastGrantTimeMs;
   private boolean wasLastHolderCommitting;
+
+  /**
+   * Of the interactive holds that have passed a waiter and ended, the short minus the slow ones.
+   */
+  private int shortHoldSurplus;
 
   /** By {@link LockOwner#isCommitting}, since only interactive holds include the client's time. */
   private final WaitEstimator committingEstimator = new WaitEstimator();
@@ -261,20 +273,45 @@ final class WaitQueue {
         || (isCommitting && ageMs >= firstTimeoutMs);
   }
 
+  void recordRelease(Hold hold, long nowMs, long stallTimeoutMs) {
+    if (hold.hasPassedWaiters && !hold.wasOwnerCommitting && !hold.isPreemptionRequested) {
+      boolean isShort = nowMs - hold.grantTimeMs < LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+      shortHoldSurplus =
+          Math.clamp(
+              shortHoldSurplus + (isShort ? 1L : -1L),
+              -MAX_SHORT_HOLD_SURPLUS,
+              MAX_SHORT_HOLD_SURPLUS);
+    }
+  }
+
   /**
-   * Lists the slow committing holders that have passed a waiter, once they keep compatible requests
-   * waiting too.
+   * Lists the slow holders that have passed a waiter, once they keep compatible requests waiting
+   * too. Where most interactive holders are slow, they keep their locks, since most would abort.
    */
   List<Hold> listHoldsToPreempt(long nowMs, long stallTimeoutMs) {
-    if (!hasCompatibleWaiter() || canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)) {
+    if (!hasCompatibleWaiter() || canJoinHolders(lock.mode, false, nowMs, stallTimeoutMs)) {
       return List.of();
     }
-    long latestGrantTimeMs = nowMs - LATE_HOLDER_STALL_FACTOR * stallTimeoutMs;
+    if (!canJoinHolders(lock.mode, true, nowMs, stallTimeoutMs)) {
+      return listLateHolds(true, nowMs - LATE_HOLDER_STALL_FACTOR * stallTimeoutMs);
+    }
+    if (shortHoldSurplus <= 0) {
+      return List.of();
+    }
+    LockOwner blockedOwner = requireNonNull(findConflictingWaiter(lock.mode)).owner;
+    List<Hold> holds = listLateHolds(false, nowMs - INTERACTIVE_PREEMPTION_FACTOR * stallTimeoutMs);
+    holds.removeIf(hold -> hold.owner.equals(blockedOwner));
+    return holds;
+  }
+
+  private List<Hold> listLateHolds(boolean wasOwnerCommitting, long latestGrantTimeMs) {
     List<Hold> holds = new ArrayList<>();
     for (Hold hold = lock.oldestHold;
         hold != null && hold.grantTimeMs <= latestGrantTimeMs;
         hold = hold.nextHolder) {
-      if (hold.hasPassedWaiters && hold.wasOwnerCommitting && !hold.isPreemptionRequested) {
+      if (hold.hasPassedWaiters
+          && hold.wasOwnerCommitting == wasOwnerCommitting
+          && !hold.isPreemptionRequested) {
         holds.add(hold);
       }
     }

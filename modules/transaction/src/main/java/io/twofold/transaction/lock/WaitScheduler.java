@@ -190,6 +190,10 @@ final class WaitScheduler {
     owner.refuse(error);
   }
 
+  void recordRelease(Hold hold, WaitQueue queue) {
+    queue.recordRelease(hold, loop.nowMs(), stallTimeoutMs);
+  }
+
   /** Schedules a dispatch for a lock that has lost a holder or a waiter. */
   void onLockChanged(Lock lock, WaitQueue queue) {
     reporter.onChanged(queue);
@@ -302,7 +306,7 @@ final class WaitScheduler {
     }
   }
 
-  /** A committing holder may have voted, so only its coordinator can abort it (R2). */
+  /** A holder may have voted, so only its coordinator can abort it (R2). */
   private void requestPreemptions(WaitQueue queue) {
     for (Hold hold : queue.listHoldsToPreempt(loop.nowMs(), stallTimeoutMs)) {
       hold.isPreemptionRequested = true;

@@ -233,8 +233,7 @@ class LockTableTest {
 
   @Test
   @ExpectedToFail(
-      value =
-          "an interactive add cannot be told from the next idle one, which would starve the reader",
+      value = "all earlier interactive holders were slow, so none is preempted for a new add",
       withExceptions = MultipleFailuresError.class)
   void successiveIdleAddersDelayNoOtherAdder() {
     startSuccessiveIdleAdders();

@@ -72,7 +72,6 @@ public final class SchemaProtos {
                     .setStoreKey(storeKey)
                     .setRunDigest(state.runDigest())
                     .setRunVersion(state.runVersion())
-                    .setBackupTimeMs(state.backupTimeMs())
                     .setWriting(state.isWriting())
                     .setCheckVersion(state.checkVersion()));
     for (Catalog.PendingChange pending : catalog.pendingChanges()) {
@@ -184,7 +183,6 @@ public final class SchemaProtos {
           new StoreImport(
               state.getRunDigest(),
               state.getRunVersion(),
-              state.getBackupTimeMs(),
               state.getWriting(),
               state.getCheckVersion()));
     }

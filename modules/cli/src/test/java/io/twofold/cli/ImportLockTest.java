@@ -12,7 +12,6 @@ import static io.twofold.cli.ImportedOutcomeTest.startCluster;
 import static io.twofold.cli.ImportedOutcomeTest.submit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.cut.DriverRequest;
 import io.twofold.backup.cut.OutcomeBatch;
@@ -46,8 +45,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An export's import locks its tables and collections, and checks what they hold. */
 @Timeout(120)
@@ -337,15 +334,15 @@ class ImportLockTest {
     source.commit("deposit", ADD);
     Path later = exportSource("second");
     runImport(target, later).assertSuccess();
-    Path emptied = copyWithoutOutcomes();
-    Files.writeString(emptied.resolve("tables/stock.jsonl"), "");
-    Files.writeString(emptied.resolve("collections/trips.jsonl"), "");
-    runImport(target, emptied, "--replace", "--keep-extra-keys").assertSuccess();
+    importEmptiedCopy();
     target.commit("own", ADD);
 
     runImport(target, export, "--replace").assertFailure("later export");
-    runImport(target, later, "--replace").assertSuccess();
+    runImport(target, later).assertSuccess();
+    runImport(target, later, "--replace").assertFailure("--run-id");
+    assertThat(readAmount(target)).isEqualTo(Value.of(7));
 
+    runImport(target, later, "--replace", "--run-id", "second").assertSuccess();
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
   }
 
@@ -365,7 +362,6 @@ class ImportLockTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void rerunAfterAnUnrelatedExportOverwritesNoCommit() throws IOException {
     Path unrelated = exportUnrelatedCluster();
     Path later = exportSource("second");
@@ -373,14 +369,13 @@ class ImportLockTest {
     runImport(target, unrelated, "--replace", "--keep-extra-keys").assertSuccess();
     target.commit("own", ADD, new Operation.DocumentPut("trips", "a", "2"));
 
-    runImport(target, later, "--replace", "--keep-extra-keys");
+    CommandRun run = runImport(target, later, "--replace", "--keep-extra-keys");
 
-    Value amount = readAmount(target);
-    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertSuccess();
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void earlierExportDoesNotUndoALaterOneAfterLegacyImportsOfBoth() throws IOException {
     Path earlier = exportInFormat3(source, directory.resolve("earlier"));
     source.commit("deposit", ADD);
@@ -389,14 +384,13 @@ class ImportLockTest {
     importWithLegacyBatchIds(later, "--replace=true");
     assertThat(readAmount(target)).isEqualTo(Value.of(6));
 
-    runImport(target, earlier, "--replace");
+    CommandRun run = runImport(target, earlier, "--replace");
 
-    Value amount = readAmount(target);
-    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("later export");
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void earlierExportDoesNotUndoALaterOneAfterAnOlderUnrelatedExport() throws IOException {
     Path unrelated = exportUnrelatedCluster();
     // A store that the unrelated export lacks would keep the backup time of the later export.
@@ -407,10 +401,114 @@ class ImportLockTest {
     runImport(target, earlier, "--replace", "--keep-extra-keys").assertFailure("later export");
     runImport(target, unrelated, "--keep-extra-keys").assertSuccess();
 
-    runImport(target, earlier, "--replace", "--keep-extra-keys");
+    CommandRun run = runImport(target, earlier, "--replace", "--keep-extra-keys");
 
-    Value amount = readAmount(target);
-    assertSoftly(softly -> softly.assertThat(amount).isEqualTo(Value.of(6)));
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+    run.assertFailure("later export");
+  }
+
+  @Test
+  void laterExportIsImportedAfterANewerUnrelatedExport() throws IOException {
+    source.commit("deposit", ADD);
+    Path later = exportSource("later");
+    runImport(target, export).assertSuccess();
+    runImport(target, exportUnrelatedCluster(), "--keep-extra-keys").assertSuccess();
+
+    runImport(target, later, "--replace", "--keep-extra-keys").assertSuccess();
+
+    assertThat(readAmount(target)).isEqualTo(Value.of(6));
+  }
+
+  @Test
+  void stoppedMergeThatIsRefusedFinishesAfterTheImportOfItsFiles() throws IOException {
+    runImport(target, exportUnrelatedCluster()).assertSuccess();
+    Path documents = export.resolve("collections/trips.jsonl");
+    Files.writeString(documents, Files.readString(documents).repeat(2));
+    Path counts = export.resolve("outcomes/line-counts.txt");
+    Files.writeString(counts, Files.readString(counts).replace("1 collections", "2 collections"));
+    runImport(target, export, "--keep-extra-keys").assertFailure("trips.jsonl, line 2");
+    runImport(target, export, "--replace", "--keep-extra-keys").assertFailure("unrelated");
+
+    importEmptiedCopy();
+    runImport(
+            target,
+            export.resolve("tables/stock.jsonl"),
+            "--table=stock",
+            "--replace",
+            "--run-id=2")
+        .assertSuccess();
+    runImport(target, documents, "--collection=trips", "--replace", "--run-id=2").assertSuccess();
+    runImport(target, export, "--replace", "--keep-extra-keys", "--run-id=2").assertSuccess();
+
+    assertThat(getStatus(target, "setup")).isEqualTo(Status.COMMITTED);
+    target.commit("own", ADD, PUT_DOCUMENT);
+  }
+
+  @Test
+  void rerunsOfTwoLegacyImportsWriteNothing() throws IOException {
+    Path earlier = exportInFormat3(source, directory.resolve("earlier"));
+    source.commit("deposit", ADD);
+    Path later = exportInFormat3(source, directory.resolve("later"));
+    importWithLegacyBatchIds(earlier, "--replace");
+    importWithLegacyBatchIds(later, "--replace");
+    target.commit("own", ADD);
+
+    for (Path input : List.of(earlier, later)) {
+      runImport(target, input, "--replace").assertSuccess();
+      assertThat(readAmount(target)).isEqualTo(Value.of(7));
+    }
+  }
+
+  @Test
+  void earlierBackupThatIsExportedAgainDoesNotUndoALegacyImport() throws IOException {
+    source.commit("deposit", ADD);
+    importWithLegacyBatchIds(
+        exportInFormat3(source, directory.resolve("later")), "--replace=false");
+
+    for (Path input : List.of(export, copyWithoutOutcomes())) {
+      CommandRun run = runImport(target, input, "--replace", "--keep-extra-keys", "--run-id", "2");
+      assertThat(readAmount(target)).isEqualTo(Value.of(6));
+      run.assertFailure("Nothing was imported");
+    }
+  }
+
+  @Test
+  void legacyBatchesThatAnotherImportOverwroteDoNotCountAsWritten() throws IOException {
+    importWithLegacyBatchIds(copyWithoutOutcomes(), "--replace");
+    source.commit("deposit", ADD);
+    Path second = exportSource("second");
+    Directories.deleteRecursively(second.resolve("outcomes"));
+    importWithLegacyBatchIds(second, "--replace");
+    source.commit("refund", createPut(1));
+    Path third = exportSource("third");
+
+    CommandRun run = runImport(target, third, "--replace");
+
+    assertThat(getStatus(target, "refund")).isEqualTo(Status.UNDECIDED);
+    run.assertFailure("--run-id");
+    runImport(target, third, "--replace", "--run-id", "second").assertSuccess();
+    assertThat(readAmount(target)).isEqualTo(Value.of(5));
+  }
+
+  @Test
+  void earlierExportDoesNotUndoTheCommitsOfItsOwnCluster() {
+    source.commit("deposit", ADD);
+
+    CommandRun run = runImport(source, export, "--replace");
+
+    assertThat(readAmount(source)).isEqualTo(Value.of(6));
+    run.assertFailure("deposit", "--run-id");
+  }
+
+  @Test
+  void earlierExportDoesNotUndoTheDeletesOfALaterOne() {
+    source.commit(
+        "delete",
+        new Operation.RowDelete("stock", KEY),
+        new Operation.DocumentDelete("trips", "a"));
+    runImport(target, exportSource("later")).assertSuccess();
+
+    runImport(target, export).assertFailure("later export");
   }
 
   /** Exports a cluster that has only {@code stock}, and no key or commit of {@link #source}. */
@@ -436,6 +534,13 @@ class ImportLockTest {
         sendOutcomes(client, input.resolveSibling("backup"));
       }
     }
+  }
+
+  private void importEmptiedCopy() throws IOException {
+    Path emptied = copyWithoutOutcomes();
+    Files.writeString(emptied.resolve("tables/stock.jsonl"), "");
+    Files.writeString(emptied.resolve("collections/trips.jsonl"), "");
+    runImport(target, emptied, "--replace", "--keep-extra-keys").assertSuccess();
   }
 
   private void createStores() {

@@ -447,7 +447,7 @@ class ImportedOutcomeTest {
     assertThat(
             Waiting.waitUntil(
                 Duration.ofMinutes(1),
-                () -> service.getCatalog().join().getImport("table wide").isWriting()))
+                () -> service.getCatalog().join().tables().containsKey("wide")))
         .isTrue();
     service.changeSchema(new SchemaChange.SetBounds("wide", "last", null, Value.of(0))).join();
     submit(cluster, new Request.Rollback(handle));

@@ -38,7 +38,7 @@ public final class OutcomeImport {
 
     /** Returns a stored outcome with its origin, or throws {@link DecodingException}. */
     public byte[] convertOutcome(byte[] storedOutcome, boolean isDataImported) {
-      Outcome outcome = Outcome.decode(new ByteReader(storedOutcome));
+      Outcome outcome = decodeOutcome(storedOutcome);
       Outcome.Origin origin = outcome.origin() == null ? ownOrigin : outcome.origin();
       long catalogId = (origin.isCatalogKnown() ? origin : unrecordedOrigin).catalogId();
       boolean isPending = origin.isPending() || (!isDataImported && outcome.error() == null);
@@ -48,14 +48,19 @@ public final class OutcomeImport {
 
   private OutcomeImport() {}
 
+  /** Returns a stored outcome, or throws {@link DecodingException}. */
+  public static Outcome decodeOutcome(byte[] storedOutcome) {
+    return Outcome.decode(new ByteReader(storedOutcome));
+  }
+
   /** Returns the status of a stored outcome, or throws {@link DecodingException}. */
   public static Status decodeStatus(byte[] storedOutcome) {
-    return Outcome.decode(new ByteReader(storedOutcome)).getStatus();
+    return decodeOutcome(storedOutcome).getStatus();
   }
 
   /** Returns whether a stored outcome is a commit whose import has not finished. */
   public static boolean isPending(byte[] storedOutcome) {
-    Outcome.Origin origin = Outcome.decode(new ByteReader(storedOutcome)).origin();
+    Outcome.Origin origin = decodeOutcome(storedOutcome).origin();
     return origin != null && origin.isPending();
   }
 
@@ -71,7 +76,7 @@ public final class OutcomeImport {
 
   /** The command line of release 0.2.0 sends a {@code storedOutcome} without an origin. */
   public static CoordinatorRequest createOutcomeRequest(String id, byte[] storedOutcome) {
-    Outcome outcome = Outcome.decode(new ByteReader(storedOutcome));
+    Outcome outcome = decodeOutcome(storedOutcome);
     return new CoordinatorRequest.ImportOutcome(
         id, outcome.origin() == null ? outcome.withOrigin(Outcome.Origin.UNKNOWN) : outcome);
   }

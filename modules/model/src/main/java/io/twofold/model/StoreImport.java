@@ -6,13 +6,11 @@ package io.twofold.model;
  *
  * @param runDigest identifies the export and the options of the last run that passed its checks
  * @param runVersion the {@code checkVersion} of that run, which its batch ids start with
- * @param backupTimeMs the Unix time of that export's data, or 0 if it is unknown
  * @param isWriting whether that run has not finished
  * @param checkVersion the catalog version in which a run locked the store to check it, or 0
  */
-public record StoreImport(
-    String runDigest, long runVersion, long backupTimeMs, boolean isWriting, long checkVersion) {
-  public static final StoreImport NONE = new StoreImport("", 0, 0, false, 0);
+public record StoreImport(String runDigest, long runVersion, boolean isWriting, long checkVersion) {
+  public static final StoreImport NONE = new StoreImport("", 0, false, 0);
 
   /** Starts the ids of an import's batches, which run only while their import is writing. */
   public static final String BATCH_ID_PREFIX = "twofold-import/";
@@ -53,10 +51,10 @@ public record StoreImport(
   }
 
   public StoreImport withCheckVersion(long version) {
-    return new StoreImport(runDigest, runVersion, backupTimeMs, isWriting, version);
+    return new StoreImport(runDigest, runVersion, isWriting, version);
   }
 
   public StoreImport withWriting(boolean newIsWriting) {
-    return new StoreImport(runDigest, runVersion, backupTimeMs, newIsWriting, 0);
+    return new StoreImport(runDigest, runVersion, newIsWriting, 0);
   }
 }

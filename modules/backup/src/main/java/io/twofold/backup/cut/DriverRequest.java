@@ -41,7 +41,6 @@ public sealed interface DriverRequest extends Message {
             new StoreImport(
                 reader.readString(),
                 reader.readVarint(),
-                reader.readLong(),
                 reader.readBoolean(),
                 reader.readVarint()));
       }
@@ -56,7 +55,6 @@ public sealed interface DriverRequest extends Message {
                   .writeString(storeKey)
                   .writeString(state.runDigest())
                   .writeVarint(state.runVersion())
-                  .writeLong(state.backupTimeMs())
                   .writeBoolean(state.isWriting())
                   .writeVarint(state.checkVersion()));
     }

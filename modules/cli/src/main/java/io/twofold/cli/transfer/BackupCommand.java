@@ -16,9 +16,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -58,12 +56,7 @@ public final class BackupCommand implements Callable<Integer> {
               message -> client.await(client.exchangeBackupMessage(message)),
               directory,
               executor,
-              (intervalMs, task) -> {
-                Future<?> renewals =
-                    scheduler.scheduleAtFixedRate(
-                        task, intervalMs, intervalMs, TimeUnit.MILLISECONDS);
-                return () -> renewals.cancel(false);
-              },
+              new ExecutorRenewalTimer(scheduler),
               (copiedCount, shardCount) ->
                   progress.report(() -> "copied " + copiedCount + " of " + shardCount + " shards"));
       output.print(describeBackup(manifest));

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.twofold.cli.CommandException;
+import io.twofold.cli.transfer.SupersededRuns.Progress;
 import io.twofold.client.Snapshot;
 import io.twofold.client.TwofoldClient;
 import io.twofold.model.Catalog;
@@ -27,6 +28,9 @@ import java.util.Set;
  * Imports an export. It locks the export's tables and collections, checks what they hold, writes
  * the outcomes, schemas and data, and only then lets other writers in. So it overwrites no commit
  * that follows its checks, and a stopped run resumes on stores that nothing else has changed.
+ *
+ * <p>A run begins at most once in a store ({@link SupersededRuns}), and only if its export has the
+ * commits that it could undo ({@link #checkCommits}).
  */
 record ExportImport(
     TwofoldClient client, OutcomeLookup lookup, ExportDirectory export, Options options) {
@@ -34,8 +38,21 @@ record ExportImport(
 
   private record DataFile(InputFile file, ImportTarget target, String options) {}
 
-  /** {@code hasAllRecords} is true if a finished run has written the file. */
-  private record StorePlan(DataFile data, FileImport fileImport, boolean hasAllRecords) {}
+  private record StorePlan(DataFile data, FileImport fileImport, Progress progress) {
+    boolean isFinished() {
+      return progress == Progress.FINISHED;
+    }
+
+    StoreImport getState(Catalog catalog) {
+      return catalog.getImport(data.target().getStoreKey());
+    }
+  }
+
+  static CommandException createReloadError(String cause) {
+    return new CommandException(
+        cause
+            + ". Nothing was imported. To write the whole export over what exists, use --replace with a new --run-id");
+  }
 
   FileImport.Counts importAll() throws IOException {
     export.validate();
@@ -51,72 +68,83 @@ record ExportImport(
           data.target().getStoreKey(),
           FileImport.prepare(client, data.file(), data.target(), data.options()));
     }
-    ImportRun run = describeRun();
+    // The lock fails if a store's state has changed since this catalog.
     catalog = client.await(client.getCatalog());
-    boolean hasRecordedRun =
-        imports.keySet().stream()
-            .map(catalog::getImport)
-            .anyMatch(state -> !state.runDigest().isEmpty());
-    if (!hasRecordedRun && createLegacyImports().isResumedBy(run, catalog, imports.values())) {
-      run = run.toLegacyRun();
-    }
-
-    // A run of an earlier release has left only its batch ids.
-    boolean hasLegacyRun = hasRecordedRun && createLegacyImports().hasAllBatches(imports.values());
-    long finishedCount = 0;
+    ImportRun run = new ImportRun(computeRunDigest(), fetchCommitStatuses());
     Map<String, StorePlan> plans = new LinkedHashMap<>();
     for (DataFile data : files) {
       String storeKey = data.target().getStoreKey();
-      StoreImport state = catalog.getImport(storeKey);
-      FileImport fileImport = requireNonNull(imports.get(storeKey));
-      boolean hasAllRecords = hasAllRecords(run, data.target(), state, hasLegacyRun);
-      finishedCount += hasAllRecords ? fileImport.getRecordCount() : 0;
-      if (!hasAllRecords || state.isLocked() || run.addsOutcomes(state)) {
-        plans.put(storeKey, new StorePlan(data, fileImport, hasAllRecords));
-      }
+      Progress progress =
+          new SupersededRuns(client, lookup)
+              .getProgress(run.digest(), data.target(), catalog.getImport(storeKey));
+      plans.put(storeKey, new StorePlan(data, requireNonNull(imports.get(storeKey)), progress));
     }
-    return importStores(run, catalog, plans).addCounts(new FileImport.Counts(0, finishedCount));
+    boolean hasAllRecords = plans.values().stream().allMatch(StorePlan::isFinished);
+    LegacyImports legacyImports = new LegacyImports(lookup, List.copyOf(imports.values()));
+    if (plans.values().stream().allMatch(plan -> plan.progress() == Progress.NEW)
+        && legacyImports.isResumedBy(run, catalog)) {
+      run = new ImportRun(run.digest().withLegacy(true), run.commitStatuses());
+      hasAllRecords =
+          export.findOutcomes().map(present -> present.readSource().isLegacyFormat()).orElse(true)
+              && legacyImports.hasAllBatches();
+    }
+    long importedCount = 0;
+    if (hasAllRecords && !run.hasNewCommits()) {
+      repeatFinishedRun(catalog, plans.keySet());
+    } else {
+      importedCount = importStores(run, catalog, plans);
+    }
+    long recordCount = imports.values().stream().mapToLong(FileImport::getRecordCount).sum();
+    return new FileImport.Counts(importedCount, recordCount - importedCount);
   }
 
-  private ImportRun describeRun() throws IOException {
+  private RunDigest computeRunDigest() throws IOException {
     String dataDigest = export.computeDataDigest();
     long optionsHash = Hashing.xxh3_64().hashCharsToLong(options.replaces() + options.runId());
     Optional<OutcomeFiles> outcomes = export.findOutcomes();
-    return new ImportRun(
-        new RunDigest(
-            dataDigest,
-            Long.toHexString(optionsHash),
-            outcomes.isPresent() ? export.computeOutcomesDigest(outcomes.get(), dataDigest) : "",
-            outcomes.isPresent(),
-            false),
-        outcomes.map(present -> present.readSource().backupTimeMs()).orElse(0L),
-        outcomes.map(present -> present.checkCommits(client, lookup)).orElse(Set.of()));
+    return new RunDigest(
+        dataDigest,
+        Long.toHexString(optionsHash),
+        outcomes.isPresent() ? export.computeOutcomesDigest(outcomes.get(), dataDigest) : "",
+        false);
   }
 
-  private LegacyImports createLegacyImports() {
-    return new LegacyImports(
-        client, lookup, export.findOutcomes().map(OutcomeFiles::readSource), options);
+  private Set<Status> fetchCommitStatuses() {
+    return export
+        .findOutcomes()
+        .map(present -> present.checkCommits(client, lookup))
+        .orElse(Set.of());
   }
 
-  /** Returns whether this run, or a later one of the same export, has finished the store. */
-  private boolean hasAllRecords(
-      ImportRun run, ImportTarget target, StoreImport state, boolean hasLegacyRun) {
-    return !state.isWriting()
-        && run.digest().hasSameExport(RunDigest.parseText(state.runDigest()))
-        && (run.hasBegun(state)
-            || new SupersededRuns(client, lookup).containsRun(run.digest(), target)
-            || hasLegacyRun);
+  /** Writes no record and commits no id. Ends the lock of a run that stopped in its check. */
+  private void repeatFinishedRun(Catalog catalog, Set<String> storeKeys) {
+    List<String> lockedKeys =
+        storeKeys.stream().filter(storeKey -> catalog.getImport(storeKey).isLocked()).toList();
+    for (String storeKey : lockedKeys) {
+      if (catalog.getImport(storeKey).isWriting()) {
+        throw createReloadError(StoreImport.describeLock(storeKey));
+      }
+    }
+    importOutcomes(true);
+    if (!lockedKeys.isEmpty()) {
+      createLock(catalog, lockedKeys).finishWrites();
+    }
   }
 
-  /** Reports a lock that a failure or a signal leaves behind. */
-  private FileImport.Counts importStores(
-      ImportRun run, Catalog catalog, Map<String, StorePlan> plans) throws IOException {
-    ImportLock lock =
-        new ImportLock(
-            () -> client.await(client.getCatalog()),
-            request -> client.await(client.exchangeBackupMessage(request.toBytes())),
-            catalog,
-            List.copyOf(plans.keySet()));
+  private ImportLock createLock(Catalog catalog, List<String> storeKeys) {
+    return new ImportLock(
+        () -> client.await(client.getCatalog()),
+        request -> client.await(client.exchangeBackupMessage(request.toBytes())),
+        catalog,
+        storeKeys);
+  }
+
+  /**
+   * Returns the number of written records. Reports a lock that a failure or a signal leaves behind.
+   */
+  private long importStores(ImportRun run, Catalog catalog, Map<String, StorePlan> plans)
+      throws IOException {
+    ImportLock lock = createLock(catalog, List.copyOf(plans.keySet()));
     Thread shutdownHook = new Thread(() -> reportLock(lock));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     try {
@@ -134,105 +162,153 @@ record ExportImport(
 
   private void checkAndPrepare(ImportRun run, Catalog catalog, Collection<StorePlan> plans)
       throws IOException {
-    for (StorePlan plan : plans) {
-      if (plan.data().target().isListedIn(catalog)) {
-        checkStore(run, catalog, plan);
+    List<StorePlan> existingPlans =
+        plans.stream().filter(plan -> plan.data().target().isListedIn(catalog)).toList();
+    boolean overwritesKeys = false;
+    List<ImportTarget> changedTargets = new ArrayList<>();
+    for (StorePlan plan : existingPlans) {
+      if (plan.progress() != Progress.NEW) {
+        checkBegunRun(run, plan.getState(catalog), plan);
+        continue;
+      }
+      boolean hasSharedKeys = checkNewRun(run, plan.getState(catalog), plan);
+      overwritesKeys |= hasSharedKeys;
+      // A reload can also undo a delete.
+      if (hasSharedKeys || (run.isReload() && hasUnwrittenRecords(run, plan.fileImport()))) {
+        changedTargets.add(plan.data().target());
       }
     }
-    for (StorePlan plan : plans) {
-      ImportTarget target = plan.data().target();
-      StoreImport state = catalog.getImport(target.getStoreKey());
-      if (!state.runDigest().isEmpty() && !plan.hasAllRecords() && !run.hasBegun(state)) {
-        new SupersededRuns(client, lookup).addRun(RunDigest.parseText(state.runDigest()), target);
+    if (!changedTargets.isEmpty() || run.digest().isLegacy()) {
+      List<FileImport> imports = plans.stream().map(StorePlan::fileImport).toList();
+      CommitCheck check = CommitCheck.scanCluster(client, catalog, export, imports, changedTargets);
+      if (!changedTargets.isEmpty()) {
+        checkCommits(run, check);
+      }
+      if (run.digest().isLegacy()) {
+        check.requireCurrentBatches(overwritesKeys);
       }
     }
-    prepareCluster(catalog);
+    for (StorePlan plan : existingPlans) {
+      StoreImport state = plan.getState(catalog);
+      if (!state.runDigest().isEmpty()
+          && !run.digest().isSameRun(RunDigest.parseText(state.runDigest()))) {
+        new SupersededRuns(client, lookup).addRun(state, plan.data().target());
+      }
+    }
   }
 
-  private void checkStore(ImportRun run, Catalog catalog, StorePlan plan) throws IOException {
-    StoreImport state = catalog.getImport(plan.data().target().getStoreKey());
-    if (!plan.hasAllRecords() && !run.hasBegun(state)) {
-      boolean isLegacy = run.digest().isLegacy();
-      Set<String> doneBatches =
-          isLegacy ? plan.fileImport().listCommittedBatches(lookup) : Set.of();
-      boolean isUnwritten = doneBatches.isEmpty() && plan.fileImport().getRecordCount() > 0;
-      if (!isLegacy || (isUnwritten && !createLegacyImports().mayHaveStopped(run))) {
-        checkNewRun(run, catalog, plan);
-        return;
-      }
-      checkKeys(plan, doneBatches, options.replaces(), true);
+  private boolean hasUnwrittenRecords(ImportRun run, FileImport fileImport) throws IOException {
+    return run.digest().isLegacy()
+        ? !fileImport.isEachBatchCommitted(lookup)
+        : fileImport.getRecordCount() > 0;
+  }
+
+  /**
+   * An export must have every imported commit, unless the operator declares the others independent
+   * and an unseen commit proves that they are not from a later export. A reload must also have the
+   * commits of this cluster's clients, unless {@code --run-id} asks to overwrite them.
+   */
+  private void checkCommits(ImportRun run, CommitCheck check) {
+    // Another import may have reserved the unseen commits before this one took the lock.
+    if (check.lacksImportedCommit()
+        && !(options.keepsExtraKeys() && fetchCommitStatuses().contains(Status.UNDECIDED))) {
+      check.requireImportedCommits();
+    }
+    if (run.isReload() && !run.digest().isLegacy() && options.runId().isEmpty()) {
+      check.requireClientCommits();
+    }
+  }
+
+  /** The run skips records, so they must not have been replaced by those of another export. */
+  private void checkBegunRun(ImportRun run, StoreImport state, StorePlan plan) throws IOException {
+    boolean hasData =
+        !state.isWriting()
+            && RunDigest.parseText(state.runDigest()).data().equals(run.digest().data());
+    if (plan.progress() == Progress.ABANDONED || (plan.isFinished() && !hasData)) {
+      throw createReloadError(
+          "another import has used %s since an earlier run of this one"
+              .formatted(plan.data().target().getStoreKey()));
     }
     // Data without outcomes may have been merged with keys that the new commits deleted.
-    if (run.commitStatuses().contains(Status.UNDECIDED) && run.addsOutcomes(state)) {
-      checkKeys(plan, Set.of(), true, options.keepsExtraKeys());
+    if (run.hasUnseenCommits() && !options.keepsExtraKeys()) {
+      checkKeys(plan, Set.of(), true, false);
     }
   }
 
-  private void checkNewRun(ImportRun run, Catalog catalog, StorePlan plan) throws IOException {
-    DataFile data = plan.data();
-    String storeKey = data.target().getStoreKey();
-    StoreImport state = catalog.getImport(storeKey);
+  /** Returns whether the run overwrites a key of the store. */
+  private boolean checkNewRun(ImportRun run, StoreImport state, StorePlan plan) throws IOException {
     if (state.isWriting() && !options.replaces()) {
       throw new CommandException(
-          StoreImport.describeLock(storeKey) + ", or use --replace to take over from it");
+          StoreImport.describeLock(plan.data().target().getStoreKey())
+              + ", or use --replace to take over from it");
     }
-    if (options.replaces()
-        && (run.isOlderThan(state)
-            || createLegacyImports().hasLaterExport(run, catalog, data.file(), data.target()))) {
-      throw new CommandException(
-          "%s was imported from a later export, whose ids would stay COMMITTED without their writes. Nothing was imported. To return to this export, import it into a new cluster"
-              .formatted(storeKey));
-    }
+    boolean isLegacy = run.digest().isLegacy();
     // An extra key may be one half of a commit that this run adds or overwrites.
-    boolean allowsExtraKeys =
-        options.keepsExtraKeys() || (export.findOutcomes().isEmpty() && !options.replaces());
-    checkKeys(plan, Set.of(), options.replaces(), allowsExtraKeys);
+    boolean addsCommits = isLegacy ? run.hasUnseenCommits() : export.findOutcomes().isPresent();
+    return checkKeys(
+        plan,
+        isLegacy ? plan.fileImport().listCommittedBatches(lookup) : Set.of(),
+        options.replaces(),
+        options.keepsExtraKeys() || (!addsCommits && !options.replaces()));
   }
 
-  private void checkKeys(
+  private boolean checkKeys(
       StorePlan plan, Set<String> doneBatches, boolean allowsSharedKeys, boolean allowsExtraKeys)
       throws IOException {
-    if (!allowsSharedKeys || !allowsExtraKeys) {
-      ExistingKeyCheck check =
-          new ExistingKeyCheck(
-              plan.data().file(), plan.data().target(), plan.fileImport(), doneBatches);
-      try (Snapshot snapshot = client.openSnapshot()) {
-        check.checkKeys(snapshot, allowsSharedKeys, allowsExtraKeys);
-      }
+    ExistingKeyCheck check =
+        new ExistingKeyCheck(
+            plan.data().file(), plan.data().target(), plan.fileImport(), doneBatches);
+    try (Snapshot snapshot = client.openSnapshot()) {
+      return check.checkKeys(snapshot, allowsSharedKeys, allowsExtraKeys);
     }
   }
 
-  /** No id may run before its data arrives, so the reservation precedes the tables. */
-  private void prepareCluster(Catalog catalog) throws IOException {
-    List<SchemaChange> creations = export.listCreations(catalog);
-    importOutcomes(false);
-    creations.forEach(creation -> client.await(client.changeSchema(creation)));
-  }
-
-  private FileImport.Counts writeUnderLock(
-      ImportRun run, ImportLock lock, Map<String, StorePlan> plans) throws IOException {
+  /**
+   * Records the run before it reserves the ids, after which its checks may no longer pass. No id
+   * may run before its data arrives, so the reservation precedes the tables.
+   */
+  private long writeUnderLock(ImportRun run, ImportLock lock, Map<String, StorePlan> plans)
+      throws IOException {
     Catalog catalog =
         lock.beginWrites(
             (storeKey, state) ->
-                run.createWritingState(state, requireNonNull(plans.get(storeKey)).hasAllRecords()));
-    FileImport.Counts counts = new FileImport.Counts(0, 0);
-    for (DataFile data : openFiles(catalog)) {
-      String storeKey = data.target().getStoreKey();
-      StorePlan plan = plans.get(storeKey);
-      if (plan != null && !plan.hasAllRecords()) {
-        StoreImport state = catalog.getImport(storeKey);
+                createWritingState(run.digest(), state, requireNonNull(plans.get(storeKey))));
+    List<SchemaChange> creations = export.listCreations(catalog);
+    importOutcomes(false);
+    creations.forEach(creation -> client.await(client.changeSchema(creation)));
+    long importedCount = 0;
+    for (DataFile data : openFiles(lock.requireHeld())) {
+      StorePlan plan = requireNonNull(plans.get(data.target().getStoreKey()));
+      if (!plan.isFinished()) {
+        StoreImport state = plan.getState(catalog);
         Set<String> doneBatches =
             RunDigest.parseText(state.runDigest()).isLegacy()
                 ? plan.fileImport().listCommittedBatches(lookup)
                 : Set.of();
         FileImport bound = plan.fileImport().withTarget(data.target(), state.getBatchIdPrefix());
-        counts = counts.addCounts(bound.writeRecordsExcept(doneBatches));
+        importedCount += bound.writeRecordsExcept(doneBatches).imported();
       }
     }
     lock.requireHeld();
     importOutcomes(true);
     lock.finishWrites();
-    return counts;
+    return importedCount;
+  }
+
+  /**
+   * A run that resumes keeps its batch ids. A finished store keeps the lock of the check, which
+   * admits no batch.
+   */
+  private static StoreImport createWritingState(
+      RunDigest digest, StoreImport checked, StorePlan plan) {
+    if (plan.progress() == Progress.NEW) {
+      return new StoreImport(digest.formatText(), checked.checkVersion(), true, 0);
+    }
+    return new StoreImport(
+        digest.withLegacy(RunDigest.parseText(checked.runDigest()).isLegacy()).formatText(),
+        checked.runVersion(),
+        !plan.isFinished(),
+        plan.isFinished() ? checked.checkVersion() : 0);
   }
 
   private void importOutcomes(boolean isDataImported) {

@@ -179,10 +179,13 @@ final class FileImport {
     return new Counts(importedCount, skippedCount);
   }
 
-  private void readBatches(BiConsumer<String, List<InputRecord>> consumer) throws IOException {
+  String computeBatchIdPrefix() throws IOException {
     byte[] digest = InputFile.computeDigest(file.path(), target.getId() + "\n" + options + "\n");
-    String filePrefix = idPrefix + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
-    RecordBatcher batcher = new RecordBatcher(filePrefix, consumer);
+    return idPrefix + HexFormat.of().formatHex(digest, 0, ID_DIGEST_BYTES) + "/";
+  }
+
+  private void readBatches(BiConsumer<String, List<InputRecord>> consumer) throws IOException {
+    RecordBatcher batcher = new RecordBatcher(computeBatchIdPrefix(), consumer);
     file.readRecords(batcher::addRecord);
     batcher.flushBatch();
   }

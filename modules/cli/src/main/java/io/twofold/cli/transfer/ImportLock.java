@@ -73,8 +73,9 @@ final class ImportLock {
     updateStates((_, state, _) -> state.withWriting(false));
   }
 
-  void requireHeld() {
-    updateStates((_, state, _) -> state);
+  /** Returns the current catalog. */
+  Catalog requireHeld() {
+    return updateStates((_, state, _) -> state);
   }
 
   /** May be called from any thread. */

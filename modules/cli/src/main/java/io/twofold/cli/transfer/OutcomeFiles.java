@@ -43,20 +43,11 @@ record OutcomeFiles(Path directory) {
   private static final int FORMAT_VERSION = 4;
   private static final int LINE_COUNTS_FORMAT_VERSION = 3;
   private static final int IMPORTED_WATERMARK_FORMAT_VERSION = 4;
-  private static final int BACKUP_TIME_FORMAT_VERSION = 4;
   private static final int MAX_BATCH_ENTRIES = 1_000;
   private static final int MAX_BATCH_BYTES = 1 << 20;
 
-  /**
-   * The contents of {@code source.json}. The watermarks are those of the export's cluster. {@code
-   * backupTimeMs} is 0 if the export does not say.
-   */
-  record Header(
-      long formatVersion,
-      Catalog catalog,
-      long watermarkMs,
-      long importedWatermarkMs,
-      long backupTimeMs) {
+  /** The contents of {@code source.json}. The watermarks are those of the export's cluster. */
+  record Header(long formatVersion, Catalog catalog, long watermarkMs, long importedWatermarkMs) {
     /** Returns whether release 0.3.0 or an earlier one can have imported the export. */
     boolean isLegacyFormat() {
       return formatVersion < IMPORTED_WATERMARK_FORMAT_VERSION;
@@ -121,36 +112,46 @@ record OutcomeFiles(Path directory) {
   }
 
   /**
-   * Returns the statuses that the export's commits have in the cluster, without changing it. Throws
-   * {@link CommandException} if one is ABORTED.
+   * Returns the statuses that the export's commits have in the cluster, without changing it. Omits
+   * those that are pending in the export. Throws {@link CommandException} if one is ABORTED.
    */
   Set<Status> checkCommits(TwofoldClient client, OutcomeLookup lookup) {
-    long watermarkMs = readSource().watermarkMs();
     Set<Status> statuses = EnumSet.noneOf(Status.class);
-    Map<String, CompletableFuture<Status>> lookups = new LinkedHashMap<>();
+    Map<OutcomeBatch.Entry, CompletableFuture<Status>> lookups = new LinkedHashMap<>();
     Runnable awaitLookups =
         () -> {
           lookups.forEach(
-              (id, future) -> {
+              (entry, future) -> {
                 Status status = client.await(future);
                 if (status == Status.ABORTED) {
-                  throw createConflictError(id);
+                  throw createConflictError(entry.id());
                 }
-                statuses.add(status);
+                if (!OutcomeImport.isPending(entry.outcome())) {
+                  statuses.add(status);
+                }
               });
           lookups.clear();
         };
-    readEntries(
+    readCommits(
         entry -> {
-          if (isCommit(entry) && !OutcomeImport.isExpired(entry.id(), watermarkMs)) {
-            lookups.put(entry.id(), lookup.getStatus(entry.id()));
-          }
+          lookups.put(entry, lookup.getStatus(entry.id()));
           if (lookups.size() == MAX_BATCH_ENTRIES) {
             awaitLookups.run();
           }
         });
     awaitLookups.run();
     return statuses;
+  }
+
+  /** Reads the commits that had not expired in the export's cluster. */
+  void readCommits(Consumer<OutcomeBatch.Entry> consumer) {
+    long watermarkMs = readSource().watermarkMs();
+    readEntries(
+        entry -> {
+          if (isCommit(entry) && !OutcomeImport.isExpired(entry.id(), watermarkMs)) {
+            consumer.accept(entry);
+          }
+        });
   }
 
   private static boolean isCommit(OutcomeBatch.Entry entry) {
@@ -216,10 +217,7 @@ record OutcomeFiles(Path directory) {
               Long.parseLong(fields.get("expired_before_ms").getSourceText()),
               version < IMPORTED_WATERMARK_FORMAT_VERSION
                   ? 0
-                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()),
-              version < BACKUP_TIME_FORMAT_VERSION
-                  ? 0
-                  : Long.parseLong(fields.get("backup_time_ms").getSourceText()));
+                  : Long.parseLong(fields.get("imported_expired_before_ms").getSourceText()));
         },
         sources::add);
     if (sources.size() != 1) {

@@ -5,50 +5,33 @@ package io.twofold.cli.transfer;
  *
  * @param data the digest of the export's data files
  * @param options the digest of {@code --replace} and {@code --run-id}
- * @param outcomes the digest of the last outcomes imported with the store, or "" if it has none
- * @param hasOwnOutcomes whether those came with {@code data}, not with an earlier import
+ * @param outcomes the digest of the export's outcomes, or "" if it has none
  * @param isLegacy whether release 0.3.0 or an earlier one began the run
  */
-record RunDigest(
-    String data, String options, String outcomes, boolean hasOwnOutcomes, boolean isLegacy) {
-  private static final int PART_COUNT = 5;
+record RunDigest(String data, String options, String outcomes, boolean isLegacy) {
+  private static final int PART_COUNT = 4;
 
   /** Returns a digest that matches no run unless {@code text} is from {@link #formatText}. */
   static RunDigest parseText(String text) {
     String[] parts = text.split("/", -1);
     return parts.length == PART_COUNT
-        ? new RunDigest(
-            parts[0],
-            parts[1],
-            parts[2],
-            Boolean.parseBoolean(parts[3]),
-            Boolean.parseBoolean(parts[4]))
-        : new RunDigest("", "", "", false, false);
+        ? new RunDigest(parts[0], parts[1], parts[2], Boolean.parseBoolean(parts[3]))
+        : new RunDigest("", "", "", false);
   }
 
   String formatText() {
-    return "%s/%s/%s/%b/%b".formatted(data, options, outcomes, hasOwnOutcomes, isLegacy);
-  }
-
-  /** An export without its outcomes counts as the same export. */
-  boolean hasSameExport(RunDigest other) {
-    return data.equals(other.data)
-        && (!hasOwnOutcomes || !other.hasOwnOutcomes || outcomes.equals(other.outcomes));
+    return "%s/%s/%s/%b".formatted(data, options, outcomes, isLegacy);
   }
 
   boolean isSameRun(RunDigest other) {
-    return hasSameExport(other) && options.equals(other.options);
+    return withLegacy(other.isLegacy).equals(other);
   }
 
-  RunDigest toLegacyDigest() {
-    return new RunDigest(data, options, outcomes, hasOwnOutcomes, true);
+  RunDigest withLegacy(boolean newIsLegacy) {
+    return new RunDigest(data, options, outcomes, newIsLegacy);
   }
 
-  /** Returns this digest with the outcomes of {@code other}, unless it has its own. */
-  RunDigest inheritOutcomes(RunDigest other) {
-    return hasOwnOutcomes || other.outcomes.isEmpty()
-        ? this
-        : new RunDigest(
-            data, options, other.outcomes, other.hasOwnOutcomes && hasSameExport(other), isLegacy);
+  RunDigest withoutOutcomes() {
+    return new RunDigest(data, options, "", isLegacy);
   }
 }

@@ -1,7 +1,15 @@
-# With MongoDB, a change of leader ends snapshots
+# With MongoDB, a change of leader ended snapshots
 
-Entry: `user-3`. Found by a tester who followed the manual. Open, with no attempt at a fix.
+Entry: `user-3`. Found by a tester who followed the manual.
 
-**Symptom.** After a document shard hands over, a snapshot read gets SNAPSHOT_LOST, and a running backup fails.
+**Symptom.** After a document shard handed over, a snapshot read got SNAPSHOT_LOST after its whole timeout, and a running backup failed.
 
-**Test.** `SnapshotRebalancingTest.snapshotOfExternalDocumentsSurvivesALeaderChange`, expected to fail.
+**Cause.** `DatabaseView` ran its callbacks on the event loop of one term, which drops all tasks once the leadership ends.
+
+**Fix.** It uses the replica's loop. Its cluster time, fence and unflushed changes are fixed when it opens, so no later leader affects its answers.
+
+**Test.** `SnapshotRebalancingTest.snapshotOfExternalDocumentsSurvivesALeaderChange`.
+
+**On the way.** Backups still failed if they [began just after the change](mongodb-snapshot-opened-on-a-connecting-leader.md).
+
+**Cost.** None.

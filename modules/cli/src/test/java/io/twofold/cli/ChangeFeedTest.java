@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed through HTTP, the Java client and the command line, against a real node. */
 class ChangeFeedTest {
@@ -88,9 +87,6 @@ class ChangeFeedTest {
 
   /** The limit is 64 snapshots with the built-in stores, and 2 with PostgreSQL. */
   @Test
-  @ExpectedToFail(
-      value = "finding the latest cursor opens a snapshot",
-      withExceptions = AssertionError.class)
   void latestCursorIsFoundAtTheSnapshotLimit(@TempDir Path directory) throws Exception {
     try (SingleNodeCluster separate = new SingleNodeCluster(directory);
         TwofoldClient reader =

@@ -2,6 +2,7 @@ package io.twofold.client;
 
 import io.twofold.model.Request;
 import io.twofold.model.Result;
+import io.twofold.model.Status;
 import io.twofold.model.TwofoldException;
 import org.jspecify.annotations.Nullable;
 
@@ -28,8 +29,13 @@ public final class ChangeFeed {
 
   /** Returns the cursor that follows every acknowledged commit, or null while there is no feed. */
   public @Nullable String findLatestCursor() {
-    try (Snapshot snapshot = client.openSnapshot()) {
-      return snapshot.getFeedCursor();
+    try {
+      return read(Request.ReadFeed.LATEST_CURSOR, 1).cursor();
+    } catch (TwofoldException e) {
+      if (e.getStatus() == Status.EXPIRED) {
+        return null;
+      }
+      throw e;
     }
   }
 

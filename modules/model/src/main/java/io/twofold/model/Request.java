@@ -90,6 +90,9 @@ public sealed interface Request {
    */
   record ReadFeed(String cursor, int limit, int partition, int partitionCount)
       implements FeedRequest {
+    /** The value of {@code cursor} that follows every commit acknowledged before the request. */
+    public static final String LATEST_CURSOR = "latest";
+
     public ReadFeed(String cursor, int limit) {
       this(cursor, limit, 0, 0);
     }

@@ -199,7 +199,7 @@ final class DeferredWritesTest extends MongoStoreContract {
   @Test
   void viewOutlastsAScanWhoseRequestHasEnded() {
     writeAndFlushArray();
-    ShardView view = external.openView();
+    ShardView view = external.openView(records.loop());
     ShardView.Query query =
         new ShardView.Query(
             DocumentFormat.toRecordKey(DocumentFormat.BODY_KEYSPACE, KEY),
@@ -261,7 +261,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     List<Object> answers = new ArrayList<>();
     store.get(KEY, "", DocumentStore.Consistency.LINEARIZABLE, answers::add);
     world.runFor(100);
-    scanBodies(external.openView(), answers, new ArrayList<>());
+    scanBodies(external.openView(records.loop()), answers, new ArrayList<>());
     write(DocumentKeys.encode(2, "k"), replace("{}"));
     awaitProblem("collection trips");
     assertThat(answers).isEmpty();
@@ -357,7 +357,7 @@ final class DeferredWritesTest extends MongoStoreContract {
     writeAndFlushArray();
     startLeader();
     world.runFor(20);
-    ShardView view = external.openView();
+    ShardView view = external.openView(records.loop());
     runCommand(command);
 
     List<Object> answers = new ArrayList<>();
@@ -392,7 +392,7 @@ final class DeferredWritesTest extends MongoStoreContract {
   void writeThatIsAcceptedBetweenTwoChecksInvalidatesTheCacheAndOlderViews() {
     writeAndFlushArray();
     assertThat(read("/a")).isEqualTo("[1]");
-    ShardView view = external.openView();
+    ShardView view = external.openView(records.loop());
     setArrayWithBypass("[7]");
     try (MongoStore otherNode = createStore()) {
       DocumentDatabase shard = otherNode.getDatabase(SHARD);

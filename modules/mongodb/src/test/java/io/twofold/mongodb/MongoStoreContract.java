@@ -547,7 +547,7 @@ abstract class MongoStoreContract extends DocumentStoreContract {
         Stream.of("a", "b", "c").map(name -> DocumentKeys.encode(1, name)).toList();
     keys.forEach(key -> write(key, replace(large)));
     compareAndSet(KEY, get(KEY, null).version(), ATTACHMENT);
-    ShardView view = external.openView();
+    ShardView view = external.openView(records.loop());
     write(keys.getFirst(), new Edit.Delete());
     write(KEY, replace("1"));
 

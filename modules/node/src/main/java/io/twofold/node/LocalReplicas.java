@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +32,19 @@ import org.slf4j.LoggerFactory;
  * be current, the node runs only the replicas that it finds on disk: it must neither delete a voter
  * nor found a rival of a shard that has moved away. The metadata shard may need this node before it
  * can be read, so {@link Topology#mayCreateMetadataReplica} decides about its replica.
+ *
+ * <p>A replica that has moved away runs until its views are closed. Raft has removed it, so it is
+ * in the same state as on a node that has not learned of the move yet.
  */
 final class LocalReplicas implements Topology.Listener {
   private static final Logger logger = LoggerFactory.getLogger(LocalReplicas.class);
+  private static final int DELETION_RETRY_DELAY_MS = 250;
 
   private final NodeRuntime runtime;
   private final ReplicaHost host;
   private final Topology topology;
   private final BiFunction<ShardId, EventLoop, LeaderService> services;
+  private final Predicate<ShardId> hasOpenViews;
   private final Set<ShardId> shardsOnDisk;
   private final AtomicLong nextSheddingMs = new AtomicLong(Long.MIN_VALUE);
   private final Map<ShardId, ReplicaAgent> agents = new TreeMap<>();
@@ -54,15 +60,19 @@ final class LocalReplicas implements Topology.Listener {
    */
   private volatile boolean hasPendingVouch;
 
+  private boolean isDeletionRetryScheduled;
+
   LocalReplicas(
       NodeRuntime runtime,
       ReplicaHost host,
       Topology topology,
-      BiFunction<ShardId, EventLoop, LeaderService> services) {
+      BiFunction<ShardId, EventLoop, LeaderService> services,
+      Predicate<ShardId> hasOpenViews) {
     this.runtime = runtime;
     this.host = host;
     this.topology = topology;
     this.services = services;
+    this.hasOpenViews = hasOpenViews;
     this.shardsOnDisk = new HashSet<>(host.listReplicas());
   }
 
@@ -151,7 +161,9 @@ final class LocalReplicas implements Topology.Listener {
   }
 
   private void deleteReplica(ShardId shard, ClusterMetadata metadata) {
-    if (shardsOnDisk.remove(shard)) {
+    if (hasOpenViews.test(shard)) {
+      scheduleDeletionRetry();
+    } else if (shardsOnDisk.remove(shard)) {
       logger.info("deleting the replica of {}, which has moved to other nodes", shard);
       runtime.meters().counter("twofold.replicas.deleted").increment();
       ReplicaAgent agent = agents.remove(shard);
@@ -160,6 +172,20 @@ final class LocalReplicas implements Topology.Listener {
       if (agent != null) {
         agent.stop();
       }
+    }
+  }
+
+  /** The retry uses the newest metadata, which may place the replica on this node again. */
+  private void scheduleDeletionRetry() {
+    if (!isDeletionRetryScheduled) {
+      isDeletionRetryScheduled = true;
+      EventLoop firstLoop = runtime.loops().getFirst();
+      firstLoop.schedule(
+          DELETION_RETRY_DELAY_MS,
+          () -> {
+            isDeletionRetryScheduled = false;
+            onMetadata(topology.getMetadata(), true);
+          });
     }
   }
 

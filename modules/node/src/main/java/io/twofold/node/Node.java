@@ -216,7 +216,9 @@ public final class Node implements AutoCloseable {
     replicaHost = ReplicaHost.open(runtime, engine, config.settings(), config.replicationFactor());
     viewResources =
         new ViewResources(snapshotWorker, replicaHost::isShortOfSpace, runtime.meters());
-    replicas = new LocalReplicas(runtime, replicaHost, topology, this::createService);
+    replicas =
+        new LocalReplicas(
+            runtime, replicaHost, topology, this::createService, viewResources::hasOpenViews);
   }
 
   /** Recovers the node's log, which blocks, and starts its replicas in the background. */
@@ -303,7 +305,7 @@ public final class Node implements AutoCloseable {
               externalDocuments == null
                   ? documentServices.forDocumentShard(views)
                   : documentServices.forExternalShard(
-                      externalDocuments, topology.getDatabaseMonitor(), views));
+                      loop, externalDocuments, topology.getDatabaseMonitor(), views));
       case METADATA -> {
         services.add(topology.createMetadataService());
         services.add(new PendingBounds(topology, gateway, catalogPublisher).createService());

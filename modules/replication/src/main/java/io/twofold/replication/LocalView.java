@@ -28,7 +28,8 @@ record LocalView(StoreView view) implements ShardView {
           } else {
             onFailure.accept(ENDED);
           }
-        });
+        },
+        () -> onFailure.accept(ENDED));
   }
 
   @Override

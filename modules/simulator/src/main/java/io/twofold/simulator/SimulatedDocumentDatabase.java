@@ -39,6 +39,7 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   private final Map<ShardId, Shard> shards = new TreeMap<>();
   private int failurePercent;
   private long lastSnapshotTime;
+  private long fenceReadDurationMs;
   private long snapshotReadDurationMs;
   private long lastSnapshotReadEndMs;
 
@@ -64,6 +65,11 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
   public Runnable failCalls(int percent) {
     failurePercent = percent;
     return () -> failurePercent = 0;
+  }
+
+  /** Delays the first call of each new leader. */
+  public void setFenceReadDurationMs(long durationMs) {
+    fenceReadDurationMs = durationMs;
   }
 
   /** Makes snapshot reads run one at a time, each for {@code durationMs}, as large decodings do. */
@@ -163,7 +169,8 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
 
     @Override
     public CompletableFuture<Long> readFence(Catalog catalog) {
-      return call(() -> history.getLast().fence());
+      CompletableFuture<Long> fence = call(() -> history.getLast().fence());
+      return fenceReadDurationMs == 0 ? fence : delayResult(fenceReadDurationMs, () -> fence);
     }
 
     @Override
@@ -174,9 +181,15 @@ public final class SimulatedDocumentDatabase implements DocumentDatabases {
       }
       lastSnapshotReadEndMs =
           Math.max(lastSnapshotReadEndMs, world.nowMs()) + snapshotReadDurationMs;
+      return delayResult(
+          lastSnapshotReadEndMs - world.nowMs(), () -> readDocuments(keys, snapshotTime));
+    }
+
+    private <T> CompletableFuture<T> delayResult(
+        long delayMs, Supplier<CompletableFuture<T>> call) {
       CompletableFuture<Boolean> delay = new CompletableFuture<>();
-      world.schedule(lastSnapshotReadEndMs - world.nowMs(), () -> delay.complete(true));
-      return readDocuments(keys, snapshotTime).thenCombine(delay, (result, _) -> result);
+      world.schedule(delayMs, () -> delay.complete(true));
+      return call.get().thenCombine(delay, (result, _) -> result);
     }
 
     private CompletableFuture<ReadResult> readDocuments(List<ByteKey> keys, long snapshotTime) {

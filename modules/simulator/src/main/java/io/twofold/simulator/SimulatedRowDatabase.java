@@ -45,6 +45,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   private record State(long fence, NavigableMap<ByteKey, byte[]> rows) {}
 
   private final Map<Integer, Integer> snapshotCounts = new HashMap<>();
+  private int openSnapshotCount;
 
   public SimulatedRowDatabase(SimulatedWorld world) {
     this.world = world;
@@ -75,6 +76,10 @@ public final class SimulatedRowDatabase implements RowDatabase {
   /** Returns how many snapshots a shard has opened, which is one for each scan. */
   public int getSnapshotCount(int shardIndex) {
     return snapshotCounts.getOrDefault(shardIndex, 0);
+  }
+
+  public int getOpenSnapshotCount() {
+    return openSnapshotCount;
   }
 
   @Override
@@ -109,6 +114,7 @@ public final class SimulatedRowDatabase implements RowDatabase {
   public Snapshot openSnapshot(Caller caller, List<Catalog.Table> tables) throws DatabaseException {
     State state = beginCall(caller);
     snapshotCounts.merge(caller.shardIndex(), 1, Integer::sum);
+    openSnapshotCount++;
     return new Snapshot() {
       @Override
       public long getFence() {
@@ -139,7 +145,9 @@ public final class SimulatedRowDatabase implements RowDatabase {
       }
 
       @Override
-      public void close() {}
+      public void close() {
+        openSnapshotCount--;
+      }
     };
   }
 

@@ -4,7 +4,6 @@ import io.twofold.model.ErrorCode;
 import io.twofold.model.TwofoldException;
 import io.twofold.runtime.ByteReader;
 import io.twofold.runtime.ByteWriter;
-import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
@@ -12,7 +11,6 @@ import io.twofold.runtime.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** Serves the {@code backup} command: opens its snapshot, and relays reads of the views. */
@@ -96,28 +94,17 @@ public final class BackupDriver {
     if (request.kind() != ShardRequest.Kind.READ) {
       return response;
     }
-    ShardRequest renewal =
-        new ShardRequest(ShardRequest.Kind.RENEW, request.cutId(), request.token());
-    AtomicBoolean isRenewed = new AtomicBoolean();
-    Cancellable renewalTimer =
-        loop.schedule(
-            CALL_TIMEOUT_MS / 2,
-            () -> {
-              var _ =
-                  client
-                      .callView(call.view(), renewal, CALL_TIMEOUT_MS / 2, ErrorCode.UNAVAILABLE)
-                      .thenRun(() -> isRenewed.set(true));
-            });
-    return response
-        .whenComplete((_, _) -> renewalTimer.cancel())
-        .exceptionallyCompose(
-            failure ->
-                isRenewed.get()
-                        && loop.nowMs() + CALL_TIMEOUT_MS < deadlineMs
-                        && failure.getCause() instanceof TwofoldException cause
-                        && cause.getError().code() == ErrorCode.UNAVAILABLE
-                    ? relayCall(call, deadlineMs)
-                    : CompletableFuture.failedFuture(failure));
+    CompletableFuture<Boolean> renewal =
+        client.renewIfSlow(
+            call.view(), request, response, CALL_TIMEOUT_MS / 2, CALL_TIMEOUT_MS / 2);
+    return response.exceptionallyCompose(
+        failure ->
+            renewal.getNow(false)
+                    && loop.nowMs() + CALL_TIMEOUT_MS < deadlineMs
+                    && failure.getCause() instanceof TwofoldException cause
+                    && cause.getError().code() == ErrorCode.UNAVAILABLE
+                ? relayCall(call, deadlineMs)
+                : CompletableFuture.failedFuture(failure));
   }
 
   /** Reports a lost view in the response, since the caller would resend a call that fails. */

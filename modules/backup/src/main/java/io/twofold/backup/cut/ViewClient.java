@@ -66,6 +66,30 @@ public final class ViewClient {
         () -> ShardResponse.createError(timeoutCode, view.shard(), cause));
   }
 
+  /**
+   * Tells a slow view from a lost one: renews the lease of {@code request} unless {@code response}
+   * completes within {@code delayMs}. Completes with whether a renewal was sent and succeeded.
+   */
+  public CompletableFuture<Boolean> renewIfSlow(
+      ViewAddress view,
+      ShardRequest request,
+      CompletableFuture<?> response,
+      long delayMs,
+      long timeoutMs) {
+    CompletableFuture<Boolean> delayElapsed = response.handle((_, _) -> false);
+    Cancellable timer = loop.schedule(delayMs, () -> delayElapsed.complete(true));
+    ShardRequest renewal =
+        new ShardRequest(ShardRequest.Kind.RENEW, request.cutId(), request.token());
+    return delayElapsed.thenCompose(
+        isSlow -> {
+          timer.cancel();
+          return isSlow
+              ? callView(view, renewal, timeoutMs, ErrorCode.UNAVAILABLE)
+                  .handle((_, failure) -> failure == null)
+              : CompletableFuture.completedFuture(false);
+        });
+  }
+
   /** Completes with whether all views succeeded, once each has answered or timed out. */
   public CompletableFuture<Boolean> broadcastRequest(
       Collection<ViewAddress> views, ShardRequest request) {

@@ -2,6 +2,7 @@ package io.twofold.backup.snapshot;
 
 import io.twofold.backup.cut.Cut;
 import io.twofold.backup.cut.ShardRequest;
+import io.twofold.backup.cut.ShardResponse;
 import io.twofold.backup.cut.ViewAddress;
 import io.twofold.backup.cut.ViewClient;
 import io.twofold.coordinator.ShardResult;
@@ -73,14 +74,33 @@ final class ShardReads {
         .thenCompose(_ -> fetchMeasuredResults());
   }
 
-  /** Returns the body of a view's response, within the deadline of the request. */
+  /**
+   * Returns the body of a view's response, within the deadline of the request. A timeout is
+   * OVERLOADED if the view still answers a renewal, which waits in no queue.
+   */
   CompletableFuture<ByteReader> callView(ViewAddress view, ShardRequest request) {
     long timeoutMs = Math.max(1, deadlineMs - loop.nowMs());
-    return client.callView(
-        view,
-        request,
-        timeoutMs,
-        timeoutMs < LOST_VIEW_TIMEOUT_MS ? ErrorCode.UNAVAILABLE : ErrorCode.SNAPSHOT_LOST);
+    if (timeoutMs < LOST_VIEW_TIMEOUT_MS) {
+      return client.callView(view, request, timeoutMs, ErrorCode.UNAVAILABLE);
+    }
+    CompletableFuture<ByteReader> response =
+        client.callView(view, request, timeoutMs, ErrorCode.SNAPSHOT_LOST);
+    long renewalTimeoutMs = Math.max(LOST_VIEW_TIMEOUT_MS, timeoutMs / 2);
+    CompletableFuture<Boolean> renewal =
+        client.renewIfSlow(view, request, response, timeoutMs - renewalTimeoutMs, renewalTimeoutMs);
+    return response.exceptionallyCompose(
+        _ ->
+            loop.nowMs() < deadlineMs
+                ? response
+                : renewal.thenCompose(
+                    isRenewed ->
+                        isRenewed
+                            ? CompletableFuture.failedFuture(
+                                ShardResponse.createError(
+                                    ErrorCode.OVERLOADED,
+                                    view.shard(),
+                                    "the read timed out, but the view is still open"))
+                            : response));
   }
 
   void releaseMemory() {

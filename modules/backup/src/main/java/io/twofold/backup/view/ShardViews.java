@@ -85,7 +85,7 @@ public final class ShardViews implements LeaderService {
   }
 
   /**
-   * Creates the service of one replica.
+   * Creates the service of one replica, on its {@code loop}.
    *
    * @param coordinators gives a coordinator shard's leader, or null while that is still recovering
    */
@@ -105,12 +105,12 @@ public final class ShardViews implements LeaderService {
     this.holdTimeoutMs = context.settings().get(BackupSettings.HOLD_TIMEOUT);
     this.maxWrittenBytes = context.settings().get(BackupSettings.SNAPSHOT_WRITE_LIMIT);
     this.lapsedHoldCounter = context.meters().counter("twofold.backup.lapsed.holds");
+    RpcServer.register(loop, Endpoint.BACKUP.getAddress(shard), this::onRequest);
   }
 
   @Override
   public void start(ReplicatedStore store) {
     leaderStore = store;
-    RpcServer.register(loop, Endpoint.BACKUP.getAddress(shard), this::onRequest);
     store.onClose(this::onLeadershipLost);
   }
 
@@ -242,7 +242,7 @@ public final class ShardViews implements LeaderService {
             // A warm-up must not count against the probes of the same snapshot on other shards.
             session.pinnedBytes = isWarmUp ? 0 : session.reader.getCost().pinnedBytes();
             resources.pinnedBytes().addAndGet(session.pinnedBytes);
-            resources.viewCount().incrementAndGet();
+            resources.viewCounts().merge(shard, 1, Integer::sum);
             Message feedState = session.feed == null ? NO_BODY : session.feed.getState();
             opened.complete(
                 writer ->
@@ -347,7 +347,7 @@ public final class ShardViews implements LeaderService {
     if (session.reader != null) {
       session.reader.close();
       resources.pinnedBytes().addAndGet(-session.pinnedBytes);
-      resources.viewCount().decrementAndGet();
+      resources.viewCounts().merge(shard, -1, Integer::sum);
     }
     releaseGate(session);
   }

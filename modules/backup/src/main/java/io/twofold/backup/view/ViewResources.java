@@ -1,7 +1,10 @@
 package io.twofold.backup.view;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.twofold.model.ShardId;
 import io.twofold.runtime.ByteWindow;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -20,7 +23,7 @@ public record ViewResources(
     BooleanSupplier isShortOfSpace,
     ByteWindow readWindow,
     AtomicLong pinnedBytes,
-    AtomicLong viewCount,
+    Map<ShardId, Integer> viewCounts,
     AtomicBoolean isWarm) {
   static final int READ_WINDOW_BYTES = 64 << 20;
 
@@ -30,9 +33,17 @@ public record ViewResources(
         isShortOfSpace,
         new ByteWindow(READ_WINDOW_BYTES),
         new AtomicLong(),
-        new AtomicLong(),
+        new ConcurrentHashMap<>(),
         new AtomicBoolean());
     meters.gauge("twofold.snapshot.pinned.bytes", pinnedBytes);
-    meters.gauge("twofold.snapshot.views", viewCount);
+    meters.gauge(
+        "twofold.snapshot.views",
+        viewCounts,
+        counts -> counts.values().stream().mapToInt(Integer::intValue).sum());
+  }
+
+  /** Thread-safe. */
+  public boolean hasOpenViews(ShardId shard) {
+    return viewCounts.getOrDefault(shard, 0) > 0;
   }
 }

@@ -136,7 +136,31 @@ public final class FeedShards {
           "limit is " + request.limit() + ", expected 1 to " + Limits.MAX_FEED_PAGE_TRANSACTIONS);
     }
     int limit = request.limit() == 0 ? DEFAULT_LIMIT : request.limit();
-    FeedCursor cursor = FeedCursor.parse(request.cursor());
+    return request.cursor().equals(Request.ReadFeed.LATEST_CURSOR)
+        ? fetchLatestCursor().thenCompose(cursor -> readAfter(cursor, request, limit))
+        : readAfter(FeedCursor.parse(request.cursor()), request, limit);
+  }
+
+  /** Raises all watermarks to the highest, so that every later commit follows the cursor. */
+  private CompletableFuture<FeedCursor> fetchLatestCursor() {
+    return fetchStates(allShards, FeedCall.Sync.QUERY)
+        .thenCompose(
+            states -> {
+              long feedId = FeedState.findStartedFeedId(states);
+              if (feedId == Catalog.NO_FEED) {
+                throw createExpiredError("the feed is disabled");
+              }
+              long stamp = FeedState.getMaxWatermark(states);
+              return fetchStates(allShards, new FeedCall.Raise(stamp))
+                  .thenApply(
+                      raised ->
+                          FeedCursor.ofStamp(
+                              feedId, stamp, FeedState.computeEpochDigest(raised, stamp)));
+            });
+  }
+
+  private CompletableFuture<Result.Feed> readAfter(
+      FeedCursor cursor, Request.ReadFeed request, int limit) {
     FeedCursor narrowed = cursor.narrowTo(request.partition(), request.partitionCount());
     List<ShardId> narrowedShards = narrowed.selectShards(allShards);
     List<ShardId> shards = cursor.selectShards(allShards);
@@ -148,8 +172,7 @@ public final class FeedShards {
                 expiry = "the cluster was rolled back to a state before the cursor";
               }
               if (expiry != null) {
-                throw new TwofoldException(
-                    Status.EXPIRED, new TransactionError(ErrorCode.EXPIRED, expiry));
+                throw createExpiredError(expiry);
               }
               return readUpTo(
                   narrowed,
@@ -226,6 +249,10 @@ public final class FeedShards {
     Result.Feed page =
         new Result.Feed(selected.stream().map(this::decodeEntry).toList(), next.format());
     return () -> CompletableFuture.completedFuture(page);
+  }
+
+  private static TwofoldException createExpiredError(String cause) {
+    return new TwofoldException(Status.EXPIRED, new TransactionError(ErrorCode.EXPIRED, cause));
   }
 
   private static boolean isOfSameHistory(FeedCursor cursor, List<FeedState> states) {

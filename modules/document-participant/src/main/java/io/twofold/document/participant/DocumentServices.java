@@ -20,6 +20,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
+import io.twofold.runtime.EventLoop;
 import io.twofold.transaction.ParticipantStamp;
 import java.util.concurrent.Executor;
 
@@ -72,7 +73,10 @@ public final class DocumentServices {
    * @param views is started on a store whose views show those documents
    */
   public LeaderService forExternalShard(
-      DocumentDatabases databases, DatabaseMonitor monitor, LeaderService views) {
+      EventLoop replicaLoop,
+      DocumentDatabases databases,
+      DatabaseMonitor monitor,
+      LeaderService views) {
     return host -> {
       ExternalDocumentStore store =
           new ExternalDocumentStore(
@@ -84,13 +88,15 @@ public final class DocumentServices {
               context.budgets().participants(),
               attachment -> Intent.decode(attachment).patch().decodeEdits());
       store.start(monitor, () -> startParticipant(host, host.shard(), store, false));
-      views.start(
+      ReplicatedStore viewSource =
           new ForwardingStore(host) {
             @Override
             public ShardView openView() {
-              return store.openView();
+              return store.openView(replicaLoop);
             }
-          });
+          };
+      // An earlier view would be unreadable. During an outage, snapshots of the rows still open.
+      store.whenConnectedOrFailed(() -> views.start(viewSource));
     };
   }
 

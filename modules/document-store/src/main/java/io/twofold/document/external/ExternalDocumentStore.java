@@ -241,12 +241,25 @@ public final class ExternalDocumentStore
         () -> callback.accept(null));
   }
 
-  /** Returns the documents in the records of {@link DocumentFormat}, for a backup. */
-  public ShardView openView() {
+  /** Runs {@code task} once this leader's start has succeeded, failed or begun a restore. */
+  public void whenConnectedOrFailed(Runnable task) {
+    if (DatabaseMonitor.STARTING.equals(findStartProblem()) && health.findProblem() == null) {
+      loop.schedule(FENCE_POLL_INTERVAL_MS, () -> whenConnectedOrFailed(task));
+    } else {
+      task.run();
+    }
+  }
+
+  /**
+   * Returns the documents in the records of {@link DocumentFormat}.
+   *
+   * @param replicaLoop runs the view's callbacks, and must outlast the leadership
+   */
+  public ShardView openView(EventLoop replicaLoop) {
     NavigableMap<ByteKey, List<Change>> unflushed = changes.copy();
     unflushed.keySet().removeIf(this::isDropped);
     return new DatabaseView(
-        loop,
+        replicaLoop,
         database,
         collections.getCatalog(),
         session.getFence(),

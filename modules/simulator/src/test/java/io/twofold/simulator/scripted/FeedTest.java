@@ -191,6 +191,18 @@ final class FeedTest extends ScriptedCluster {
   }
 
   @Test
+  void latestCursorSeparatesEarlierFromLaterCommitsOnAllShards() {
+    startFeed(StoreKind.ROWS);
+    commitOn(AHEAD, first.increment());
+
+    Result.Feed page = readPage(new Request.ReadFeed(Request.ReadFeed.LATEST_CURSOR, 0));
+    String later = commitOn(BEHIND, second.increment());
+
+    assertThat(page.transactions()).isEmpty();
+    assertThat(readIds(page.cursor())).containsExactly(later);
+  }
+
+  @Test
   void writesFromBeforeTheFeedMustRunAgain() {
     startCluster(StoreKind.ROWS);
     String handle = beginWith(ID, first.increment());

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a snapshot shows, and when it ends. */
 final class SnapshotTest extends ScriptedCluster {
@@ -128,6 +129,56 @@ final class SnapshotTest extends ScriptedCluster {
     assertThat(reply.error().code()).isEqualTo(ErrorCode.UNAVAILABLE);
     catalogHost.machine().resume();
     assertThat(readCounts(snapshot, first)).containsExactly(0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1_100, 5_000})
+  void readsThatTimeOutInAQueueAreOverloadedAndLeaveTheSnapshotIntact(int timeoutMs) {
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    String snapshot = openSnapshot(0);
+    cluster.getDocumentDatabase().setSnapshotReadDurationMs(700);
+    Request read = new Request.ReadSnapshot(snapshot, List.of(first.read()), timeoutMs);
+
+    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(read)).limit(20).toList();
+
+    assertThat(replies)
+        .map(this::waitFor)
+        .filteredOn(reply -> !reply.isCommitted())
+        .map(reply -> reply.error().code())
+        .containsOnly(ErrorCode.OVERLOADED);
+    world.runFor(5_000);
+    assertThat(readCounts(snapshot, first)).containsExactly(0L);
+  }
+
+  @Test
+  void readsThatFindDamagedDataAreLostBeforeTheirTimeout() {
+    startCluster(StoreKind.ROWS);
+    Request read = new Request.ReadSnapshot(openSnapshot(0), List.of(first.read()), 0);
+    getLeader(first.shard()).machine().setMaxWorkerDelayMs(20);
+    getLeader(first.shard()).engine().damageDatabases();
+
+    List<CompletableFuture<Reply>> replies = Stream.generate(() -> submit(read)).limit(20).toList();
+    world.runFor(500);
+
+    assertThat(replies)
+        .allMatch(CompletableFuture::isDone)
+        .map(reply -> reply.join().error().code())
+        .containsOnly(ErrorCode.SNAPSHOT_LOST);
+  }
+
+  @Test
+  void databaseSnapshotIsClosedIfItsReplicaStoppedWhileItOpened() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    call(new Request.CloseSnapshot(openSnapshot(0)));
+    world.runFor(1_000);
+    Host leader = getLeader(first.shard());
+    leader.engine().damageDatabases();
+
+    call(new Request.OpenSnapshot(1_000));
+    world.runFor(3_000);
+
+    assertThat(world.getCounter("twofold.replicas.quarantined")).isPositive();
+    assertThat(cluster.listRowDatabases().getFirst().getOpenSnapshotCount()).isZero();
   }
 
   @Test

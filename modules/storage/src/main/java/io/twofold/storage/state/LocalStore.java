@@ -77,6 +77,7 @@ public final class LocalStore {
   /** The links before {@link #memtables} that a disk read may still need, oldest first. */
   private final ArrayDeque<MemtableChain> retiredLinks = new ArrayDeque<>();
 
+  private final List<Runnable> viewScanStopHandlers = new ArrayList<>();
   private int openViewCount;
   private long appliedBytes;
 
@@ -367,6 +368,7 @@ public final class LocalStore {
         checkpoint.retain(),
         memtables.listFrozen(),
         diskTasks,
+        viewScanStopHandlers,
         () -> appliedBytes - startBytes,
         () -> openViewCount--);
   }
@@ -433,9 +435,10 @@ public final class LocalStore {
     return new SnapshotInstaller(database, maxGrowthBytes, diskTasks, this::replaceState);
   }
 
-  /** Releases the store's memory budget. No callback follows. */
+  /** Releases the store's memory budget, and fails its views' scans. No other callback follows. */
   public void stop() {
     diskTasks.close();
+    viewScanStopHandlers.forEach(loop::execute);
     scanShare.close();
     endLeadership();
     tables.release();

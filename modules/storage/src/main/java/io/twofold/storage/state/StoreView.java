@@ -19,6 +19,9 @@ public final class StoreView {
   private final List<Memtable> frozenMemtables;
   private final DiskTasks diskTasks;
 
+  /** The {@code onStopped} of each scan in progress in any view of the store. */
+  private final List<Runnable> stopHandlers;
+
   private final Runnable onClosed;
   private final LongSupplier writtenBytes;
 
@@ -32,6 +35,7 @@ public final class StoreView {
       SharedCheckpoint checkpoint,
       List<Memtable> frozenMemtables,
       DiskTasks diskTasks,
+      List<Runnable> stopHandlers,
       LongSupplier writtenBytes,
       Runnable onClosed) {
     this.loop = loop;
@@ -39,7 +43,7 @@ public final class StoreView {
     this.checkpoint = checkpoint;
     this.frozenMemtables = frozenMemtables;
     this.diskTasks = diskTasks;
-
+    this.stopHandlers = stopHandlers;
     this.onClosed = onClosed;
     for (Memtable memtable : frozenMemtables) {
       Invariants.check(memtable.tryRetain(), "a store is open while a view of it opens");
@@ -64,11 +68,19 @@ public final class StoreView {
   /**
    * Reads up to {@code maxCount} entries of a range, until they exceed {@code maxBytes}. The page
    * is valid only if the view is still open then, because its files may be dropped after that.
+   *
+   * @param onStopped runs instead of {@code callback} if the store stops during the scan
    */
   public void scan(
-      KeyRange range, ScanOrder order, int maxCount, int maxBytes, Consumer<Page> callback) {
+      KeyRange range,
+      ScanOrder order,
+      int maxCount,
+      int maxBytes,
+      Consumer<Page> callback,
+      Runnable onStopped) {
     Invariants.check(!closed, "a view is open while it is read");
     referenceCount.incrementAndGet();
+    stopHandlers.add(onStopped);
     diskTasks.scan(
         checkpoint,
         () -> {
@@ -79,7 +91,10 @@ public final class StoreView {
           }
         },
         Page::getByteCount,
-        callback);
+        page -> {
+          stopHandlers.remove(onStopped);
+          callback.accept(page);
+        });
   }
 
   /** Frees the memory and the files that only this view still needs. */

@@ -2,6 +2,7 @@ package io.twofold.storage.state;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.twofold.runtime.ByteSlice;
@@ -263,7 +264,8 @@ class LocalStoreConcurrencyTest {
                           closeView();
                         }
                         finishRound();
-                      }));
+                      },
+                      () -> fail("the store stopped during the scan")));
     }
 
     void closeView() {

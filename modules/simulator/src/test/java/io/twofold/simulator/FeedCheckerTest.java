@@ -1,6 +1,7 @@
 package io.twofold.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.twofold.checker.HistoryChecker;
 import io.twofold.checker.Violation;
@@ -18,6 +19,9 @@ import io.twofold.model.TransactionService;
 import io.twofold.runtime.Settings;
 import io.twofold.simulation.SimulatedWorld;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -27,6 +31,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** The feed's checker accepts a correct feed, and reports each way of damaging its pages. */
 final class FeedCheckerTest {
+  private static final int FINISH_TIMEOUT_SECONDS = 10;
+
   enum Damage {
     LOST_TRANSACTION("the feed contradicts"),
     LOST_WRITE("replays to"),
@@ -87,7 +93,37 @@ final class FeedCheckerTest {
         .anyMatch(violation -> violation.toString().contains(damage.expectedReport));
   }
 
+  @Test
+  void replayMayTakeLongerThanTheFinishTimeout() {
+    assertThat(runWorkloadThrough(client -> delayFeedReads(client, 400))).isEmpty();
+  }
+
+  @Test
+  void feedThatDoesNotAnswerExhaustsTheFinishTimeout() {
+    assertThatThrownBy(() -> runWorkloadThrough(client -> delayFeedReads(client, 60_000)))
+        .hasRootCauseInstanceOf(TimeoutException.class);
+  }
+
+  /** Also shortens the pages to 20 transactions. */
+  private static TransactionService delayFeedReads(SimulatedClient client, int delayMs) {
+    return request -> {
+      if (request instanceof Request.ReadFeed read) {
+        CompletableFuture<Request> delayed = new CompletableFuture<>();
+        client.schedule(delayMs, () -> delayed.complete(new Request.ReadFeed(read.cursor(), 20)));
+        return delayed.thenCompose(client::submit);
+      }
+      return client.submit(request);
+    };
+  }
+
   private static List<Violation> runWorkload(UnaryOperator<List<FeedTransaction>> pageFilter) {
+    return runWorkloadThrough(
+        client ->
+            request -> client.submit(request).thenApply(reply -> filterReply(reply, pageFilter)));
+  }
+
+  private static List<Violation> runWorkloadThrough(
+      Function<SimulatedClient, TransactionService> serviceFactory) {
     SimulatedWorld world = new SimulatedWorld(1);
     Timeline timeline = new Timeline(world, null);
     SimulatedCluster cluster =
@@ -107,8 +143,7 @@ final class FeedCheckerTest {
             .waitFor("the feed starts", client.submit(new Request.EnableFeed(null)))
             .findFeedPage()
             .cursor();
-    TransactionService service =
-        request -> client.submit(request).thenApply(reply -> filterReply(reply, pageFilter));
+    TransactionService service = serviceFactory.apply(client);
     Workload workload = new Workload(service, client, 1, new WorkloadOptions(2, 20, 8, 0, 500));
     workload.followFeed(cursor, () -> cluster.callGateway(ClusterService::getCatalog));
     ChangingSchemaWriter schemaWriter = new ChangingSchemaWriter(cluster, client, timeline);
@@ -118,7 +153,8 @@ final class FeedCheckerTest {
     world.runFor(10_000);
     schemaWriter.stop();
 
-    return HistoryChecker.check(cluster.waitFor("the workload ends", workload.finish()));
+    return HistoryChecker.check(
+        cluster.waitFor("the workload ends", workload.finishWithin(FINISH_TIMEOUT_SECONDS)));
   }
 
   private static Reply filterReply(Reply reply, UnaryOperator<List<FeedTransaction>> pageFilter) {

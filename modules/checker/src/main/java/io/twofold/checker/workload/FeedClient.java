@@ -36,12 +36,18 @@ final class FeedClient {
   private final Session session;
   private final List<FeedReplica> replicas = new ArrayList<>();
   private final Supplier<CompletableFuture<Catalog>> catalogFetcher;
+  private long replayedCount;
 
   FeedClient(
       Session session, String startCursor, Supplier<CompletableFuture<Catalog>> catalogFetcher) {
     this.catalogFetcher = catalogFetcher;
     this.session = session;
     addReplica(new FeedReplica(startCursor, Workload.SCHEMA));
+  }
+
+  /** Returns the number of transactions that the replicas have applied in order. */
+  long getReplayedCount() {
+    return replayedCount;
   }
 
   /** Compares the replicas with a snapshot of the data. */
@@ -131,6 +137,7 @@ final class FeedClient {
           for (FeedTransaction transaction : page.transactions()) {
             try {
               replica.applyTransaction(transaction);
+              replayedCount++;
             } catch (IllegalStateException | TwofoldException e) {
               report("transaction " + transaction.id() + ": " + e.getMessage());
             }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -106,6 +107,16 @@ public final class Workload {
     return session.completion();
   }
 
+  /**
+   * Like {@link #finish()}, but fails with a {@link TimeoutException} after {@code timeoutSeconds}.
+   * Seconds in which the replay of the feed advances do not count, because the feed's length
+   * depends on the cluster's other clients.
+   */
+  public CompletableFuture<History> finishWithin(long timeoutSeconds) {
+    scheduler.schedule(0, () -> countDownTimeout(timeoutSeconds));
+    return finish();
+  }
+
   /** Returns the transactions without a final reply. Call it on the scheduler's thread. */
   public int getOpenTransactionCount() {
     return openTransactionCount;
@@ -118,6 +129,21 @@ public final class Workload {
 
   static boolean isTimedId(@Nullable String id) {
     return id != null && id.contains("@");
+  }
+
+  private void countDownTimeout(long remainingSeconds) {
+    if (remainingSeconds == 0) {
+      session.completion().completeExceptionally(new TimeoutException());
+    } else if (!session.completion().isDone()) {
+      long replayedCount = getReplayedCount();
+      scheduler.schedule(
+          1_000,
+          () -> countDownTimeout(remainingSeconds - (getReplayedCount() > replayedCount ? 0 : 1)));
+    }
+  }
+
+  private long getReplayedCount() {
+    return feedClient == null ? 0 : feedClient.getReplayedCount();
   }
 
   private void scheduleTransaction() {

@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 
 /**
  * One check of a new cluster. Two loads run for as long as the faults do: the history checker's mix
@@ -96,8 +95,7 @@ public record Verification(
     progress.println("checking the history...");
     History history =
         workload
-            .finish()
-            .orTimeout(FINISH_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+            .finishWithin(FINISH_TIMEOUT_SECONDS)
             .exceptionally(
                 failure -> {
                   throw new CommandException(

@@ -1,6 +1,6 @@
 # Parallel processes chose the same ports
 
-Found by the lead developer.
+Found by a developer.
 
 **Symptom.** Two test processes could start MongoDB on the same port.
 

@@ -394,7 +394,7 @@ class ForeignChangesTest extends TestServer {
   }
 
   @Test
-  void ownerDropsATableAfterASuperuserHasMigratedTheSharedSchema() throws DatabaseException {
+  void ownerDropsATableAfterASuperuserHasStartedAnotherCluster() throws DatabaseException {
     try (PostgresDatabase second = new PostgresDatabase(adminUrl, "second")) {
       applyCatalog(second, "second", Catalog.EMPTY);
     }

@@ -1,7 +1,6 @@
 package io.twofold.cli;
 
 import static io.twofold.cli.CommandRun.run;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import com.mongodb.client.MongoClient;
 import com.mongodb.client.MongoClients;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIf;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A backup of a real MongoDB whose reads a fail point delays. */
 @EnabledIf("io.twofold.databases.MongoReplicaSet#isInstalled")
@@ -35,7 +32,6 @@ class MongoBackupTimeoutTest {
   @TempDir Path directory;
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void backupWaitsForAPageReadThatExceedsTheDefaultTimeout() throws IOException {
     try (MongoReplicaSet server =
             MongoReplicaSet.start(serverDirectory, 1, "--setParameter=enableTestCommands=1");
@@ -50,8 +46,7 @@ class MongoBackupTimeoutTest {
       CommandRun backup =
           run("backup", "--connect", address, "--output", directory.resolve("delayed"));
 
-      assertSoftly(
-          softly -> softly.assertThat(backup.exitStatus()).as("%s", backup.errorOutput()).isZero());
+      backup.assertSuccess();
     }
   }
 

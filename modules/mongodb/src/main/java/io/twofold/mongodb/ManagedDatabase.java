@@ -63,6 +63,8 @@ final class ManagedDatabase {
   private final Map<Integer, FlushSession> flushSessions = new ConcurrentHashMap<>();
   private final Map<Integer, IndexRestrictions> indexesByCollectionId = new ConcurrentHashMap<>();
   private final Semaphore replyPermits = ReadLimiter.createReplyPermits();
+  private final Semaphore slowReplyPermits = ReadLimiter.createReplyPermits();
+  private final Map<Integer, ReadLimiter> slowReadLimiters = new ConcurrentHashMap<>();
   private volatile @Nullable Registration verified;
   private volatile @Nullable UpdateFailure updateFailure;
   private volatile IntFunction<CompletableFuture<?>> acceptancePublisher =
@@ -128,6 +130,11 @@ final class ManagedDatabase {
 
   ReadLimiter createReadLimiter() {
     return new ReadLimiter(replyPermits);
+  }
+
+  /** A read with a long timeout must not hold a permit that transactions wait for. */
+  ReadLimiter getSlowReadLimiter(int shardIndex) {
+    return slowReadLimiters.computeIfAbsent(shardIndex, _ -> new ReadLimiter(slowReplyPermits));
   }
 
   Findings getFindings() {

@@ -36,7 +36,8 @@ record MongoShard(
     ShardCounts shardCounts,
     ReadLimiter limiter,
     AtomicReference<Findings.Report> lastReport,
-    Executor executor)
+    Executor executor,
+    long minReadTimeoutMs)
     implements DocumentDatabase {
   @Override
   public String getName() {
@@ -57,6 +58,18 @@ record MongoShard(
   @Override
   public boolean tryCheckIndexes(int collectionId, EncodedPatch patch) {
     return database.getIndexRestrictions(collectionId).tryValidate((MongoPatch) patch);
+  }
+
+  @Override
+  public DocumentDatabase withMinReadTimeout(long timeoutMs) {
+    return new MongoShard(
+        database,
+        shard,
+        shardCounts,
+        database.getSlowReadLimiter(shard.index()),
+        lastReport,
+        executor,
+        timeoutMs);
   }
 
   @Override
@@ -204,7 +217,13 @@ record MongoShard(
 
   private ShardReader createReader(Map<Integer, ManagedCollection> collections, long snapshotTime) {
     return new ShardReader(
-        database.getConnection(), collections, shard, shardCounts, limiter, snapshotTime);
+        database.getConnection(),
+        collections,
+        shard,
+        shardCounts,
+        limiter,
+        snapshotTime,
+        minReadTimeoutMs);
   }
 
   /** Returns the registered collections by id. A snapshot waits for the leader to create them. */

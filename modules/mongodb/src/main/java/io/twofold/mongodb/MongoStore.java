@@ -112,7 +112,8 @@ public final class MongoStore implements DocumentDatabases {
         owner.shardCounts(),
         database.createReadLimiter(),
         new AtomicReference<>(Findings.Report.EMPTY),
-        executor);
+        executor,
+        0);
   }
 
   @Override

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import org.bson.BsonArray;
@@ -45,7 +46,8 @@ record ShardReader(
     ShardId shard,
     ShardCounts shardCounts,
     ReadLimiter limiter,
-    long snapshotTime) {
+    long snapshotTime,
+    long minTimeoutMs) {
   private static final int MAX_SCANNED_KEYS = 10_000;
 
   /** The error code for a hint that names no index. */
@@ -333,6 +335,7 @@ record ShardReader(
     }
     return connection
         .database()
+        .withTimeout(Math.max(minTimeoutMs, connection.getTimeoutMs()), TimeUnit.MILLISECONDS)
         .runCommand(command.append("readConcern", readConcern), RawBsonDocument.class);
   }
 

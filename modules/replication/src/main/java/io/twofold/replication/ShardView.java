@@ -13,8 +13,19 @@ public interface ShardView {
    * they exceed {@code maxBytes}.
    *
    * @param isReversed may be set for rows only
+   * @param minTimeoutMs unless 0, the least timeout of each query of a document database
    */
-  record Query(byte[] fromKey, byte[] toKey, boolean isReversed, int maxCount, int maxBytes) {
+  record Query(
+      byte[] fromKey,
+      byte[] toKey,
+      boolean isReversed,
+      int maxCount,
+      int maxBytes,
+      long minTimeoutMs) {
+    public Query(byte[] fromKey, byte[] toKey, boolean isReversed, int maxCount, int maxBytes) {
+      this(fromKey, toKey, isReversed, maxCount, maxBytes, 0);
+    }
+
     public static Query ofKey(byte[] key) {
       return new Query(key, Arrays.copyOf(key, key.length + 1), false, 1, Integer.MAX_VALUE);
     }

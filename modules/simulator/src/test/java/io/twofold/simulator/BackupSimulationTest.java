@@ -3,7 +3,6 @@ package io.twofold.simulator;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.twofold.backup.Backup;
 import io.twofold.backup.BackupException;
@@ -50,8 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * Backups under load and faults. Set {@code backup.first-seed} and {@code backup.seeds} for more.
@@ -200,7 +197,6 @@ class BackupSimulationTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = MultipleFailuresError.class)
   void replicaSendsEachSlowPageOnce() throws IOException {
     world = new SimulatedWorld(1);
     Settings settings = Settings.DEFAULTS.with(TopologySettings.DOCUMENT_STORE_SERVERS.key(), "1");
@@ -220,9 +216,7 @@ class BackupSimulationTest {
 
     takeBackupThrough(gateway, 50_000);
 
-    int responseCount = pages.messages().size();
-    assertThat(responseCount).isPositive();
-    assertSoftly(softly -> softly.assertThat(responseCount).as("responses with the page").isOne());
+    assertThat(pages.messages().size()).as("responses with the page").isOne();
   }
 
   private void takeBackupThrough(Host gateway, long timeoutMs) throws IOException {

@@ -8,6 +8,7 @@ import io.twofold.runtime.DecodingException;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.InternalLimit;
 import io.twofold.runtime.Message;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -18,7 +19,7 @@ public final class BackupDriver {
   private static final long CALL_TIMEOUT_MS = 10_000;
 
   /** The time for a page while its replica renews the lease, or the link to it is saturated. */
-  private static final long MAX_CALL_TIMEOUT_MS = 120_000;
+  public static final long MAX_CALL_TIMEOUT_MS = 120_000;
 
   public static final InternalLimit LEASE_MS = new InternalLimit("backup_lease_ms", 60_000, 2_000);
 
@@ -60,7 +61,7 @@ public final class BackupDriver {
               .requestCut(new Lease(loop.random().nextLong(), loop.getLimit(LEASE_MS), true))
               .thenApply(Message::toBytes);
       case DriverRequest.Call call ->
-          relayCall(call, loop.nowMs() + MAX_CALL_TIMEOUT_MS)
+          relayCall(appendCallId(call), loop.nowMs() + MAX_CALL_TIMEOUT_MS)
               .thenApply(body -> new ShardResponse(null, body.array()))
               .exceptionally(BackupDriver::toFinalResponse)
               .thenApply(Message::toBytes);
@@ -79,6 +80,21 @@ public final class BackupDriver {
         yield CompletableFuture.completedFuture(new byte[0]);
       }
     };
+  }
+
+  /** Appends a random id to a READ, by which its replica recognizes the resends of one call. */
+  private DriverRequest.Call appendCallId(DriverRequest.Call call) {
+    ShardRequest request = call.request();
+    if (request.kind() != ShardRequest.Kind.READ) {
+      return call;
+    }
+    byte[] body =
+        ByteBuffer.allocate(request.body().length + Long.BYTES)
+            .put(request.body())
+            .putLong(loop.random().nextLong())
+            .array();
+    return new DriverRequest.Call(
+        call.view(), new ShardRequest(request.kind(), request.cutId(), request.token(), body));
   }
 
   /** A READ that times out is resent while its replica answers, since the page may just be slow. */

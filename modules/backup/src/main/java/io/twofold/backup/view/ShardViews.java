@@ -168,7 +168,7 @@ public final class ShardViews implements LeaderService {
       }
       case READ ->
           requireNonNull(getLeasedSession(request).reader)
-              .readPage(body.readBytes(), body.readBytes());
+              .readPage(body.readBytes(), body.readBytes(), body.readLong());
       case EXECUTE -> executeReads(getLeasedSession(request), ShardRequest.Reads.decode(body));
       case RENEW, CLOSE -> {
         Session session = getLeasedSession(request);

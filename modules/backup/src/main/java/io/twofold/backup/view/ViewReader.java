@@ -2,6 +2,7 @@ package io.twofold.backup.view;
 
 import static java.util.Objects.requireNonNull;
 
+import io.twofold.backup.cut.BackupDriver;
 import io.twofold.backup.cut.ShardRequest;
 import io.twofold.backup.cut.ShardRequest.ReadResults;
 import io.twofold.backup.cut.ShardRequest.Reads;
@@ -73,6 +74,9 @@ final class ViewReader {
   /** The pages that are being read, by the two keys of their range. */
   private final Map<List<ByteKey>, CompletableFuture<Message>> runningPages = new HashMap<>();
 
+  /** The response to the latest READ of each call that waits for a page, by the call's id. */
+  private final Map<Long, CompletableFuture<Message>> pageResponses = new HashMap<>();
+
   private final ArrayDeque<Execution> waiting = new ArrayDeque<>();
   private int runningCount;
   private boolean isClosed;
@@ -127,8 +131,31 @@ final class ViewReader {
         .thenAcceptAsync(records -> target.addPrepared(records, tokens), worker);
   }
 
-  /** Returns the first {@link ScanPage} of a range. A resent request shares the running read. */
-  CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey) {
+  /**
+   * Returns the first {@link ScanPage} of a range. Of the waiting requests with one {@code callId},
+   * only the latest completes, since each response is a copy of the page.
+   */
+  CompletableFuture<Message> readPage(byte[] fromKey, byte[] toKey, long callId) {
+    CompletableFuture<Message> response = new CompletableFuture<>();
+    if (pageResponses.put(callId, response) == null) {
+      var _ =
+          sharePageRead(fromKey, toKey)
+              .whenCompleteAsync(
+                  (page, failure) -> {
+                    CompletableFuture<Message> latest =
+                        requireNonNull(pageResponses.remove(callId));
+                    if (failure == null) {
+                      latest.complete(page);
+                    } else {
+                      latest.completeExceptionally(failure);
+                    }
+                  },
+                  loop);
+    }
+    return response;
+  }
+
+  private CompletableFuture<Message> sharePageRead(byte[] fromKey, byte[] toKey) {
     List<ByteKey> range = List.of(new ByteKey(fromKey), new ByteKey(toKey));
     CompletableFuture<Message> page = runningPages.get(range);
     if (page == null) {
@@ -141,7 +168,13 @@ final class ViewReader {
 
   private CompletableFuture<Message> startPageRead(byte[] fromKey, byte[] toKey) {
     ShardView.Query query =
-        new ShardView.Query(fromKey, toKey, false, Integer.MAX_VALUE, loop.getLimit(PAGE_BYTES));
+        new ShardView.Query(
+            fromKey,
+            toKey,
+            false,
+            Integer.MAX_VALUE,
+            loop.getLimit(PAGE_BYTES),
+            BackupDriver.MAX_CALL_TIMEOUT_MS);
     return processPage(
         query,
         NO_DEADLINE,

@@ -111,10 +111,13 @@ record DatabaseView(
     byte keyspace = query.fromKey()[0];
     byte[] toKey = query.toKey();
     byte[] secondKey = DocumentFormat.toRecordKey(keyspace, DocumentKeys.getSuccessor(fromKey));
+    DocumentDatabase source =
+        query.minTimeoutMs() == 0 ? database : database.withMinReadTimeout(query.minTimeoutMs());
     boolean isSingleKey = Arrays.equals(secondKey, toKey);
     return (isSingleKey
             ? CompletableFuture.completedFuture(List.of(fromKey))
             : listKeys(
+                source,
                 keyspace,
                 fromKey,
                 toKey[0] == keyspace ? DocumentFormat.toDocumentKey(toKey) : null,
@@ -122,7 +125,7 @@ record DatabaseView(
                 isCancelled))
         .thenCompose(
             keys ->
-                database
+                source
                     .read(catalog, keys, snapshotTime)
                     .thenCompose(
                         result -> {
@@ -141,13 +144,14 @@ record DatabaseView(
    * end.
    */
   private CompletableFuture<List<ByteKey>> listKeys(
+      DocumentDatabase source,
       byte keyspace,
       ByteKey fromKey,
       @Nullable ByteKey toKey,
       int limit,
       BooleanSupplier isCancelled) {
     KeyFilter filter = keyspace == BODY_KEYSPACE ? KeyFilter.WITH_BODY : KeyFilter.WITH_ATTACHMENT;
-    return database
+    return source
         .scanKeys(catalog, fromKey, toKey, filter, limit, snapshotTime, isCancelled)
         .thenApply(
             stored ->

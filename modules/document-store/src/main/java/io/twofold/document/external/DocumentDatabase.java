@@ -114,6 +114,11 @@ public interface DocumentDatabase {
     return true;
   }
 
+  /** Returns this shard for reads that may take {@code timeoutMs}, and delay no transaction. */
+  default DocumentDatabase withMinReadTimeout(long timeoutMs) {
+    return this;
+  }
+
   /** Reads the fence linearizably. */
   CompletableFuture<Long> readFence(Catalog catalog);
 

@@ -60,14 +60,21 @@ function renderDatabases(databases) {
   );
 }
 
+/** A cluster that needs a token also uses TLS. The default paths are those that `twofold init` writes. */
+const CREDENTIAL_OPTIONS = ' --ca-file "${TWOFOLD_CA_FILE:-ca.pem}" --token-file "${TWOFOLD_TOKEN_FILE:-secrets/admin.token}"';
+
 /** Says how to free a lock. `transaction` is undefined if the holder's coordinator did not list it. */
 function createAdvice(attempt, transaction, status) {
   const gateway = status.nodes.find((node) => node.reachable && node.roles.includes("coordinator"));
-  const command = createElement("code", "", `twofold transaction abort ${attempt} --connect ${gateway?.host}:${gateway?.grpc_port}`);
+  const options = `--connect ${gateway?.host}:${gateway?.grpc_port}${token === "" ? "" : CREDENTIAL_OPTIONS}`;
+  const command = createElement("code", "", `twofold transaction abort ${attempt} ${options}`);
   const coordinator = `coordinator-${attempt.split(".")[0]}`;
   const awaitedShards = transaction?.awaited_shards.join(", ");
   const adviceByState = {
-    IDLE: ["Its client is silent. Wait for its lease to end, or run", command],
+    IDLE:
+      transaction?.idle_ms > STUCK_AGE_MS
+        ? [`Its client has been silent for ${formatDuration(transaction.idle_ms)}. Wait for its lease to end, or run`, command]
+        : ["Its client keeps it open. To end it, run", command],
     RUNNING: [`It waits for ${awaitedShards || "a shard"}. To end it, run`, command],
     DECIDING: [`Its commit is being logged. Check the replicas of ${coordinator}.`],
     COMMITTING: [`It has committed, and ends once ${awaitedShards || "every shard"} answers.`],
@@ -75,7 +82,8 @@ function createAdvice(attempt, transaction, status) {
   return createElement("p", "advice", adviceByState[transaction?.state] ?? `It ends once ${coordinator} answers.`);
 }
 
-const isStuck = (lock) => lock.waiter_count > 0 && lock.longest_hold_ms > STUCK_AGE_MS;
+const isBlocking = (lock) => lock.waiter_count > 0 || lock.refusal_count > 0;
+const isStuck = (lock) => isBlocking(lock) && lock.longest_hold_ms > STUCK_AGE_MS;
 
 function renderInspection(inspection, status) {
   const transactions = new Map(inspection.transactions.map((open) => [open.attempt, open]));
@@ -93,13 +101,18 @@ function renderInspection(inspection, status) {
     ...requests.map((request) => createRequest(request, areHolders)),
     totalCount > requests.length ? `and ${formatCount(totalCount - requests.length)} more` : "",
   ];
+  const listWaiters = (lock) => [
+    ...(lock.waiter_count > 0 ? [createElement("p", "", `${formatCount(lock.waiter_count)} waiting`)] : []),
+    ...(lock.refusal_count > 0 ? [createElement("p", "bad", `${formatCount(lock.refusal_count)} attempt(s) refused or timed out`)] : []),
+    ...listRequests(lock.waiters, lock.waiter_count, false),
+  ];
   const renderList = (id, headings, entries, createRow) => renderTable(id, headings, entries.map(createRow), entries.length >= MAX_LIST_LENGTH);
 
   renderList(
     "locks",
     ["Key", "Shard", "Holders", "Waiters"],
-    inspection.locks.filter((lock) => lock.waiter_count > 0 || lock.longest_hold_ms > NOTABLE_AGE_MS),
-    (lock) => [lock.key, lock.shard, listRequests(lock.holders, lock.holder_count, true), listRequests(lock.waiters, lock.waiter_count, false)],
+    inspection.locks.filter((lock) => isBlocking(lock) || lock.longest_hold_ms > NOTABLE_AGE_MS),
+    (lock) => [lock.key, lock.shard, listRequests(lock.holders, lock.holder_count, true), listWaiters(lock)],
   );
   renderList(
     "transactions",
@@ -196,7 +209,7 @@ function explainOutcome(reply) {
   }
   return reply.running
     ? "An attempt is running."
-    : "No attempt is running: the id has not arrived, or was refused. `twofold transaction resolve` aborts it for good.";
+    : "No attempt is running, and no outcome is stored. A read-only or refused request stores none. `twofold transaction resolve` aborts the id for good.";
 }
 
 async function lookUpOutcome(id) {

@@ -40,6 +40,13 @@ export function renderChildren(id, ...children) {
   }
 }
 
+// A selection stops the updates of its list, so it is cleared once it has been copied.
+document.addEventListener("copy", () => {
+  if (!(document.activeElement instanceof HTMLInputElement)) {
+    setTimeout(() => getSelection().removeAllRanges());
+  }
+});
+
 /** Renders `rows`, and says so if they are only the first of more. */
 export function renderTable(id, headings, rows, isTruncated = false) {
   const createCell = (content, index) => {

@@ -20,6 +20,8 @@ public final class InspectionProtos {
               .setAttempt(open.attempt())
               .setState(open.state().name())
               .setAgeMs(open.ageMs())
+              .setIdleMs(open.idleMs())
+              .setDependentCount(open.dependentCount())
               .addAllAwaitedShards(open.awaitedShards());
       Optional.ofNullable(open.id()).ifPresent(entry::setId);
     }
@@ -37,6 +39,7 @@ public final class InspectionProtos {
           .setKey(lock.key())
           .setHolderCount(lock.holderCount())
           .setWaiterCount(lock.waiterCount())
+          .setRefusalCount(lock.refusalCount())
           .addAllHolders(convert(lock.holders(), InspectionProtos::toProto))
           .addAllWaiters(convert(lock.waiters(), InspectionProtos::toProto));
     }
@@ -104,7 +107,9 @@ public final class InspectionProtos {
         proto.hasId() ? proto.getId() : null,
         Inspection.State.valueOf(proto.getState()),
         proto.getAgeMs(),
-        List.copyOf(proto.getAwaitedShardsList()));
+        List.copyOf(proto.getAwaitedShardsList()),
+        proto.getIdleMs(),
+        proto.getDependentCount());
   }
 
   private static Inspection.LockedKey fromProto(Proto.Inspection.LockedKey proto) {
@@ -113,6 +118,7 @@ public final class InspectionProtos {
         proto.getKey(),
         proto.getHolderCount(),
         proto.getWaiterCount(),
+        proto.getRefusalCount(),
         convert(proto.getHoldersList(), InspectionProtos::fromProto),
         convert(proto.getWaitersList(), InspectionProtos::fromProto));
   }

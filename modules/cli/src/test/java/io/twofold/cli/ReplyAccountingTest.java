@@ -29,8 +29,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The sizes and kinds of replies that a node counts match what its clients get. */
 @Timeout(120)
@@ -78,9 +76,6 @@ final class ReplyAccountingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the reply to Abandon is counted as RETRY, which the dashboard shows as a failure",
-      withExceptions = MultipleFailuresError.class)
   void abandonedTransactionIsNotCountedAsAFailure(@TempDir Path directory) throws IOException {
     Path configFile =
         EmbeddedCluster.writeConfig(directory, new ShardCounts(1, 1, 1), Settings.DEFAULTS);

@@ -156,7 +156,9 @@ final class CommitDelivery {
                     null,
                     Inspection.State.COMMITTING,
                     links.nowMs() - entry.getKey().sentAtMs,
-                    entry.getValue()));
+                    entry.getValue(),
+                    0,
+                    0));
   }
 
   private void encodeBatch() {

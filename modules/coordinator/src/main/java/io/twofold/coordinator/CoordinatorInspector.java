@@ -12,7 +12,9 @@ import io.twofold.transaction.inspection.InspectionCodec;
 import io.twofold.transaction.inspection.InspectionOrder;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,9 +58,13 @@ final class CoordinatorInspector {
   }
 
   private Inspection inspect(Set<String> requestedAttempts) {
+    Map<Transaction, Integer> dependentCounts = countDependents(requestedAttempts);
     List<Inspection.OpenTransaction> all =
         Stream.concat(
-                coordinator.table.listAttempts().map(attempt -> describe(attempt.transaction)),
+                coordinator
+                    .table
+                    .listAttempts()
+                    .map(attempt -> describe(attempt.transaction, dependentCounts)),
                 coordinator.commitDelivery.describeDeliveries())
             .toList();
     List<Inspection.Deadlock> deadlocks =
@@ -81,7 +87,37 @@ final class CoordinatorInspector {
         List.of());
   }
 
-  private Inspection.OpenTransaction describe(Transaction transaction) {
+  /**
+   * Counts, for each requested group leader, the writers of its document that no participant has
+   * named. The youngest of them also gets those that wait to start, or have started since.
+   */
+  private Map<Transaction, Integer> countDependents(Set<String> requestedAttempts) {
+    Map<Transaction, Integer> counts = new HashMap<>();
+    Map<Integer, Transaction> youngestByGroupKey = new HashMap<>();
+    Map<Integer, Integer> unnamedCountsByGroupKey = new HashMap<>();
+    for (Attempt attempt : coordinator.table.listAttempts().toList()) {
+      if (attempt.transaction instanceof OneShotTransaction leader && leader.isGroupLeader) {
+        int groupKey = leader.getWork().groupKey();
+        if (requestedAttempts.contains(attempt.attempt().toString())) {
+          counts.put(leader, leader.countMembers());
+          youngestByGroupKey.put(groupKey, leader);
+        } else {
+          unnamedCountsByGroupKey.merge(groupKey, 1 + leader.countMembers(), Integer::sum);
+        }
+      }
+    }
+    youngestByGroupKey.forEach(
+        (groupKey, leader) ->
+            counts.merge(
+                leader,
+                unnamedCountsByGroupKey.getOrDefault(groupKey, 0)
+                    + coordinator.writeGroups.countWaiters(groupKey),
+                Integer::sum));
+    return counts;
+  }
+
+  private Inspection.OpenTransaction describe(
+      Transaction transaction, Map<Transaction, Integer> dependentCounts) {
     Inspection.State state;
     if (transaction.hasEnded()) {
       state = Inspection.State.DECIDING;
@@ -93,7 +129,9 @@ final class CoordinatorInspector {
         transaction.id,
         state,
         Math.max(0, coordinator.loop.wallClockMs() - transaction.startTimeMs),
-        listAwaitedShards(transaction.attempt.participants));
+        listAwaitedShards(transaction.attempt.participants),
+        transaction instanceof InteractiveTransaction interactive ? interactive.getIdleMs() : 0,
+        dependentCounts.getOrDefault(transaction, 0));
   }
 
   private static List<String> listAwaitedShards(Enlistments participants) {

@@ -440,6 +440,13 @@ final class InteractiveTransaction extends Transaction {
     return error == null;
   }
 
+  /** Returns the time since the last call ended, or 0 during a call. */
+  long getIdleMs() {
+    return activeCall == null && leaseEndMs != Long.MAX_VALUE
+        ? coordinator.loop.nowMs() - (leaseEndMs - leaseMs)
+        : 0;
+  }
+
   void renewLease() {
     leaseEndMs = coordinator.loop.nowMs() + leaseMs;
   }

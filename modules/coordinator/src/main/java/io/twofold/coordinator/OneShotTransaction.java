@@ -76,6 +76,15 @@ final class OneShotTransaction extends Transaction {
     return hasEnded();
   }
 
+  /** Returns the number of other transactions that the attempt runs. */
+  int countMembers() {
+    return countUnended(members);
+  }
+
+  static int countUnended(List<OneShotTransaction> transactions) {
+    return (int) transactions.stream().filter(transaction -> !transaction.hasEnded()).count();
+  }
+
   Work getWork() {
     return work;
   }

@@ -67,6 +67,12 @@ final class WriteGroups {
     }
   }
 
+  /** Returns the number of transactions with the group key {@code key} that have yet to start. */
+  int countWaiters(int key) {
+    WaitingGroup group = waitingGroupsByKey.get(key);
+    return group == null ? 0 : OneShotTransaction.countUnended(group.members);
+  }
+
   void onLeaderEnded(int key) {
     int leaderCount = leaderCountsByKey.remove(key);
     if (leaderCount > 1) {

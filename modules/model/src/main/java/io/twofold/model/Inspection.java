@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param transactions oldest first: the oldest of all, and every one that the other lists name
  * @param inDoubt oldest first
- * @param locks those with waiters first, then the longest held
+ * @param locks those that block or have refused a request first, then the longest held
  * @param deadlocks newest first
  * @param unansweredShards the shards that are missing from this inspection
  */
@@ -47,19 +47,35 @@ public record Inspection(
    * @param id null if it has none, and once it is COMMITTING
    * @param ageMs the time since it started, or for COMMITTING since its delivery started
    * @param awaitedShards the shards whose answer it needs
+   * @param idleMs the time since the last call of an IDLE transaction, and otherwise 0
+   * @param dependentCount if another list names the attempt, the other one-shot transactions that
+   *     share it or wait for it on its coordinator
    */
   public record OpenTransaction(
-      String attempt, @Nullable String id, State state, long ageMs, List<String> awaitedShards) {}
+      String attempt,
+      @Nullable String id,
+      State state,
+      long ageMs,
+      List<String> awaitedShards,
+      long idleMs,
+      int dependentCount) {}
 
   /** An attempt that a shard has prepared, and whose decision it has not applied yet. */
   public record InDoubtAttempt(String attempt, String shard, long ageMs) {}
 
-  /** A locked key, with its first few holders and waiters. */
+  /**
+   * A locked key, with its first few holders and waiters.
+   *
+   * @param waiterCount includes the dependents of each waiter
+   * @param refusalCount the attempts that the present holders have blocked, and that were refused
+   *     or stopped waiting without the lock
+   */
   public record LockedKey(
       String shard,
       String key,
       int holderCount,
       int waiterCount,
+      int refusalCount,
       List<LockRequest> holders,
       List<LockRequest> waiters) {
     public long getLongestHoldMs() {

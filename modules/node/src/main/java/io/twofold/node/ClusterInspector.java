@@ -26,6 +26,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -69,32 +71,76 @@ final class ClusterInspector {
             .listShards(role)
             .forEach(shard -> parts.add(askShard(Endpoint.PARTICIPANT, shard, EMPTY_REQUEST)));
       }
-      runningInspection = merge(parts, Set.of()).thenCompose(this::askCoordinators);
+      runningInspection =
+          merge(parts, Set.of(), UnaryOperator.identity()).thenCompose(this::askCoordinators);
     }
     return runningInspection;
   }
 
   private CompletableFuture<Inspection> askCoordinators(Inspection ofParticipants) {
-    Set<String> attempts = new LinkedHashSet<>();
-    ofParticipants.inDoubt().forEach(prepared -> attempts.add(prepared.attempt()));
-    for (Inspection.LockedKey lock : ofParticipants.locks()) {
-      Stream.concat(lock.holders().stream(), lock.waiters().stream())
-          .forEach(request -> attempts.add(request.attempt()));
-    }
-    Message request =
-        writer -> writer.writeList(attempts, (attempt, output) -> output.writeString(attempt));
+    Set<String> attempts = listAttempts(ofParticipants, Integer.MAX_VALUE);
     List<CompletableFuture<Inspection>> parts = new ArrayList<>();
     parts.add(CompletableFuture.completedFuture(ofParticipants));
     context
         .shardCounts()
         .listShards(Role.COORDINATOR)
-        .forEach(shard -> parts.add(askShard(Endpoint.COORDINATOR, shard, request)));
+        .forEach(shard -> parts.add(askCoordinator(shard, attempts)));
     for (NodeConfig node : topology.getMetadata().listNodes()) {
       if (node.canHold(Role.COORDINATOR) && topology.isReachable(node.id())) {
         parts.add(ask(node.id(), TRAFFIC_ADDRESS, EMPTY_REQUEST, Inspection.EMPTY));
       }
     }
-    return merge(parts, attempts);
+    return merge(
+        parts,
+        listAttempts(ofParticipants, InspectionOrder.MAX_LOCK_REQUESTS),
+        locks -> summarizeWaiters(locks, concat(parts, Inspection::transactions)));
+  }
+
+  private static Set<String> listAttempts(Inspection inspection, int maxWaitersPerLock) {
+    Set<String> attempts = new LinkedHashSet<>();
+    inspection.inDoubt().forEach(prepared -> attempts.add(prepared.attempt()));
+    for (Inspection.LockedKey lock : inspection.locks()) {
+      Stream.concat(lock.holders().stream(), lock.waiters().stream().limit(maxWaitersPerLock))
+          .forEach(request -> attempts.add(request.attempt()));
+    }
+    return attempts;
+  }
+
+  private CompletableFuture<Inspection> askCoordinator(ShardId shard, Set<String> attempts) {
+    String prefix = shard.index() + ".";
+    List<String> ownAttempts = attempts.stream().filter(name -> name.startsWith(prefix)).toList();
+    return askShard(
+        Endpoint.COORDINATOR,
+        shard,
+        writer -> writer.writeList(ownAttempts, (attempt, output) -> output.writeString(attempt)));
+  }
+
+  /** Adds the dependents of each lock's waiters to its count, and keeps only the first waiters. */
+  private static List<Inspection.LockedKey> summarizeWaiters(
+      List<Inspection.LockedKey> locks, Stream<Inspection.OpenTransaction> transactions) {
+    Map<String, Integer> dependentCounts =
+        transactions.collect(
+            Collectors.toMap(
+                Inspection.OpenTransaction::attempt,
+                Inspection.OpenTransaction::dependentCount,
+                Math::max));
+    List<Inspection.LockedKey> summaries = new ArrayList<>();
+    for (Inspection.LockedKey lock : locks) {
+      int dependentCount =
+          lock.waiters().stream()
+              .mapToInt(waiter -> dependentCounts.getOrDefault(waiter.attempt(), 0))
+              .sum();
+      summaries.add(
+          new Inspection.LockedKey(
+              lock.shard(),
+              lock.key(),
+              lock.holderCount(),
+              lock.waiterCount() + dependentCount,
+              lock.refusalCount(),
+              lock.holders(),
+              lock.waiters().stream().limit(InspectionOrder.MAX_LOCK_REQUESTS).toList()));
+    }
+    return summaries;
   }
 
   /**
@@ -117,33 +163,58 @@ final class ClusterInspector {
         : ask(nodeId, Endpoint.INSPECTION.getAddress(shard), request, unanswered);
   }
 
+  /** Resends once, because a message is lost if the peer has already closed the connection. */
   private CompletableFuture<Inspection> ask(
       int nodeId, int address, Message request, Inspection onTimeout) {
+    CompletableFuture<Inspection> part = new CompletableFuture<>();
+    sendRequest(
+        nodeId,
+        address,
+        request,
+        part,
+        () -> sendRequest(nodeId, address, request, part, () -> part.complete(onTimeout)));
+    return part;
+  }
+
+  private void sendRequest(
+      int nodeId,
+      int address,
+      Message request,
+      CompletableFuture<Inspection> part,
+      Runnable onTimeout) {
     if (rpc == null) {
       rpc = new RpcClient(loop, RESPONSE_ADDRESS);
     }
-    CompletableFuture<Inspection> part = new CompletableFuture<>();
     rpc.call(
         nodeId,
         address,
         request,
         TIMEOUT_MS,
-        response -> part.complete(response == null ? onTimeout : InspectionCodec.decode(response)));
-    return part;
+        response -> {
+          if (response == null) {
+            onTimeout.run();
+          } else {
+            part.complete(InspectionCodec.decode(response));
+          }
+        });
   }
 
   private static CompletableFuture<Inspection> merge(
-      List<CompletableFuture<Inspection>> futures, Set<String> namedAttempts) {
+      List<CompletableFuture<Inspection>> futures,
+      Set<String> namedAttempts,
+      UnaryOperator<List<Inspection.LockedKey>> lockMapper) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
         .thenApply(
             _ ->
                 new Inspection(
                     InspectionOrder.selectTransactions(
-                        concat(futures, Inspection::transactions), namedAttempts),
+                        concat(futures, Inspection::transactions),
+                        open -> namedAttempts.contains(open.attempt())),
                     InspectionOrder.selectFirst(
                         concat(futures, Inspection::inDoubt), InspectionOrder.IN_DOUBT),
-                    InspectionOrder.selectFirst(
-                        concat(futures, Inspection::locks), InspectionOrder.LOCKS),
+                    lockMapper.apply(
+                        InspectionOrder.selectFirst(
+                            concat(futures, Inspection::locks), InspectionOrder.LOCKS)),
                     InspectionOrder.selectFirst(
                         concat(futures, Inspection::hotKeys), InspectionOrder.HOT_KEYS),
                     InspectionOrder.selectFirst(

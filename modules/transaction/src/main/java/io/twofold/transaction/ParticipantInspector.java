@@ -8,12 +8,13 @@ import io.twofold.transaction.inspection.FrequentKeys;
 import io.twofold.transaction.inspection.InspectionOrder;
 import io.twofold.transaction.lock.Hold;
 import io.twofold.transaction.lock.Lock;
+import io.twofold.transaction.lock.LockMode;
 import io.twofold.transaction.lock.LockReports;
 import io.twofold.transaction.lock.LockTable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /** Answers inspections of one row or document shard. */
@@ -21,7 +22,7 @@ final class ParticipantInspector {
   /** One attempt in this many is counted towards the hot keys. A prime avoids periodic patterns. */
   private static final int SAMPLE_INTERVAL = 61;
 
-  private static final int MAX_HOLDS_PER_ATTEMPT = 16;
+  private static final int MAX_SAMPLED_HOLDS = 16;
   private static final int MAX_DESCRIBED_LOCKS = 200;
 
   private final EventLoop loop;
@@ -43,9 +44,11 @@ final class ParticipantInspector {
   void onBranchEnded(Branch branch) {
     if (--attemptsUntilSample == 0) {
       attemptsUntilSample = SAMPLE_INTERVAL;
-      for (Lock lock : listLeafLocks(branch)) {
-        sampledKeys.add(new ByteKey(lock.getKey()), loop.nowMs());
-      }
+      streamHolds(branch)
+          .limit(MAX_SAMPLED_HOLDS)
+          .map(hold -> hold.getLock().getKey())
+          .filter(participant::isLeafKey)
+          .forEach(key -> sampledKeys.add(new ByteKey(key), loop.nowMs()));
     }
   }
 
@@ -70,11 +73,18 @@ final class ParticipantInspector {
     Stream<Lock> oldestLocks =
         branches.stream()
             .limit(InspectionOrder.MAX_ENTRIES)
-            .flatMap(branch -> listLeafLocks(branch).stream());
+            .flatMap(
+                branch ->
+                    streamHolds(branch).filter(this::isNotable).limit(InspectionOrder.MAX_ENTRIES))
+            .map(Hold::getLock)
+            .distinct();
     return InspectionOrder.selectFirst(
-        Stream.concat(lockTable.getContendedLocks().stream(), oldestLocks)
+        Stream.of(
+                lockTable.getContendedLocks().stream(),
+                lockTable.getRefusingHolds().stream().map(Hold::getLock),
+                oldestLocks)
+            .flatMap(locks -> locks.limit(MAX_DESCRIBED_LOCKS))
             .distinct()
-            .limit(MAX_DESCRIBED_LOCKS)
             .map(
                 lock ->
                     LockReports.describeLock(
@@ -101,17 +111,12 @@ final class ParticipantInspector {
         InspectionOrder.HOT_KEYS);
   }
 
-  /** Every writer locks its table, so such keys are reported only when somebody waits for them. */
-  private List<Lock> listLeafLocks(Branch branch) {
-    List<Lock> locks = new ArrayList<>();
-    Hold hold = branch.getFirstHold();
-    for (int index = 0; hold != null && index < MAX_HOLDS_PER_ATTEMPT; index++) {
-      Lock lock = hold.getLock();
-      hold = hold.getNext();
-      if (participant.isLeafKey(lock.getKey())) {
-        locks.add(lock);
-      }
-    }
-    return locks;
+  /** Every writer has intention locks, so those are reported only when they block a request. */
+  private boolean isNotable(Hold hold) {
+    return hold.getMode() != LockMode.INTENTION || participant.isLeafKey(hold.getLock().getKey());
+  }
+
+  private static Stream<Hold> streamHolds(Branch branch) {
+    return Stream.iterate(branch.getFirstHold(), Objects::nonNull, Hold::getNext);
   }
 }

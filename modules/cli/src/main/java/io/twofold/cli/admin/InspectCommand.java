@@ -61,6 +61,10 @@ public final class InspectCommand {
     for (Inspection.LockedKey lock : inspection.locks()) {
       addLockRequests(text, inspection, lock, "holds", lock.holders(), lock.holderCount());
       addLockRequests(text, inspection, lock, "waits", lock.waiters(), lock.waiterCount());
+      if (lock.refusalCount() > 0) {
+        text.addRow(
+            lock.key(), lock.shard(), "refused", "", "", lock.refusalCount() + " in all", "", "");
+      }
     }
     print(
         options,

@@ -22,9 +22,6 @@ import org.opentest4j.MultipleFailuresError;
 /** The inspection and status data that the dashboard shows. */
 final class DashboardDataTest extends ScriptedCluster {
   @Test
-  @ExpectedToFail(
-      value = "without a waiter, only the locks of single rows are listed",
-      withExceptions = MultipleFailuresError.class)
   void lockOfAScanIsListed() {
     startCluster(StoreKind.ROWS);
     beginWith(ID, new Operation.RowScan(StoreKind.TABLE, Map.of(), Map.of(), Map.of(), 10, null));
@@ -36,9 +33,6 @@ final class DashboardDataTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "without a waiter, only the first 16 locks of an attempt are listed",
-      withExceptions = MultipleFailuresError.class)
   void lockThatRefusedAWriterIsListedAmongManyOthers() {
     startCluster(StoreKind.ROWS);
     Stream<Operation> inserts =
@@ -52,9 +46,6 @@ final class DashboardDataTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one-shot writers that queue before the lock table are not counted",
-      withExceptions = MultipleFailuresError.class)
   void everyWaiterForADocumentIsCounted() {
     int writerCount = 60;
     startCluster(StoreKind.ROWS);
@@ -124,6 +115,51 @@ final class DashboardDataTest extends ScriptedCluster {
     String message = inspectCluster().deadlocks().getFirst().message();
 
     assertThat(message).contains(leftKey, rightKey);
+  }
+
+  @Test
+  void refusalsAreCountedUntilTheHolderEnds() {
+    startCluster(StoreKind.ROWS);
+    String handle = beginWith(ID, createPut("k"));
+    assertLockTimeout(createPut("k"));
+    assertLockTimeout(createPut("k"));
+
+    assertThat(inspectCluster().locks())
+        .extracting(Inspection.LockedKey::refusalCount)
+        .containsExactly(2);
+
+    assertThat(call(createCommit(handle)).error()).isNull();
+    beginWith(createId(), createPut("k"));
+    assertThat(inspectCluster().locks())
+        .extracting(Inspection.LockedKey::refusalCount)
+        .containsExactly(0);
+  }
+
+  @Test
+  void waitersAreCountedBeforeAndAfterTheirGroupStarts() {
+    startCluster(StoreKind.ROWS);
+    beginWith(ID, createPut("k"));
+    for (int index = 0; index < 60; index++) {
+      var _ = submit(createOneShot(createId(), 20_000, createPut("k")));
+    }
+
+    for (int delayMs : List.of(500, 3_000)) {
+      world.runFor(delayMs);
+      Inspection.LockedKey lock = inspectCluster().locks().getFirst();
+      assertThat(lock.waiterCount()).isEqualTo(60);
+      assertThat(lock.waiters()).hasSizeBetween(1, 5);
+    }
+  }
+
+  @Test
+  void inspectionSurvivesTheLossOfItsFirstRequests() {
+    startCluster(StoreKind.ROWS);
+    world.network().isolate(getGateway().id());
+    CompletableFuture<Inspection> inspection = getGateway().node().cluster().inspect();
+    world.runFor(50);
+    world.network().heal();
+
+    assertThat(waitFor(inspection).unansweredShards()).isEmpty();
   }
 
   private void assertLockTimeout(Operation write) {

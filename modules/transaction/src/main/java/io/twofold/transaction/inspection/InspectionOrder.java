@@ -11,6 +11,9 @@ import java.util.stream.Stream;
 public final class InspectionOrder {
   public static final int MAX_ENTRIES = 50;
 
+  /** The listed holders of a lock, and likewise its listed waiters. */
+  public static final int MAX_LOCK_REQUESTS = 5;
+
   /** A wait costs milliseconds, and a lock that is granted at once microseconds. */
   private static final int WAIT_WEIGHT = 100;
 
@@ -19,7 +22,8 @@ public final class InspectionOrder {
   public static final Comparator<Inspection.InDoubtAttempt> IN_DOUBT =
       Comparator.comparingLong(attempt -> -attempt.ageMs());
   public static final Comparator<Inspection.LockedKey> LOCKS =
-      Comparator.comparing((Inspection.LockedKey lock) -> lock.waiterCount() == 0)
+      Comparator.comparing(
+              (Inspection.LockedKey lock) -> lock.waiterCount() == 0 && lock.refusalCount() == 0)
           .thenComparingLong(lock -> -lock.getLongestHoldMs());
   public static final Comparator<Inspection.HotKey> HOT_KEYS =
       Comparator.comparingLong(key -> -(key.lockCount() + WAIT_WEIGHT * key.waitCount()));

@@ -20,6 +20,9 @@ public class Hold {
 
   boolean isPreemptionRequested;
 
+  /** The requests that have ended without the lock while this was its oldest other hold. */
+  int refusalCount;
+
   /** The neighbours among the holds of the lock. */
   @Nullable Hold previousHolder;
 

@@ -1,22 +1,25 @@
 package io.twofold.transaction.lock;
 
 import io.twofold.model.Inspection;
+import io.twofold.transaction.inspection.InspectionOrder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 
 /** Describes locks for an operator. */
 public final class LockReports {
-  private static final int MAX_LISTED_REQUESTS = 5;
 
   private LockReports() {}
 
+  /** Lists every waiter, because the merge adds the dependents of each to the count. */
   public static Inspection.LockedKey describeLock(
       Lock lock, String shardName, String keyDescription, long nowMs) {
     List<Inspection.LockRequest> holders = new ArrayList<>();
     int holderCount = 0;
+    int refusalCount = 0;
     for (Hold hold = lock.oldestHold; hold != null; hold = hold.nextHolder) {
-      if (holderCount++ < MAX_LISTED_REQUESTS) {
+      refusalCount += hold.refusalCount;
+      if (holderCount++ < InspectionOrder.MAX_LOCK_REQUESTS) {
         holders.add(describeRequest(hold.owner, lock.mode, nowMs - hold.grantTimeMs));
       }
     }
@@ -26,10 +29,10 @@ public final class LockReports {
         keyDescription,
         holderCount,
         waiters.size(),
+        refusalCount,
         holders,
         waiters.stream()
             .sorted(Comparator.comparingLong(waiter -> waiter.sequence))
-            .limit(MAX_LISTED_REQUESTS)
             .map(waiter -> describeRequest(waiter.owner, waiter.mode, nowMs - waiter.startTimeMs))
             .toList());
   }

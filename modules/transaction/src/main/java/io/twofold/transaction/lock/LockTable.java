@@ -114,6 +114,9 @@ public final class LockTable {
   }
 
   private void removeFromLock(Hold hold) {
+    if (hold.refusalCount > 0) {
+      waits.refusingHolds.remove(hold);
+    }
     hold.lock.removeHold(hold);
     if (hold.lock.queue != null) {
       waits.recordRelease(hold, hold.lock.queue);
@@ -179,6 +182,11 @@ public final class LockTable {
   /** Returns the locks that have a waiter, as a view, the longest contended first. */
   public Collection<Lock> getContendedLocks() {
     return Collections.unmodifiableSet(waits.contendedLocks);
+  }
+
+  /** Returns the present holds that have made a request fail, as a view. */
+  public Collection<Hold> getRefusingHolds() {
+    return Collections.unmodifiableSet(waits.refusingHolds);
   }
 
   /** Returns the keys for which requests have recently waited most often. */

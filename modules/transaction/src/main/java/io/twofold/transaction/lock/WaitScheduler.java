@@ -38,6 +38,7 @@ final class WaitScheduler {
           ErrorCode.LOCK_LOST, "a writer needed a key that the transaction has read");
 
   final Set<Lock> contendedLocks = new LinkedHashSet<>();
+  final Set<Hold> refusingHolds = new LinkedHashSet<>();
   final FrequentKeys awaitedKeys = new FrequentKeys();
   private final EventLoop loop;
   private final LockTable table;
@@ -101,6 +102,7 @@ final class WaitScheduler {
     Waiter waiter = owner.waiter;
     owner.waiter = null;
     if (waiter != null && waiter.lock.queue != null) {
+      recordRefusal(waiter.lock, owner);
       dequeue(waiter.lock.queue, waiter);
       onLockChanged(waiter.lock, waiter.lock.queue);
     }
@@ -114,6 +116,7 @@ final class WaitScheduler {
       Runnable continuation) {
     WaitQueue queue = getOrCreateQueue(lock);
     if (queue.size() >= getQueueLimit()) {
+      recordRefusal(lock, owner);
       refuse(owner, queue.getError(Refusal.QUEUE_FULL));
       return false;
     }
@@ -121,6 +124,7 @@ final class WaitScheduler {
     // The estimate is for the end of the queue.
     if (owner.getEarlierWaitMs() == 0
         && loop.nowMs() + 2 * queue.estimateWaitMs() > owner.getLockDeadlineMs()) {
+      recordRefusal(lock, owner);
       refuse(owner, queue.getError(Refusal.QUEUE_TOO_SLOW));
       return false;
     }
@@ -136,6 +140,14 @@ final class WaitScheduler {
   private long getQueueLimit() {
     long share = (long) QUEUE_LENGTH_PER_FREE_SLOT * (waiterBudget - waiterCount);
     return Math.min(maxQueueLength, Math.max(MIN_QUEUE_LIMIT, share));
+  }
+
+  /** Notes, for inspections, that the request of {@code owner} ends without {@code lock}. */
+  private void recordRefusal(Lock lock, LockOwner owner) {
+    Hold hold = lock.findOldestHoldExcept(owner);
+    if (hold != null && hold.refusalCount < Integer.MAX_VALUE && hold.refusalCount++ == 0) {
+      refusingHolds.add(hold);
+    }
   }
 
   private void dequeue(WaitQueue queue, Waiter waiter) {

@@ -16,7 +16,8 @@ function createShardBadge(shard, nodeName) {
   const state = shard.leader === null ? "bad" : shard.leader === nodeName ? "leader" : "";
   const [role, index] = shard.shard.split("-");
   const badge = createElement("span", `shard ${state}`, role[0] + index);
-  badge.title = `${shard.shard}, ${shard.leader === null ? "no leader" : `led by ${shard.leader}`}`;
+  badge.classList.toggle("no-database", shard.lacks_database === true);
+  badge.title = `${shard.shard}, ${shard.leader === null ? "no leader" : `led by ${shard.leader}`}${shard.lacks_database ? ", cannot use its database" : ""}`;
   return badge;
 }
 
@@ -45,14 +46,18 @@ function renderShards(status) {
   );
 }
 
-function renderDatabases(databases) {
+const isReported = (database, status) => status.shards.some((shard) => shard.database === database.name);
+
+function renderDatabases(status) {
+  const { databases } = status;
+  getElement("database-legend").hidden = databases.length === 0;
   getElement("database-section").hidden = databases.length === 0;
   renderTable(
     "databases",
     ["Database", "State", "Unflushed", "Flush lag", "Problem"],
     databases.map((database) => [
       database.name,
-      database.serving ? "up" : createElement("span", "bad", "unavailable"),
+      database.serving ? "up" : createElement("span", "bad", isReported(database, status) ? "unavailable" : "unknown"),
       formatCount(database.unflushed_count),
       formatDuration(database.flush_lag_ms),
       database.problem,
@@ -157,7 +162,8 @@ function summarizeCluster(status, inspection) {
   const problems = [
     [failureShare < NOTABLE_FAILURE_SHARE ? 0 : Math.round(100 * failureShare), "% of the latest requests were refused or timed out"],
     [inspection.locks.filter(isStuck).length, " stuck lock(s)"],
-    [status.databases.filter((database) => !database.serving).length, " database(s) unavailable"],
+    [status.databases.filter((database) => !database.serving && isReported(database, status)).length, " database(s) unavailable"],
+    [status.shards.filter((shard) => shard.lacks_database).length, " shard(s) cannot use their database"],
     [status.nodes.filter((node) => node.warnings.length > 0).length, " node(s) with a warning"],
     [inspection.unanswered_shards.length, " shard(s) did not answer and are missing from the lists"],
   ]
@@ -192,7 +198,7 @@ async function refreshPage() {
     summarizeCluster(status, inspection);
     renderWarnings(status);
     renderShards(status);
-    renderDatabases(status.databases);
+    renderDatabases(status);
     renderInspection(inspection, status);
     getElement("content").hidden = false;
   } catch (error) {

@@ -23,6 +23,8 @@ public final class TopologyProtos {
         .addAllShards(status.shards().stream().map(TopologyProtos::toProto).toList())
         .setClusterVersion(status.clusterVersion())
         .putAllSettings(status.settings())
+        .addAllStaleDatabases(
+            status.staleDatabases().stream().map(TopologyProtos::toProto).toList())
         .build();
   }
 
@@ -123,7 +125,8 @@ public final class TopologyProtos {
         proto.getNodesList().stream().map(TopologyProtos::fromProto).toList(),
         proto.getShardsList().stream().map(TopologyProtos::fromProto).toList(),
         proto.getClusterVersion(),
-        proto.getSettingsMap());
+        proto.getSettingsMap(),
+        proto.getStaleDatabasesList().stream().map(TopologyProtos::fromProto).toList());
   }
 
   private static ClusterStatus.NodeStatus fromProto(Proto.NodeStatus proto) {

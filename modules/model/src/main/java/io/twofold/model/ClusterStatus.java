@@ -13,13 +13,26 @@ import org.jspecify.annotations.Nullable;
  * @param clusterVersion 0 until the cluster is founded; it rises once every member runs a newer
  *     release
  * @param settings the values of the cluster-wide settings, by key
+ * @param staleDatabases the last known database state of each shard whose leader reports none now
  */
 public record ClusterStatus(
     ShardCounts shardCounts,
     List<NodeStatus> nodes,
     List<ShardStatus> shards,
     int clusterVersion,
-    Map<String, String> settings) {
+    Map<String, String> settings,
+    List<DatabaseState> staleDatabases) {
+
+  /** Creates a status without stale database states. */
+  public ClusterStatus(
+      ShardCounts shardCounts,
+      List<NodeStatus> nodes,
+      List<ShardStatus> shards,
+      int clusterVersion,
+      Map<String, String> settings) {
+    this(shardCounts, nodes, shards, clusterVersion, settings, List.of());
+  }
+
   /**
    * A node. Only coordinator nodes serve transactions on their ports.
    *
@@ -116,15 +129,34 @@ public record ClusterStatus(
     private DatabaseState merge(DatabaseState other) {
       boolean isOtherWorse = problem == null || (isServing && !other.isServing);
       return new DatabaseState(
+              name,
+              isOtherWorse ? other.problem : problem,
+              isServing && other.isServing,
+              unflushedCount,
+              flushLagMs)
+          .addUnflushedWrites(other);
+    }
+
+    private DatabaseState addUnflushedWrites(DatabaseState other) {
+      return new DatabaseState(
           name,
-          isOtherWorse ? other.problem : problem,
-          isServing && other.isServing,
+          problem,
+          isServing,
           unflushedCount + other.unflushedCount,
           Math.max(flushLagMs, other.flushLagMs));
     }
   }
 
-  /** Returns each external database, in the worst state that one of its shards reports. */
+  /** Returns whether a shard's leader reports on the database {@code name}. */
+  public boolean isDatabaseReported(String name) {
+    return shards.stream()
+        .anyMatch(shard -> shard.database != null && shard.database.name.equals(name));
+  }
+
+  /**
+   * Returns each external database, in the worst state that one of its shards reports. Its
+   * unflushed writes include those of {@link #staleDatabases}.
+   */
   public List<DatabaseState> listDatabases() {
     Map<String, DatabaseState> statesByName = new LinkedHashMap<>();
     for (ShardStatus shard : shards) {
@@ -132,6 +164,8 @@ public record ClusterStatus(
         statesByName.merge(shard.database.name, shard.database, DatabaseState::merge);
       }
     }
+    staleDatabases.forEach(
+        stale -> statesByName.merge(stale.name, stale, DatabaseState::addUnflushedWrites));
     return List.copyOf(statesByName.values());
   }
 

@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import io.twofold.model.ClusterStatus;
 import io.twofold.model.ShardId;
 import java.util.Collection;
 import java.util.List;
@@ -18,6 +19,9 @@ final class PeerDirectory {
 
   private record Peer(@Nullable Heartbeat heartbeat, long interval) {}
 
+  private record ReceivedState(ClusterStatus.DatabaseState state, long interval) {}
+
+  private final Map<ShardId, ReceivedState> lastDatabaseStates = new ConcurrentHashMap<>();
   private final Map<Integer, Peer> peers = new ConcurrentHashMap<>();
   private final AtomicLong intervalCount = new AtomicLong();
 
@@ -28,6 +32,26 @@ final class PeerDirectory {
 
   void onHeartbeat(int nodeId, Heartbeat heartbeat) {
     peers.put(nodeId, new Peer(heartbeat, intervalCount.get()));
+    for (DatabaseReports.Report report : heartbeat.databases()) {
+      lastDatabaseStates.put(
+          report.shard(), new ReceivedState(report.state(), intervalCount.get()));
+    }
+  }
+
+  /**
+   * Returns the unflushed writes that any node last reported for {@code shard}, at their present
+   * age and with {@code problem}, or null if no report has arrived.
+   */
+  ClusterStatus.@Nullable DatabaseState findLastDatabaseState(ShardId shard, String problem) {
+    ReceivedState last = lastDatabaseStates.get(shard);
+    if (last == null) {
+      return null;
+    }
+    long ageMs = (intervalCount.get() - last.interval) * Heartbeat.INTERVAL_MS;
+    long unflushedCount = last.state.unflushedCount();
+    long lagMs = unflushedCount == 0 ? 0 : last.state.flushLagMs() + ageMs;
+    return new ClusterStatus.DatabaseState(
+        last.state.name(), problem, false, unflushedCount, lagMs);
   }
 
   void onHeartbeatInterval() {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
+import io.twofold.model.Role;
 import io.twofold.model.ShardId;
 import io.twofold.runtime.Setting;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
 final class StatusBuilder {
   /** How a warning lists nodes, because its author knows only their ids. */
   private static final Pattern NODE_IDS = Pattern.compile("nodes \\[(\\d{1,5}(, \\d{1,5})*)]");
+
+  private static final String NO_REPORT = "no shard leader reports on it";
 
   private final ClusterMetadata metadata;
   private final PeerDirectory peers;
@@ -62,7 +65,40 @@ final class StatusBuilder {
         describeNodes(),
         metadata.placement().keySet().stream().map(this::describeShard).toList(),
         metadata.state().clusterVersion(),
-        settings);
+        settings,
+        Stream.concat(
+                listStaleDatabases(config, Role.ROW, TopologySettings.ROW_STORE_SERVERS).stream(),
+                listStaleDatabases(config, Role.DOCUMENT, TopologySettings.DOCUMENT_STORE_SERVERS)
+                    .stream())
+            .toList());
+  }
+
+  private List<ClusterStatus.DatabaseState> listStaleDatabases(
+      ClusterConfig config, Role role, Setting<Integer> serverCount) {
+    List<ShardId> shards = config.shardCounts().listShards(role);
+    List<ClusterStatus.DatabaseState> states =
+        shards.stream()
+            .filter(shard -> !databasesByShard.containsKey(shard))
+            .flatMap(
+                shard ->
+                    Stream.ofNullable(
+                        peers.findLastDatabaseState(
+                            shard, NO_REPORT + "; its unflushed writes are as last reported")))
+            .toList();
+    if (states.isEmpty()
+        && config.settings().get(serverCount) > 0
+        && shards.stream()
+            .noneMatch(shard -> namesById.containsKey(leaders.getLiveLeaderNodeId(shard)))) {
+      // This node has started during the outage, so no report has named the database.
+      return List.of(
+          new ClusterStatus.DatabaseState(
+              role.getLabel() + " database",
+              NO_REPORT + "; its unflushed writes are unknown",
+              false,
+              0,
+              0));
+    }
+    return states;
   }
 
   List<ClusterStatus.NodeStatus> describeNodes() {

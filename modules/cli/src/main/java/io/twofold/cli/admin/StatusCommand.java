@@ -33,7 +33,7 @@ public final class StatusCommand implements Callable<Integer> {
         "%d of %d shards have a leader.\n\n%s"
             .formatted(servingCount, status.shards().size(), formatNodes(status));
     if (!status.listDatabases().isEmpty()) {
-      text += "\n\n" + formatDatabases(status.listDatabases());
+      text += "\n\n" + formatDatabases(status);
     }
     if (listsAllShards || !status.isSettled()) {
       text +=
@@ -61,12 +61,13 @@ public final class StatusCommand implements Callable<Integer> {
     return text.format();
   }
 
-  private static String formatDatabases(List<ClusterStatus.DatabaseState> databases) {
+  private static String formatDatabases(ClusterStatus status) {
     TextTable text = new TextTable("DATABASE", "STATE", "UNFLUSHED", "FLUSH LAG", "PROBLEM");
-    for (ClusterStatus.DatabaseState database : databases) {
+    for (ClusterStatus.DatabaseState database : status.listDatabases()) {
+      String state = database.isServing() ? "up" : "UNAVAILABLE";
       text.addRow(
           database.name(),
-          database.isServing() ? "up" : "UNAVAILABLE",
+          status.isDatabaseReported(database.name()) ? state : "UNKNOWN",
           database.unflushedCount(),
           TextTable.formatDuration(database.flushLagMs()),
           database.problem());

@@ -107,7 +107,12 @@ public final class ExternalDocumentStore
     session.start();
     Runnable reportState = () -> monitor.report(log.shard(), getState());
     reportState.run();
-    loop.scheduleRepeating(REPORT_INTERVAL_MS, reportState);
+    loop.scheduleRepeating(
+        REPORT_INTERVAL_MS,
+        () -> {
+          changes.storeOldestTime();
+          reportState.run();
+        });
     session.confirmReads(_ -> reportState.run());
     log.onClose(() -> monitor.report(log.shard(), null));
     Runnable onRecordsFound =

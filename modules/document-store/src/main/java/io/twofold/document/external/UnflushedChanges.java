@@ -8,6 +8,7 @@ import io.twofold.document.store.DocumentKeys;
 import io.twofold.document.store.Versions;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.TransientLog;
+import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.runtime.ByteBudget;
 import io.twofold.runtime.ByteKey;
 import io.twofold.runtime.ByteReader;
@@ -27,6 +28,7 @@ final class UnflushedChanges {
   private static final InternalLimit MAX_CHANGE_COUNT =
       new InternalLimit("unflushed_change_count", 4_000, 16);
   private static final long MAX_BYTES = 32 << 20;
+  private static final byte[] OLDEST_WRITE_KEY = {DocumentFormat.FENCE_KEYSPACE, 1};
 
   private record Entry(long handle, long addedAtMs, boolean hasPatch, long chargedBytes) {}
 
@@ -35,24 +37,32 @@ final class UnflushedChanges {
   private final ByteBudget.Account account;
   private final Map<ByteKey, List<Change>> changesByKey = new HashMap<>();
   private final Map<Long, Entry> entriesByVersion = new HashMap<>();
+  private final OldestWriteTime oldestWrite;
+  private boolean isRecovered;
   private long patchBytes;
 
   UnflushedChanges(ReplicatedStore log, ByteBudget.Account account) {
     this.account = account;
     this.loop = log.loop();
+    this.oldestWrite = new OldestWriteTime(log, OLDEST_WRITE_KEY);
     this.records = new TransientLog(log, DocumentFormat.UNFLUSHED_KEYSPACE);
   }
 
   void recover(Runnable onRecovered) {
+    oldestWrite.recover(() -> recoverChanges(onRecovered));
+  }
+
+  private void recoverChanges(Runnable onRecovered) {
     records.recover(
         (record, handle) -> {
           Change change = Change.decode(new ByteReader(record.value()));
           // No attempt of this term has reserved an inherited attachment.
-          index(change, handle, change.result().attachment().length);
+          index(change, handle, change.result().attachment().length, oldestWrite.getTimeMs());
         },
         () -> {
           Comparator<Change> byVersion = Comparator.comparingLong(Change::version);
           changesByKey.values().forEach(changes -> changes.sort(byVersion));
+          isRecovered = true;
           onRecovered.run();
         });
   }
@@ -68,7 +78,14 @@ final class UnflushedChanges {
     if (!changes.isEmpty() && changes.getLast().patch().isEmpty()) {
       removeRecord(changes.removeLast());
     }
-    index(change, records.add(writer -> Versions.encode(change.version(), writer), change), 0);
+    index(
+        change,
+        records.add(writer -> Versions.encode(change.version(), writer), change),
+        0,
+        loop.nowMs());
+    if (!change.patch().isEmpty()) {
+      oldestWrite.recordWrite();
+    }
   }
 
   /** Removes a document's changes up to {@code version}, except one with its current attachment. */
@@ -111,12 +128,20 @@ final class UnflushedChanges {
         .summaryStatistics();
   }
 
-  private void index(Change change, long handle, int inheritedBytes) {
+  /** Advances the stored time of the oldest change past those that have been flushed. */
+  void storeOldestTime() {
+    if (isRecovered) {
+      LongSummaryStatistics times = summarizeTimes();
+      oldestWrite.setTimeMs(times.getCount() == 0 ? OldestWriteTime.NONE : times.getMin());
+    }
+  }
+
+  private void index(Change change, long handle, int inheritedBytes, long addedAtMs) {
     long byteCount = Edit.estimateSize(change.patch());
     changesByKey.computeIfAbsent(change.key(), _ -> new ArrayList<>(2)).add(change);
     entriesByVersion.put(
         change.version(),
-        new Entry(handle, loop.nowMs(), !change.patch().isEmpty(), byteCount + inheritedBytes));
+        new Entry(handle, addedAtMs, !change.patch().isEmpty(), byteCount + inheritedBytes));
     patchBytes += byteCount;
     account.forceReserve(byteCount + inheritedBytes);
   }

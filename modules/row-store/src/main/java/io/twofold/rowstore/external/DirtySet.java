@@ -2,6 +2,7 @@ package io.twofold.rowstore.external;
 
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ReplicatedStore.Entry;
+import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.format.KeyCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteKey;
@@ -25,11 +26,14 @@ final class DirtySet {
   static final byte[] FIRST_KEY = {RowKeys.DIRTY_KEYSPACE};
   static final byte[] END_KEY = KeyCodec.getPrefixEnd(FIRST_KEY);
 
+  static final byte[] OLDEST_WRITE_KEY = {RowKeys.EXTERNAL_STATE_KEYSPACE, 2};
+
   private static final int MAX_BATCH_ROW_COUNT = 2_000;
   private static final int MAX_BATCH_BYTES = 4 << 20;
   private static final int OVERHEAD_BYTES_PER_ROW = 160;
 
   private final ReplicatedStore store;
+  private final OldestWriteTime oldestWrite;
   private final Map<ByteKey, Row> rows = new HashMap<>();
   private final ArrayDeque<Row> queue = new ArrayDeque<>();
 
@@ -56,9 +60,11 @@ final class DirtySet {
     }
   }
 
-  DirtySet(ReplicatedStore store, List<Entry> records) {
+  DirtySet(ReplicatedStore store, List<Entry> records, OldestWriteTime oldestWrite) {
     this.store = store;
+    this.oldestWrite = oldestWrite;
     records.stream().map(DirtySet::toRow).forEach(row -> putInMemory(row.key(), row.value()));
+    queue.forEach(row -> row.dirtySinceMs = oldestWrite.getTimeMs());
   }
 
   /** Returns the row that a stored record stands for. */
@@ -68,6 +74,7 @@ final class DirtySet {
 
   void put(byte[] key, byte[] value) {
     store.putTransient(putInMemory(key, value).recordKey, value);
+    oldestWrite.setTimeMs(getOldestTimeMs());
   }
 
   /** Returns the value of a dirty row, which may be {@link #ABSENT}, or null for any other. */
@@ -97,8 +104,12 @@ final class DirtySet {
 
   /** Returns for how long the row that is due first has waited. */
   long getLagMs() {
+    return rows.isEmpty() ? 0 : store.loop().nowMs() - getOldestTimeMs();
+  }
+
+  private long getOldestTimeMs() {
     Row first = batch.isEmpty() ? queue.peekFirst() : batch.getFirst();
-    return first == null ? 0 : store.loop().nowMs() - first.dirtySinceMs;
+    return first == null ? OldestWriteTime.NONE : first.dirtySinceMs;
   }
 
   /**
@@ -138,6 +149,7 @@ final class DirtySet {
       }
     }
     batch.clear();
+    oldestWrite.setTimeMs(getOldestTimeMs());
   }
 
   void requeueBatch() {

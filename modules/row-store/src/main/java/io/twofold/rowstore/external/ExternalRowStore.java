@@ -7,6 +7,7 @@ import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.ShardView;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ForwardingStore;
+import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.StoreRestrictions;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.rowstore.format.TableLayout;
@@ -51,13 +52,14 @@ final class ExternalRowStore extends ForwardingStore implements StoreRestriction
       DatabaseLink replicaLink,
       DatabaseMonitor monitor,
       FlushState state,
-      List<Entry> dirtyRecords) {
+      List<Entry> dirtyRecords,
+      OldestWriteTime oldestWrite) {
     super(store);
     this.link = replicaLink.withLoop(store.loop());
     this.replicaLoop = replicaLink.loop();
     this.monitor = monitor;
     this.cache = new RowCache(store.getCache(), link::getCatalog);
-    this.dirtySet = new DirtySet(store, dirtyRecords);
+    this.dirtySet = new DirtySet(store, dirtyRecords, oldestWrite);
     this.pendingTables = new PendingTables(link);
     this.pinnedRows = new PinnedRows(store);
     this.flusher = new Flusher(store, link, dirtySet, pendingTables, state);

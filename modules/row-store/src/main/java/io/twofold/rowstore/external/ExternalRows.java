@@ -11,6 +11,7 @@ import io.twofold.replication.LeaderService;
 import io.twofold.replication.ReplicatedStore;
 import io.twofold.replication.external.DatabaseMonitor;
 import io.twofold.replication.external.ExternalStore;
+import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.RowStore;
 import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.NodeRuntime;
@@ -61,9 +62,15 @@ public final class ExternalRows implements ExternalStore {
    * with a store that includes the external rows.
    */
   public LeaderService createService(EventLoop loop, LeaderService views) {
-    return store ->
-        store.get(
-            FlushState.KEY, stored -> startShard(store, loop, views, FlushState.decode(stored)));
+    return store -> {
+      OldestWriteTime oldestWrite = new OldestWriteTime(store, DirtySet.OLDEST_WRITE_KEY);
+      oldestWrite.recover(
+          () ->
+              store.get(
+                  FlushState.KEY,
+                  stored ->
+                      startShard(store, loop, views, FlushState.decode(stored), oldestWrite)));
+    };
   }
 
   @Override
@@ -154,9 +161,16 @@ public final class ExternalRows implements ExternalStore {
   }
 
   private void startShard(
-      ReplicatedStore store, EventLoop loop, LeaderService views, FlushState state) {
+      ReplicatedStore store,
+      EventLoop loop,
+      LeaderService views,
+      FlushState state,
+      OldestWriteTime oldestWrite) {
     if (context.catalog().get().version() < state.catalogVersion()) {
-      store.loop().schedule(CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, views, state));
+      store
+          .loop()
+          .schedule(
+              CATALOG_POLL_INTERVAL_MS, () -> startShard(store, loop, views, state, oldestWrite));
       return;
     }
     DatabaseWorkers server = servers.get(store.shard().index() % servers.size());
@@ -167,7 +181,8 @@ public final class ExternalRows implements ExternalStore {
         Integer.MAX_VALUE,
         Integer.MAX_VALUE,
         records -> {
-          ExternalRowStore rows = new ExternalRowStore(store, link, monitor, state, records);
+          ExternalRowStore rows =
+              new ExternalRowStore(store, link, monitor, state, records, oldestWrite);
           rows.start(
               () -> {
                 new RowStore(context).start(rows, rows);

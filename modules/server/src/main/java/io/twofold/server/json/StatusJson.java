@@ -64,6 +64,7 @@ public final class StatusJson {
           JsonOutput.writeStringsField(json, "warnings", status.warnings());
           if (status.database() != null) {
             json.writeStringField("database", status.database().name());
+            json.writeBooleanField("lacks_database", status.lacksDatabase());
           }
         });
   }

@@ -12,6 +12,7 @@ import io.twofold.model.ShardId;
 import io.twofold.model.TableSchema;
 import io.twofold.model.Value;
 import io.twofold.replication.ClusterContext;
+import io.twofold.replication.external.OldestWriteTime;
 import io.twofold.rowstore.format.RowCodec;
 import io.twofold.rowstore.format.RowKeys;
 import io.twofold.runtime.ByteWindow;
@@ -75,7 +76,8 @@ class ExternalRowStoreTest {
             new DatabaseLink(workers, "founding", SHARD, context, node.loop()),
             (_, _) -> {},
             FlushState.decode(null),
-            List.of());
+            List.of(),
+            new OldestWriteTime(replicated, DirtySet.OLDEST_WRITE_KEY));
     runOnLoop(() -> store.start(() -> store.put(KEY, encodeRow(1))));
   }
 

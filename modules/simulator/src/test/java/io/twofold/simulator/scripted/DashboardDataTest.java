@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The inspection and status data that the dashboard shows. */
 final class DashboardDataTest extends ScriptedCluster {
@@ -61,9 +59,6 @@ final class DashboardDataTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only leaders report a database",
-      withExceptions = MultipleFailuresError.class)
   void databaseStaysListedWhileItsShardsHaveNoLeader() {
     startCluster(StoreKind.ROWS, "row_store_servers=1");
     world.runFor(2_000);
@@ -80,9 +75,6 @@ final class DashboardDataTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restarted node measures the flush lag from its own start",
-      withExceptions = MultipleFailuresError.class)
   void flushLagSurvivesARestartOfTheRowNodes() {
     int outageMs = 20_000;
     startCluster(StoreKind.ROWS, "row_store_servers=1");
@@ -98,6 +90,41 @@ final class DashboardDataTest extends ScriptedCluster {
     long lagMs = listDatabases().getFirst().flushLagMs();
 
     assertSoftly(softly -> softly.assertThat(lagMs).isGreaterThanOrEqualTo(outageMs));
+  }
+
+  @Test
+  void flushLagSurvivesARestartOfTheDocumentNodes() {
+    int outageMs = 20_000;
+    startCluster(StoreKind.DOCUMENTS, "document_store_servers=1");
+    world.runFor(outageMs);
+    commit(first.increment());
+    cluster.getDocumentDatabase().failCalls(100);
+    world.runFor(outageMs);
+    assertThat(listDatabases().getFirst().unflushedCount()).isPositive();
+
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.DOCUMENT))
+        .forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(5_000);
+
+    assertThat(listDatabases().getFirst().flushLagMs()).isBetween(24_000L, 26_000L);
+  }
+
+  @Test
+  void nodeThatStartsWithoutRowLeadersListsTheRowDatabase() {
+    startCluster(StoreKind.ROWS, "row_store_servers=1");
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.ROW))
+        .forEach(host -> host.machine().pause());
+    world.runFor(2_000);
+    cluster.hosts().stream()
+        .filter(host -> host.config().canHold(Role.COORDINATOR))
+        .forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
+    world.runFor(5_000);
+
+    assertThat(listDatabases())
+        .extracting(ClusterStatus.DatabaseState::name)
+        .containsExactly("row database");
   }
 
   @Test

@@ -1,9 +1,13 @@
 # The dashboard cuts off long keys
 
-Entry: `dashboard-6`. Found by a tester of the dashboard. Open, with no attempt at a fix.
+Entry: `dashboard-6`. Found by a tester of the dashboard. Fixed.
 
 **Symptom.** The second key of a deadlock between keys of 128 bytes cannot be read.
 
-**Cause.** The layout: the inspection has both keys, as `DashboardDataTest.deadlockNamesBothLongKeys` shows.
+**Cause.** A cell had a maximum height of five lines, and scrolled inside a list that also scrolls. The inspection had both keys.
 
-**Test.** None yet.
+**Fix.** Cells have their full height, and the list of deadlocks may be twice as high.
+
+**Test.** "a deadlock shows both of its keys of 128 bytes" in `dashboard.test.js`.
+
+**Cost.** A key of 500 bytes can fill the visible part of its list.

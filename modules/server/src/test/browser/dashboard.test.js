@@ -1,7 +1,9 @@
 // Drives the dashboard of the running cluster at TWOFOLD_URL in Chromium. bin/test-release runs it.
 import assert from "node:assert/strict";
 import { execSync } from "node:child_process";
+import { randomUUID } from "node:crypto";
 import { after, afterEach, test } from "node:test";
+import { setTimeout } from "node:timers/promises";
 import { chromium } from "playwright-core";
 
 const { TWOFOLD_URL: url, SCREENSHOT_DIRECTORY: screenshotDirectory } = process.env;
@@ -22,6 +24,15 @@ async function holdDocument(name, key) {
   const { handle } = await post("/v1/transactions/begin", { id, lease_ms: 60_000 });
   const reply = await post("/v1/transactions/execute", { handle, step: 1, operations: [createLock(key)] });
   assert.equal(reply.status, "ACTIVE");
+  return handle;
+}
+
+/** Runs `operations` in an interactive transaction, which is rolled back when the test `context` ends. */
+async function beginTransaction(context, operations) {
+  const { handle } = await post("/v1/transactions/begin", { id: randomUUID(), lease_ms: 60_000 });
+  context.after(() => post("/v1/transactions/rollback", { handle }));
+  const reply = await post("/v1/transactions/execute", { handle, step: 1, operations });
+  assert.equal(reply.status, "ACTIVE", reply.error?.message);
   return handle;
 }
 
@@ -91,8 +102,8 @@ test("the page says so when its node stops answering", async () => {
   await page.getByText("No current data").waitFor();
 });
 
-test("the page asks for a token after a 401, and then sends it", async () => {
-  const page = await browser.newPage();
+/** Opens the dashboard of a node that seems to require a token, and enters that token. */
+async function signIn(page) {
   await page.route("**/v1/**", (route) =>
     route.request().headers().authorization === "Bearer example"
       ? route.continue()
@@ -102,7 +113,9 @@ test("the page asks for a token after a 401, and then sends it", async () => {
   await page.getByLabel("Access token").fill("example");
   await page.getByRole("button", { name: "Sign in" }).click();
   await page.getByText("shards have a leader").waitFor();
-});
+}
+
+test("the page asks for a token after a 401, and then sends it", async () => signIn(await browser.newPage()));
 
 test("an id's outcome is looked up without changing it", async () => {
   const id = `a&b=c +#%/é@${Date.now()}`;
@@ -188,4 +201,122 @@ test("an outage names the node to start, each warning once, beside a legend", as
   assert.match(shardWarnings.join("\n"), /^row-0 and \d+ more: too few replicas$/);
   await page.locator("#summary.bad").waitFor();
   await page.locator("#legend").getByText("shard without a leader").waitFor();
+});
+
+const createRowPut = (table, line) => ({ op: "row.put", table, key: { id: "a", line } });
+const STUCK_LOCKS = [
+  { table: "held_row", holderOperations: [createRowPut("held_row", 599)], expectedKey: "line=599" },
+  { table: "held_range", holderOperations: [{ op: "row.scan", table: "held_range", limit: 10 }], expectedKey: "table held_range" },
+  { table: "held_rows", holderOperations: Array.from({ length: 600 }, (_, line) => createRowPut("held_rows", line)), expectedKey: "line=599" },
+];
+
+for (const { table, holderOperations, expectedKey } of STUCK_LOCKS) {
+  test(`a lock in ${table} that has refused a writer is stuck without a waiter`, async (context) => {
+    const columns = [{ name: "id", type: "string" }, { name: "line", type: "int64" }];
+    await post("/v1/tables", { name: table, partition_key: ["id"], clustering_key: ["line"], columns });
+    await beginTransaction(context, holderOperations);
+    const reply = await post("/v1/transactions", { id: randomUUID(), timeout_ms: 50, operations: [createRowPut(table, 599)] });
+    // On busy cores the short timeout can pass before the request reaches the lock.
+    await post("/v1/transactions", { id: randomUUID(), timeout_ms: 1100, operations: [createRowPut(table, 599)] });
+    assert.notEqual(reply.status, "COMMITTED");
+
+    const page = await openDashboard();
+    await page.locator("#summary.bad").getByText("1 stuck lock(s)").waitFor();
+    const firstRow = page.locator("#locks tr").nth(1);
+    await firstRow.getByText(expectedKey).waitFor();
+    await firstRow.getByText("attempt(s) refused or timed out").waitFor();
+    await firstRow.getByText("Its client has been silent for").waitFor();
+  });
+}
+
+test("60 one-shot writers of a held document are 60 waiters", async (context) => {
+  const handle = await beginTransaction(context, [createLock("grouped")]);
+  const operations = [{ op: "document.put", collection: "browser", key: "grouped", value: {} }];
+  const replies = Array.from({ length: 60 }, () => post("/v1/transactions", { id: randomUUID(), timeout_ms: 60_000, operations }));
+  const page = await openDashboard();
+  await page.locator("#locks").getByText("60 waiting").waitFor();
+  await post("/v1/transactions/rollback", { handle });
+  await Promise.all(replies);
+});
+
+test("an abandon leaves the header of a quiet cluster green", async (context) => {
+  const page = await openDashboard();
+  const handle = await beginTransaction(context, [createLock("abandoned")]);
+  assert.equal((await post("/v1/transactions/abandon", { handle })).error.code, "ROLLED_BACK");
+
+  // This lock is listed only by a poll that follows the abandon.
+  await beginTransaction(context, [createLock("after-abandon")]);
+  await page.locator("#locks").getByText("after-abandon").waitFor();
+  assert.doesNotMatch(await page.locator("#summary").innerText(), /refused/);
+  await page.locator("#summary.good").waitFor();
+});
+
+test("a database outage marks its shards, and a database without leaders has an unknown state", async () => {
+  const page = await openDashboard({
+    "/v1/status": (status) => {
+      status.databases = ["postgresql://db", "mongodb://db"].map((name) => ({ name, serving: false, problem: "down", unflushed_count: 1, flush_lag_ms: 20_000 }));
+      Object.assign(status.shards.find(({ shard }) => shard === "document-0"), { database: "mongodb://db", lacks_database: true });
+    },
+  });
+
+  await page.locator("#summary.bad").getByText("1 shard(s) cannot use their database").waitFor();
+  assert.deepEqual(await page.locator("#shards .leader.no-database").allTextContents(), ["d0"]);
+  assert.deepEqual(await page.locator('#databases [data-heading="State"]').allTextContents(), ["unknown", "unavailable"]);
+  await page.locator("#legend").getByText("shard without its database").waitFor();
+});
+
+test("a deadlock shows both of its keys of 128 bytes", async (context) => {
+  const keys = ["W".repeat(128), "M".repeat(128)];
+  const cycle = await Promise.all(keys.map((key) => beginTransaction(context, [createLock(key)])));
+  await Promise.all(cycle.map((handle, index) => post("/v1/transactions/commit", { handle, operations: [createLock(keys[1 - index])] })));
+
+  const page = await openDashboard();
+  const cause = page.locator("#deadlocks").getByText(keys[0]).filter({ hasText: keys[1] });
+  for (const width of [1100, 390]) {
+    await page.setViewportSize({ width, height: 900 });
+    const hiddenPixels = await cause.evaluateAll(
+      ([element]) => element.scrollHeight - Math.min(element.clientHeight, element.closest(".list").clientHeight),
+    );
+    assert.equal(hiddenPixels, 0);
+  }
+});
+
+test("a key keeps its repeated spaces", async (context) => {
+  await beginTransaction(context, [createLock("a  b")]);
+  const page = await openDashboard();
+  await page.locator("#locks").getByText("'a b'").waitFor();
+  assert.match(await page.locator("#locks").innerText(), /'a {2}b'/);
+});
+
+test("the id of a read-only transaction is not said to be missing", async () => {
+  const id = randomUUID();
+  assert.equal((await post("/v1/transactions", { id, operations: [{ op: "row.get", table: "browser", key: { id: "a" } }] })).status, "COMMITTED");
+  const page = await openDashboard();
+  await page.getByLabel("Transaction id").fill(id);
+  await page.getByRole("button", { name: "Look up" }).click();
+  assert.match(await page.locator("#outcome p").innerText(), /no outcome is stored\. A read-only/);
+});
+
+test("a client that sends a step every 100 ms is not called silent", async (context) => {
+  const handle = await beginTransaction(context, [createLock("active")]);
+  const page = await openDashboard();
+  const advice = page.locator("#locks .advice").getByText("Its client keeps it open");
+  for (let step = 2; (await advice.count()) === 0; step++) {
+    assert.ok(step < 200, await page.locator("#locks").innerText());
+    await post("/v1/transactions/execute", { handle, step, operations: [createLock("active")] });
+    await setTimeout(100);
+  }
+});
+
+test("the abort command has the TLS options after a sign-in, and its list resumes once it is copied", async (context) => {
+  const handle = await beginTransaction(context, [createLock("copied")]);
+  const page = await browser.newPage({ permissions: ["clipboard-read"] });
+  await signIn(page);
+
+  await page.locator("#locks code").click();
+  await page.keyboard.press("ControlOrMeta+c");
+  assert.match(await page.evaluate(() => navigator.clipboard.readText()), /^twofold transaction abort \S+ --connect \S+ --ca-file \S+ --token-file \S+/);
+
+  await post("/v1/transactions/rollback", { handle });
+  await page.locator("#locks").getByText("None").waitFor();
 });

@@ -208,8 +208,7 @@ final class ClusterInspector {
             _ ->
                 new Inspection(
                     InspectionOrder.selectTransactions(
-                        concat(futures, Inspection::transactions),
-                        open -> namedAttempts.contains(open.attempt())),
+                        concat(futures, Inspection::transactions), namedAttempts),
                     InspectionOrder.selectFirst(
                         concat(futures, Inspection::inDoubt), InspectionOrder.IN_DOUBT),
                     lockMapper.apply(

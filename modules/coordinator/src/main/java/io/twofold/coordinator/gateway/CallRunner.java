@@ -20,11 +20,13 @@ import io.twofold.model.Status;
 import io.twofold.model.TransactionError;
 import io.twofold.model.TwofoldException;
 import io.twofold.replication.ClusterContext;
+import io.twofold.runtime.Cancellable;
 import io.twofold.runtime.EventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,6 +40,10 @@ import org.jspecify.annotations.Nullable;
 final class CallRunner {
   private static final int PENDING_CHANGE_POLL_INTERVAL_MS = 5;
   private static final int PENDING_CHANGE_TIMEOUT_MS = 1_000;
+
+  /** Lets a request with a short timeout still get INVALID, or the results of its commit. */
+  private static final int MIN_FETCH_TIMEOUT_MS = 1_000;
+
   private static final TransactionError TIMEOUT_IN_QUEUE =
       new TransactionError(ErrorCode.OVERLOADED, "the timeout passed in the node's queue");
 
@@ -104,11 +110,14 @@ final class CallRunner {
     if (request.kind() != RequestView.Kind.TRANSACT && request.kind() != RequestView.Kind.BEGIN) {
       return null;
     }
-    int timeoutMs = request.timeoutMs() > 0 ? request.timeoutMs() : Limits.DEFAULT_TIMEOUT_MS;
-    if (call.getQueuedMs() >= timeoutMs) {
+    if (call.getQueuedMs() >= getTimeoutMs(request)) {
       return TIMEOUT_IN_QUEUE;
     }
     return router.admitsTransaction(call.isBatched()) ? null : Backlog.REFUSAL.error();
+  }
+
+  private static int getTimeoutMs(RequestView request) {
+    return request.timeoutMs() > 0 ? request.timeoutMs() : Limits.DEFAULT_TIMEOUT_MS;
   }
 
   /** {@code waitedMs} is how long the call has waited for schema changes to reach the feed. */
@@ -405,8 +414,11 @@ final class CallRunner {
   }
 
   private void fetchCatalog(ClientCall call, Runnable onFetched) {
-    catalogFetcher
-        .get()
+    // Other calls share the fetch, so only a copy may time out.
+    CompletableFuture<Catalog> fetch = catalogFetcher.get().copy();
+    long deadlineMs = call.bindTimeMs + getTimeoutMs(call.openRequest()) - call.getQueuedMs();
+    timerLoop.execute(() -> scheduleFetchTimeout(fetch, deadlineMs));
+    fetch
         .thenAccept(
             newest -> {
               call.catalog = newest;
@@ -421,6 +433,16 @@ final class CallRunner {
                       + requireNonNull(failure.getCause()).getMessage());
               return null;
             });
+  }
+
+  private void scheduleFetchTimeout(CompletableFuture<Catalog> fetch, long deadlineMs) {
+    Cancellable timer =
+        timerLoop.schedule(
+            Math.max(MIN_FETCH_TIMEOUT_MS, deadlineMs - timerLoop.nowMs()),
+            () ->
+                fetch.completeExceptionally(
+                    new TimeoutException("the metadata shard did not answer within timeout_ms")));
+    var _ = fetch.whenComplete((_, _) -> timerLoop.execute(timer::cancel));
   }
 
   private void refuseAsUnavailable(ClientCall call, String message) {

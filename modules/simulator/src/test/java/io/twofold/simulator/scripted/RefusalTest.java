@@ -71,6 +71,20 @@ final class RefusalTest extends ScriptedCluster {
   }
 
   @Test
+  void timeoutBoundsACatalogFetch() {
+    startCluster(StoreKind.ROWS);
+    Host gateway = findFollowerGateway();
+    failCatalogFetches(gateway);
+
+    CompletableFuture<Reply> reply = submitTo(gateway, createOneShot(ID, 100, first.increment()));
+    world.runFor(1_200);
+
+    assertThat(reply).isDone();
+    assertThat(reply.join().error().message()).contains("cannot read the current schemas");
+    assertThat(reply.join().status()).isEqualTo(Status.RETRY);
+  }
+
+  @Test
   void failedCatalogFetchDoesNotSayThatAnAttemptHasEnded() {
     startCluster(StoreKind.ROWS);
     String handle = beginWith(ID, first.read());

@@ -40,8 +40,6 @@ final class DiskRecovery {
   /** A MongoDB fence has 25 bits for a term. Half of that range is left to elections. */
   private static final long MAX_VOUCH_TERM = 1L << 24;
 
-  private static final long MIN_VOUCH_TERM_STEP = 1L << 11;
-
   /** Larger, because the history that an empty disk has lost may contain vouches. */
   private static final long MIN_LOSS_TERM_STEP = 1L << 15;
 
@@ -52,7 +50,7 @@ final class DiskRecovery {
   }
 
   private final ReplicaState state;
-  private final Runnable onProbingResumed;
+  private final Runnable resetRole;
 
   /** The latest answer of each peer. All were given after this start, so any mix is valid. */
   private final TreeMap<Integer, ProbeReply> answers = new TreeMap<>();
@@ -70,9 +68,9 @@ final class DiskRecovery {
   /** The highest term that a vouch has reported. The answering peers may all be below it. */
   private long vouchedTerm;
 
-  DiskRecovery(ReplicaState state, Runnable onProbingResumed) {
+  DiskRecovery(ReplicaState state, Runnable resetRole) {
     this.state = state;
-    this.onProbingResumed = onProbingResumed;
+    this.resetRole = resetRole;
     this.probe = createProbe();
     state.reportOpened(findOtherVoters().isEmpty());
     this.phase = isProbeWaived() ? Phase.RECOVERED : Phase.PROBING;
@@ -191,9 +189,7 @@ final class DiskRecovery {
       answers.clear();
       scheduleLossAcceptance();
     } else {
-      if (isProbing()) {
-        endProbing(drawTermStep(MIN_VOUCH_TERM_STEP));
-      }
+      skipTerms(RaftGroup.MIN_VOUCH_TERM_STEP);
       finish();
     }
     return VouchResult.ACCEPTED;
@@ -260,7 +256,7 @@ final class DiskRecovery {
     if (lossAcceptedTick != NEVER) {
       scheduleLossAcceptance();
     }
-    onProbingResumed.run();
+    resetRole.run();
     sendProbes(false);
   }
 
@@ -302,8 +298,10 @@ final class DiskRecovery {
   }
 
   private void setFloor(LogPosition position) {
-    if (isProbing()) {
-      endProbing(isLossAccepted() ? drawTermStep(MIN_LOSS_TERM_STEP) : 0);
+    if (isLossAccepted() && (isProbing() || !position.reaches(floor))) {
+      skipTerms(MIN_LOSS_TERM_STEP);
+    } else if (isProbing()) {
+      endProbing(0);
     }
     floor = position;
     checkFloor();
@@ -324,8 +322,9 @@ final class DiskRecovery {
   }
 
   /** The step is random, so that two vouches from the same term continue in different terms. */
-  private long drawTermStep(long minStep) {
-    return state.loop.random().nextLong(minStep, 2 * minStep);
+  private void skipTerms(long minStep) {
+    endProbing(state.loop.random().nextLong(minStep, 2 * minStep));
+    resetRole.run();
   }
 
   private void finish() {

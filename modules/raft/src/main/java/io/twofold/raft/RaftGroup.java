@@ -4,6 +4,9 @@ import java.util.List;
 
 /** The local replica of a Raft group, as its state machine and its operators use it. */
 public interface RaftGroup {
+  /** The fewest terms that a replica skips when a vouch may have discarded entries. */
+  long MIN_VOUCH_TERM_STEP = 1L << 11;
+
   /**
    * Appends a command to the leader's log and returns its index. Legal only between {@link
    * StateMachine#onLeadershipAcquired} and {@link StateMachine#onLeadershipLost}, where it always

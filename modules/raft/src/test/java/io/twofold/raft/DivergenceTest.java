@@ -105,6 +105,30 @@ class DivergenceTest {
         .contains("lacks entries that this replica has committed");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void vouchBelowTheFloorSkipsTerms(boolean isDiskEmpty) {
+    DiskImage image = cluster.takeImage(2);
+    cluster.getNode(1).crash(PROCESS_KILL);
+    cluster.commit(10);
+    long lostTerm = cluster.getStatus(3).term();
+    cluster.network.hold(matchMessages(TermMessage.class).and(sent -> sent.senderNodeId() == 3));
+    if (isDiskEmpty) {
+      cluster.eraseDisk(2, POWER_LOSS);
+    } else {
+      cluster.restoreImage(2, image, POWER_LOSS);
+    }
+    List.of(1, 2).forEach(cluster::startNode);
+    cluster.world.runFor(1_000);
+    assertThat(cluster.getStatus(2).stallReason()).contains("catching up");
+    cluster.getNode(3).crash(PROCESS_KILL);
+
+    acceptLoss(2);
+
+    assertThat(cluster.getStatus(cluster.awaitLeader()).term())
+        .isGreaterThan(lostTerm + RaftGroup.MIN_VOUCH_TERM_STEP);
+  }
+
   /** No node that takes part in the second vouch knows the term of the first. */
   @Test
   @ExpectedToFail("the silent voter is more terms ahead than a vouch skips")

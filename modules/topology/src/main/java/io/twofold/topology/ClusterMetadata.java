@@ -52,7 +52,11 @@ public record ClusterMetadata(
   }
 
   public ClusterMetadata withNextVersion() {
-    return new ClusterMetadata(version + 1, catalog, members, placement, changeLog, state);
+    return withVersion(version + 1);
+  }
+
+  ClusterMetadata withVersion(long newVersion) {
+    return new ClusterMetadata(newVersion, catalog, members, placement, changeLog, state);
   }
 
   ClusterMetadata withChangeLog(ChangeLog newChangeLog) {

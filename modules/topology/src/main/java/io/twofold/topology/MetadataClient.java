@@ -198,10 +198,13 @@ final class MetadataClient {
     }
   }
 
-  private static TwofoldException createTimeoutError(Status status) {
-    return new TwofoldException(
-        status,
-        new TransactionError(ErrorCode.UNAVAILABLE, "no leader of the metadata shard answered"));
+  private TwofoldException createTimeoutError(Status status) {
+    String message = "no leader of the metadata shard answered";
+    if (MetadataEpochs.isReadOnly(
+        localMetadata.get(), router.getLeaderTerm(Endpoint.METADATA, ShardId.METADATA))) {
+      message += "; " + MetadataEpochs.READ_ONLY_REASON;
+    }
+    return new TwofoldException(status, new TransactionError(ErrorCode.UNAVAILABLE, message));
   }
 
   private final class Update {

@@ -1,5 +1,6 @@
 package io.twofold.topology;
 
+import java.util.function.Predicate;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
@@ -17,7 +18,8 @@ import java.util.function.Supplier;
  * the current value.
  *
  * <p>A node's copy holds only committed versions. It is newer than the register only after a vouch
- * has accepted a loss, and then replaces it: nodes ignore versions below that of their copy.
+ * has accepted a loss, and then replaces it: nodes ignore versions below that of their copy. That
+ * ends with the start of the leader's epoch, which precedes every change: see {@link MetadataEpochs}.
  */
 public final class MetadataService {
   /** The key of the catalog that a cluster restored from a backup starts with. */
@@ -25,6 +27,8 @@ public final class MetadataService {
 
   /** The key of the encoded {@link ClusterMetadata}, which is absent until its first change. */
   private static final byte KEY = 0;
+
+  private static final int EPOCH_POLL_INTERVAL_MS = 20;
 
   private final ReplicatedStore store;
   private final MetadataCodec codec = new MetadataCodec();
@@ -42,16 +46,19 @@ public final class MetadataService {
       ReplicatedStore store,
       ClusterMetadata initial,
       Supplier<ClusterMetadata> localCopy,
-      Consumer<ClusterMetadata> onLoaded) {
+      Predicate<ClusterMetadata> mayStartEpoch,
+      Consumer<ClusterMetadata> observer) {
     loadMetadata(
         store,
         initial,
         stored -> {
+          MetadataService service = new MetadataService(store, localCopy, stored);
           RpcServer.register(
               store.loop(),
               Endpoint.METADATA.getAddress(ShardId.METADATA),
-              new MetadataService(store, localCopy, stored)::onRequest);
-          onLoaded.accept(stored);
+              service::onRequest);
+          observer.accept(stored);
+          service.pollEpochStart(mayStartEpoch, observer);
         });
   }
 
@@ -76,17 +83,44 @@ public final class MetadataService {
         });
   }
 
-  private void onRequest(ByteReader request, Consumer<Message> responder) {
+  private void pollEpochStart(
+      Predicate<ClusterMetadata> mayStartEpoch, Consumer<ClusterMetadata> observer) {
+    adoptNewerCopy();
+    if (!isReadOnly()) {
+      return;
+    }
+    if (mayStartEpoch.test(current)) {
+      ClusterMetadata first = current.withVersion(MetadataEpochs.getFirstVersion(store.term()));
+      storeMetadata(first);
+      store.whenDurable(() -> observer.accept(first));
+    } else {
+      store.loop().schedule(EPOCH_POLL_INTERVAL_MS, () -> pollEpochStart(mayStartEpoch, observer));
+    }
+  }
+
+  private boolean isReadOnly() {
+    return MetadataEpochs.isReadOnly(current, store.term());
+  }
+
+  private void adoptNewerCopy() {
     ClusterMetadata copy = localCopy.get();
     if (copy.version() > current.version()) {
       storeMetadata(copy);
     }
+  }
+
+  private void onRequest(ByteReader request, Consumer<Message> responder) {
+    adoptNewerCopy();
     ClusterMetadata proposal =
         request.readBoolean()
             ? MetadataCodec.decodeMetadata(
                 request, List.of(codec.describeCatalog(current.catalog())))
             : null;
     if (proposal != null && proposal.version() == current.version() + 1) {
+      if (isReadOnly()) {
+        // The client resends the proposal until its timeout.
+        return;
+      }
       storeMetadata(proposal);
     }
     Message response = codec.encodeMetadata(current, MetadataCodec.readDigests(request));

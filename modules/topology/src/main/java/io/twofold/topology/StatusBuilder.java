@@ -131,6 +131,10 @@ final class StatusBuilder {
         warnings.add("no active node can take the replica of " + member.node().name());
       }
     }
+    if (shard.equals(ShardId.METADATA)
+        && MetadataEpochs.isReadOnly(metadata, leaders.getKnownTerm(shard))) {
+      warnings.add(MetadataEpochs.READ_ONLY_REASON);
+    }
     boolean isStalled = leaders.isStalled(shard);
     if (isStalled) {
       warnings.addFirst(

@@ -187,7 +187,10 @@ public final class Topology {
 
   /** Returns the highest term in which {@code shard} is known to have had a leader, or 0. */
   public long getKnownTerm(ShardId shard) {
-    return Math.max(directory.getKnownTerm(shard), watermarks.getPosition(shard).term());
+    long term = Math.max(directory.getKnownTerm(shard), watermarks.getPosition(shard).term());
+    return shard.equals(ShardId.METADATA)
+        ? Math.max(term, MetadataEpochs.getFirstTerm(getMetadata().version()))
+        : term;
   }
 
   /**
@@ -290,6 +293,8 @@ public final class Topology {
             store,
             ClusterMetadata.createInitial(config),
             this::getMetadata,
+            current ->
+                MetadataEpochs.mayStartEpoch(current, peers, createStatusBuilder()::describeShard),
             stored -> loop.execute(() -> adoptIfNewer(stored)));
   }
 
@@ -547,8 +552,12 @@ public final class Topology {
       // On an old disk image, its terms and metadata versions may belong to a rival history.
       return;
     }
-    for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
-      directory.onAnnouncement(senderNodeId, leadership);
+    // The ids in a catalog of an earlier epoch may denote other stores at the sender's leaders.
+    if (MetadataEpochs.getFirstTerm(heartbeat.metadataVersion())
+        <= MetadataEpochs.getFirstTerm(getMetadata().version())) {
+      for (Heartbeat.Leadership leadership : heartbeat.leaderships()) {
+        directory.onAnnouncement(senderNodeId, leadership);
+      }
     }
     if (heartbeat.metadataVersion() > getMetadata().version() && !hasRequestedMetadata) {
       hasRequestedMetadata = true;

@@ -180,9 +180,6 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "metadata copies are ordered by version, which is higher in the discarded history",
-      withExceptions = MultipleFailuresError.class)
   void collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata() {
     nodeRoles = Collections.nCopies(3, ROLES);
     startCluster(StoreKind.ROWS);

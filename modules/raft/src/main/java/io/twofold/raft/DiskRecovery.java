@@ -144,7 +144,7 @@ final class DiskRecovery {
       return;
     }
     answers.put(senderNodeId, reply);
-    if (reply.admitsLearner()) {
+    if (reply.admitsLearner() && findJoinWaitReason() == null) {
       setFloor(reply.last());
     } else {
       evaluateAnswers();
@@ -233,7 +233,12 @@ final class DiskRecovery {
   }
 
   private @Nullable String findRollbackWaitReason() {
-    return state.findRollbackWaitReason(findOtherVoters().isEmpty());
+    String reason = state.findRollbackWaitReason(findOtherVoters().isEmpty());
+    return reason != null || state.isCommittedVoter() ? reason : findJoinWaitReason();
+  }
+
+  private @Nullable String findJoinWaitReason() {
+    return isLossAccepted() ? null : state.findJoinWaitReason();
   }
 
   /**

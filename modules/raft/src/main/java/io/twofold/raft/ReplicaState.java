@@ -180,6 +180,10 @@ final class ReplicaState {
         : options.rollbackCheck().findWaitReason(describeStoredReplica(isOnlyVoter));
   }
 
+  @Nullable String findJoinWaitReason() {
+    return options.rollbackCheck().findJoinWaitReason();
+  }
+
   void reportOpened(boolean isOnlyVoter) {
     options.rollbackCheck().onOpened(describeStoredReplica(isOnlyVoter));
   }

@@ -19,6 +19,11 @@ public interface RollbackCheck {
   /** Returns why the replica must keep probing, or null. Called on its loop at each tick. */
   @Nullable String findWaitReason(StoredReplica replica);
 
+  /** Returns why an empty replica or a learner must not copy its group yet, or null. */
+  default @Nullable String findJoinWaitReason() {
+    return null;
+  }
+
   /** Reports an entry that a group's only voter has committed, before anything depends on it. */
   default void onUnreplicatedCommit(LogPosition position) {}
 }

@@ -61,6 +61,28 @@ final class OlderCopyDetector {
     return reason;
   }
 
+  /**
+   * Returns why the only replica of {@code shard} must not move to this directory yet, or null. It
+   * would be lost when the operator replaces an older or empty directory with the current one.
+   */
+  @Nullable String findJoinWaitReason(ShardId shard, boolean isMetadataCurrent, ClusterMetadata metadata) {
+    if (metadata.getReplicationFactor() > 1 || metadata.getReplicas(shard).contains(nodeId)) {
+      return null;
+    }
+    if (stopReason != null || isDirectoryAccepted) {
+      return stopReason;
+    }
+    if (!isMetadataCurrent && !shard.equals(ShardId.METADATA)) {
+      return "waiting for the metadata shard";
+    }
+    return metadata.placement().keySet().stream()
+        .filter(other -> metadata.getReplicas(other).contains(nodeId))
+        .filter(other -> !committingShards.contains(other))
+        .findFirst()
+        .map(other -> "the move waits until this data directory serves " + other)
+        .orElse(null);
+  }
+
   /** Detects a watermark that arrived after the probe of an only voter, which now leads. */
   void checkLeaderPosition(ShardId shard, LogPosition position) {
     if (stopReason == null) {

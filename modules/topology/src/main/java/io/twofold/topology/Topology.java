@@ -213,6 +213,11 @@ public final class Topology {
       }
 
       @Override
+      public @Nullable String findJoinWaitReason() {
+        return olderCopyDetector.findJoinWaitReason(shard, isMetadataCurrent, getMetadata());
+      }
+
+      @Override
       public void onUnreplicatedCommit(LogPosition position) {
         olderCopyDetector.onLocalCommit(shard);
         watermarks.announcePosition(shard, position, replicaLoop, getMetadata());

@@ -216,11 +216,9 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     assertSoftly(softly -> softly.assertThat(collectionsWithDocument).containsExactly("invoices"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a move ignores that its target's directory is an older copy",
-      withExceptions = MultipleFailuresError.class)
-  void drainWhileTheTargetRunsOnAnOlderCopyLosesNoCommit() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void drainWhileTheTargetRunsOnAnOlderCopyLosesNoCommit(boolean isDirectoryEmpty) {
     nodeRoles =
         List.of(List.of(Role.COORDINATOR, Role.DOCUMENT), List.of(Role.ROW), List.of(Role.ROW));
     replicationFactor = 1;
@@ -232,8 +230,16 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     commit(first.increment(), second.increment());
     world.runFor(1_000);
     Host.Image currentImage = targetHost.takeImage();
-    rebootOnImage(targetHost, olderImage);
-    assertThat(getWarnings(getGateway(), first.shard())).contains("is an older copy");
+    if (isDirectoryEmpty) {
+      targetHost.machine().crash(CrashMode.POWER_LOSS);
+      targetHost.eraseDisk();
+      targetHost.machine().start();
+      world.runFor(5_000);
+    } else {
+      rebootOnImage(targetHost, olderImage);
+    }
+    assertThat(getWarnings(getGateway(), first.shard()))
+        .contains(isDirectoryEmpty ? "the shard is lost" : "is an older copy");
 
     waitFor(
         getGateway()
@@ -244,8 +250,9 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     rebootOnImage(targetHost, currentImage);
     world.runFor(5_000);
 
-    List<Long> counts = tryReadCounts(first, second);
-    assertSoftly(softly -> softly.assertThat(counts).containsExactly(1L, 1L));
+    assertThat(tryReadCounts(first, second)).containsExactly(1L, 1L);
+    cluster.waitUntilSettled();
+    assertThat(getLeader(second.shard())).isEqualTo(targetHost);
   }
 
   @Test

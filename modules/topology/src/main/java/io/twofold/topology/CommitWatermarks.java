@@ -1,5 +1,8 @@
 package io.twofold.topology;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -34,7 +37,11 @@ final class CommitWatermarks implements Message {
   private final int address;
   private final ChecksummedFile file;
   private final Executor worker;
-  private final Map<ShardId, LogPosition> positions = new ConcurrentSkipListMap<>();
+  private final Map<ShardId, Watermark> watermarks = new ConcurrentSkipListMap<>();
+
+  /** This directory's first commit in the last term that it led each shard. Stored, but not sent. */
+  private final Map<ShardId, LogPosition> firstLocalCommits = new ConcurrentSkipListMap<>();
+
   private final AtomicBoolean isStoring = new AtomicBoolean();
   private volatile byte[] storedBytes;
 
@@ -52,6 +59,9 @@ final class CommitWatermarks implements Message {
                 .formatted(file.getPath(), formatVersion, FORMAT_VERSION));
       }
       mergePositions(contents);
+      if (contents.hasRemaining()) {
+        decodePositions(contents, firstLocalCommits::put);
+      }
     }
     storedBytes = toBytes();
   }
@@ -69,7 +79,17 @@ final class CommitWatermarks implements Message {
 
   /** Thread-safe. */
   LogPosition getPosition(ShardId shard) {
-    return positions.getOrDefault(shard, LogPosition.ORIGIN);
+    return watermarks.getOrDefault(shard, Watermark.NONE).latest();
+  }
+
+  /**
+   * Returns a committed position whose index this directory has reused in a later term, or null.
+   * Thread-safe.
+   */
+  @Nullable LogPosition findOverwrittenPosition(ShardId shard) {
+    return watermarks
+        .getOrDefault(shard, Watermark.NONE)
+        .findConflict(firstLocalCommits.getOrDefault(shard, LogPosition.ORIGIN));
   }
 
   /**
@@ -78,38 +98,52 @@ final class CommitWatermarks implements Message {
   void announcePosition(
       ShardId shard, LogPosition position, EventLoop replicaLoop, ClusterMetadata metadata) {
     raisePosition(shard, position);
+    if (position.term() > firstLocalCommits.getOrDefault(shard, LogPosition.ORIGIN).term()) {
+      firstLocalCommits.put(shard, position);
+    }
     for (Member member : metadata.members()) {
       if (member.id() != loop.nodeId() && member.state() != NodeState.REMOVED) {
         replicaLoop.send(
-            member.id(), address, writer -> encodePositions(Map.of(shard, position), writer));
+            member.id(), address, writer -> encodePositions(List.of(Map.entry(shard, position)), writer));
       }
     }
   }
 
   private void raisePosition(ShardId shard, LogPosition position) {
-    positions.merge(shard, position, LogPosition::max);
+    watermarks.compute(
+        shard, (_, known) -> (known == null ? Watermark.NONE : known).withPosition(position));
   }
 
   /** Reads what {@link #encode} wrote. */
   void mergePositions(ByteReader reader) {
+    decodePositions(reader, this::raisePosition);
+  }
+
+  private static void decodePositions(ByteReader reader, BiConsumer<ShardId, LogPosition> consumer) {
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
-      raisePosition(ShardId.fromCode(reader.readVarintAsInt()), LogPosition.decode(reader));
+      consumer.accept(ShardId.fromCode(reader.readVarintAsInt()), LogPosition.decode(reader));
     }
   }
 
   @Override
   public void encode(ByteWriter writer) {
+    List<Map.Entry<ShardId, LogPosition>> positions = new ArrayList<>();
+    watermarks.forEach(
+        (shard, watermark) -> {
+          positions.add(Map.entry(shard, watermark.latest()));
+          positions.add(Map.entry(shard, watermark.previous()));
+        });
     encodePositions(positions, writer);
   }
 
-  private static void encodePositions(Map<ShardId, LogPosition> positions, ByteWriter writer) {
+  private static void encodePositions(List<Map.Entry<ShardId, LogPosition>> positions, ByteWriter writer) {
     writer.writeList(
-        List.copyOf(positions.entrySet()),
+        positions,
         (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey().code())));
   }
 
   void onHeartbeatInterval(ClusterMetadata metadata) {
-    if (positions.isEmpty()) {
+    if (watermarks.isEmpty()) {
       return;
     }
     List<Integer> peerIds =
@@ -125,7 +159,11 @@ final class CommitWatermarks implements Message {
 
   private void storePositions(byte[] bytes) {
     try {
-      file.write(writer -> writer.writeByte(FORMAT_VERSION).writeRaw(bytes));
+      file.write(
+          writer ->
+              encodePositions(
+                  List.copyOf(firstLocalCommits.entrySet()),
+                  writer.writeByte(FORMAT_VERSION).writeRaw(bytes)));
       storedBytes = bytes;
     } catch (IOException e) {
       logger.debug("cannot store {}; retrying at the next heartbeat", file.getPath(), e);

@@ -116,6 +116,11 @@ final class OlderCopyDetector {
   }
 
   private @Nullable String compareWithWatermark(ShardId shard, LogPosition last) {
+    LogPosition overwritten = watermarks.findOverwrittenPosition(shard);
+    if (overwritten != null) {
+      return "the data directory is an older copy: its log of %s lacks the committed %s"
+          .formatted(shard, overwritten);
+    }
     LogPosition watermark = watermarks.getPosition(shard);
     return last.reaches(watermark)
         ? null

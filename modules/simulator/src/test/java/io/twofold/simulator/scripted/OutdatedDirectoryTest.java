@@ -1,5 +1,6 @@
 package io.twofold.simulator.scripted;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.twofold.simulator.scripted.Messages.matchSender;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -119,9 +120,6 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the term of the election at startup outranks every watermark of the earlier term",
-      withExceptions = MultipleFailuresError.class)
   void olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt() {
     nodeRoles = List.of(ROLES);
     replicationFactor = 1;
@@ -140,8 +138,39 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     addedHost.machine().start();
     world.runFor(10_000);
 
-    List<Long> counts = tryReadCounts(first);
-    assertSoftly(softly -> softly.assertThat(counts).isEmpty());
+    assertThat(tryReadCounts(first)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "false, 60", "true, 0", "true, 60"})
+  void electedOlderCopyStaysStoppedUntilAVouch(boolean movesAllRoles, int commitCountOnCopy) {
+    nodeRoles = List.of(ROLES);
+    replicationFactor = 1;
+    startCluster(StoreKind.ROWS);
+    Host founder = getGateway();
+    Host.Image image = founder.takeImage();
+    addNodes(1, movesAllRoles ? ROLES : List.of(Role.ROW));
+    commit(first.increment(), second.increment());
+    world.runFor(1_000);
+    Host addedHost = cluster.hosts().getLast();
+    addedHost.machine().crash(CrashMode.POWER_LOSS);
+    rebootOnImage(founder, image);
+    for (int index = 0; index < commitCountOnCopy; index++) {
+      commit(first.increment(), second.increment());
+    }
+
+    addedHost.machine().start();
+    world.runFor(5_000);
+    assertThat(tryReadCounts(first, second)).isEmpty();
+    founder.machine().restart(CrashMode.PROCESS_KILL);
+    world.runFor(5_000);
+    assertThat(tryReadCounts(first, second)).isEmpty();
+
+    waitFor(
+        founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(founder.toString())));
+    cluster.waitUntilHealthy();
+    restartNodes(Role.ROW);
+    assertThat(tryReadCounts(first, second)).hasSize(2);
   }
 
   @Test

@@ -26,8 +26,8 @@ final class SharedGroupLog implements GroupLog {
   private final LoopBatcher batcher;
   private final EntryCache cache = new EntryCache();
   private final ArrayDeque<SyncWaiter> syncWaiters = new ArrayDeque<>();
-  private final boolean provenIntact;
 
+  private boolean provenIntact;
   private EntryIndex entries;
   private byte @Nullable [] hardState;
   private boolean recovered;
@@ -228,6 +228,8 @@ final class SharedGroupLog implements GroupLog {
 
   void reopen() {
     releasedIndex = getBaseIndex();
+    // This process has held the log since the group recovered.
+    provenIntact = recovered;
   }
 
   EventLoop getLoop() {

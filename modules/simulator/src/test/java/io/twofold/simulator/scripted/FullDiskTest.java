@@ -175,9 +175,6 @@ final class FullDiskTest extends ScriptedCluster {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the reopened replica waits for all peers to confirm its disk",
-      withExceptions = MultipleFailuresError.class)
   void shardResumesAfterAQuotaErrorWhileOneFollowerIsStopped() {
     startCluster(StoreKind.ROWS);
     cluster.waitUntilSettled();

@@ -62,9 +62,6 @@ class InitFoundingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the request identifies the directory by the lock file's ctime",
-      withExceptions = MultipleFailuresError.class)
   void requestOfARestoreSurvivesChown() throws IOException {
     run("init", "--dir", directory, "--hosts", "db1,db2,db3").assertSuccess();
     ClusterConfig config = ConfigFile.read(directory.resolve("cluster.yaml"));

@@ -1,5 +1,10 @@
 package io.twofold.cli.config;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.nio.file.attribute.FileTime;
+import java.util.Objects;
+import java.util.Map;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.CommandException;
 import io.twofold.node.Node;
@@ -20,9 +25,9 @@ import java.util.List;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
 public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
-  /**
-   * Holds a deadline and the change time of the lock file, which every copy of that file resets.
-   */
+  private static final Logger logger = LoggerFactory.getLogger(DataDirectory.class);
+
+  /** Holds a deadline and the result of {@link #readLockIdentity}. */
   private static final String LOCAL_REQUEST_FILE_NAME = "local-founding-request";
 
   /** A snapshot of the whole file system may be restored later, which must found nothing. */
@@ -59,9 +64,12 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     long deadlineMs = Instant.now().plus(FOUNDING_PERIOD).toEpochMilli();
     try (SystemDisk disk = new SystemDisk(path)) {
       if (!createLineageFile(disk).isFounded()) {
+        // Distinguishes the modification time from the birth time.
+        Files.setLastModifiedTime(
+            path.resolve(SystemDisk.LOCK_FILE_NAME), FileTime.from(Instant.now().minusSeconds(2)));
         Files.write(
             path.resolve(LOCAL_REQUEST_FILE_NAME),
-            List.of(Long.toString(deadlineMs), readLockChangeTime()));
+            List.of(Long.toString(deadlineMs), readLockIdentity()));
       }
     }
   }
@@ -74,15 +82,24 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
     Path file = path.resolve(LOCAL_REQUEST_FILE_NAME);
     if (Files.exists(file)) {
       List<String> lines = Files.readAllLines(file, StandardCharsets.ISO_8859_1);
-      if (lines.size() == 2 && lines.getLast().equals(readLockChangeTime())) {
+      if (lines.size() == 2 && lines.getLast().equals(readLockIdentity())) {
         new FoundingRequest(disk).extendTo(Long.parseLong(lines.getFirst()));
+      } else {
+        logger.warn("ignoring the founding request in {}, because the directory is a copy", path);
       }
       Files.delete(file);
     }
   }
 
-  private String readLockChangeTime() throws IOException {
-    return Files.getAttribute(path.resolve(SystemDisk.LOCK_FILE_NAME), "unix:ctime").toString();
+  /** Returns the lock file's inode number and birth time, which a copy changes and chown keeps. */
+  private String readLockIdentity() throws IOException {
+    Map<String, Object> attributes =
+        Files.readAttributes(
+            path.resolve(SystemDisk.LOCK_FILE_NAME), "unix:ino,ctime,creationTime,lastModifiedTime");
+    // Without a birth time, Java reports the modification time, which a copy may keep.
+    Object birthTime = attributes.get("creationTime");
+    boolean hasBirthTime = !Objects.equals(birthTime, attributes.get("lastModifiedTime"));
+    return attributes.get("ino") + " " + (hasBirthTime ? birthTime : attributes.get("ctime"));
   }
 
   /** Claims the directory, which may hold only the files of {@link #requestFounding}. */

@@ -162,12 +162,16 @@ final class OutdatedDirectoryTest extends ScriptedCluster {
     addedHost.machine().start();
     world.runFor(5_000);
     assertThat(tryReadCounts(first, second)).isEmpty();
-    founder.machine().restart(CrashMode.PROCESS_KILL);
+    cluster.hosts().forEach(host -> host.machine().restart(CrashMode.PROCESS_KILL));
     world.runFor(5_000);
-    assertThat(tryReadCounts(first, second)).isEmpty();
+    assertThat(tryReadCounts(first)).isEmpty();
+    assertThat(tryReadCounts(second)).isEmpty();
 
-    waitFor(
-        founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(founder.toString())));
+    // The added node lacks the copy's commits to the shard that moved there.
+    for (Host host : commitCountOnCopy == 0 ? List.of(founder) : cluster.hosts()) {
+      waitFor(
+          founder.node().cluster().changeCluster(new ClusterChange.VouchForDisk(host.toString())));
+    }
     cluster.waitUntilHealthy();
     restartNodes(Role.ROW);
     assertThat(tryReadCounts(first, second)).hasSize(2);

@@ -1,11 +1,6 @@
 package io.twofold.client;
 
-import io.grpc.ManagedChannel;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
-import io.grpc.stub.StreamObserver;
-import io.twofold.api.TopologyProtos;
-import io.twofold.api.v1.Proto;
-import io.twofold.api.v1.TwofoldGrpc;
 import io.twofold.model.ClusterStatus;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +16,6 @@ import java.util.stream.Stream;
  */
 final class MembershipRefresher {
   private static final int REFRESH_INTERVAL_SECONDS = 10;
-  private static final int PROBE_TIMEOUT_SECONDS = 2;
 
   /** A shard that lacks a leader for longer than a failover may have moved to an unknown node. */
   private static final int LEADERLESS_SECONDS = 2;
@@ -86,7 +80,8 @@ final class MembershipRefresher {
   }
 
   private CompletableFuture<Void> probeNode(String address) {
-    return fetchStatus(address)
+    return new StatusProbe(loop, options)
+        .fetchStatus(address)
         .thenAcceptAsync(
             status -> {
               if (tryAdoptStatus(status)) {
@@ -94,34 +89,6 @@ final class MembershipRefresher {
               }
             },
             loop);
-  }
-
-  private CompletableFuture<ClusterStatus> fetchStatus(String address) {
-    CompletableFuture<Proto.ClusterStatus> response = new CompletableFuture<>();
-    ManagedChannel channel = Channels.open(address, loop, options);
-    TwofoldGrpc.newStub(channel)
-        .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-        .getStatus(
-            Proto.GetStatusRequest.getDefaultInstance(),
-            new StreamObserver<>() {
-              @Override
-              public void onNext(Proto.ClusterStatus status) {
-                response.complete(status);
-              }
-
-              @Override
-              public void onError(Throwable failure) {
-                response.completeExceptionally(failure);
-                channel.shutdownNow();
-              }
-
-              @Override
-              public void onCompleted() {
-                response.cancel(false);
-                channel.shutdownNow();
-              }
-            });
-    return response.thenApply(TopologyProtos::fromProto);
   }
 
   private boolean tryAdoptStatus(ClusterStatus status) {

@@ -292,7 +292,11 @@ public final class TwofoldClient implements TransactionService, ClusterService, 
   public CompletableFuture<ClusterStatus> getStatus() {
     return unaryCaller
         .call(TwofoldGrpc.getGetStatusMethod(), Proto.GetStatusRequest.getDefaultInstance())
-        .thenApply(TopologyProtos::fromProto);
+        .thenCompose(
+            response ->
+                new StatusProbe(ioThreads.next(), options)
+                    .replaceIfFromRemovedNode(
+                        TopologyProtos.fromProto(response), unaryCaller::setCurrentAddress));
   }
 
   @Override

@@ -22,6 +22,9 @@ public record ClusterStatus(
     int clusterVersion,
     Map<String, String> settings,
     List<DatabaseState> staleDatabases) {
+  /** The metadata shard's warning in the view of a removed node that hears no leader of it. */
+  public static final String REMOVED_NODE_WARNING =
+      "this status is outdated, because it comes from a removed node: connect to a member";
 
   /** Creates a status without stale database states. */
   public ClusterStatus(
@@ -167,6 +170,11 @@ public record ClusterStatus(
     staleDatabases.forEach(
         stale -> statesByName.merge(stale.name, stale, DatabaseState::addUnflushedWrites));
     return List.copyOf(statesByName.values());
+  }
+
+  /** Returns whether a shard has the {@link #REMOVED_NODE_WARNING}. */
+  public boolean isFromRemovedNode() {
+    return shards.stream().anyMatch(shard -> shard.warnings.contains(REMOVED_NODE_WARNING));
   }
 
   /** Returns whether every shard is settled, so that any one node can be stopped. */

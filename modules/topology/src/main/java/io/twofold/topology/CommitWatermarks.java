@@ -1,8 +1,5 @@
 package io.twofold.topology;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.ArrayList;
 import io.twofold.model.NodeState;
 import io.twofold.model.ShardId;
 import io.twofold.raft.LogPosition;
@@ -12,13 +9,16 @@ import io.twofold.runtime.EventLoop;
 import io.twofold.runtime.Message;
 import io.twofold.runtime.NodeRuntime;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,7 +39,9 @@ final class CommitWatermarks implements Message {
   private final Executor worker;
   private final Map<ShardId, Watermark> watermarks = new ConcurrentSkipListMap<>();
 
-  /** This directory's first commit in the last term that it led each shard. Stored, but not sent. */
+  /**
+   * This directory's first commit in the last term that it led each shard. Stored, but not sent.
+   */
   private final Map<ShardId, LogPosition> firstLocalCommits = new ConcurrentSkipListMap<>();
 
   private final AtomicBoolean isStoring = new AtomicBoolean();
@@ -104,7 +106,9 @@ final class CommitWatermarks implements Message {
     for (Member member : metadata.members()) {
       if (member.id() != loop.nodeId() && member.state() != NodeState.REMOVED) {
         replicaLoop.send(
-            member.id(), address, writer -> encodePositions(List.of(Map.entry(shard, position)), writer));
+            member.id(),
+            address,
+            writer -> encodePositions(List.of(Map.entry(shard, position)), writer));
       }
     }
   }
@@ -119,7 +123,8 @@ final class CommitWatermarks implements Message {
     decodePositions(reader, this::raisePosition);
   }
 
-  private static void decodePositions(ByteReader reader, BiConsumer<ShardId, LogPosition> consumer) {
+  private static void decodePositions(
+      ByteReader reader, BiConsumer<ShardId, LogPosition> consumer) {
     for (int count = reader.readVarintAsInt(); count > 0; count--) {
       consumer.accept(ShardId.fromCode(reader.readVarintAsInt()), LogPosition.decode(reader));
     }
@@ -136,7 +141,8 @@ final class CommitWatermarks implements Message {
     encodePositions(positions, writer);
   }
 
-  private static void encodePositions(List<Map.Entry<ShardId, LogPosition>> positions, ByteWriter writer) {
+  private static void encodePositions(
+      List<Map.Entry<ShardId, LogPosition>> positions, ByteWriter writer) {
     writer.writeList(
         positions,
         (entry, output) -> entry.getValue().encode(output.writeVarint(entry.getKey().code())));

@@ -1,6 +1,5 @@
 package io.twofold.topology;
 
-import java.util.function.Predicate;
 import io.twofold.model.ShardId;
 import io.twofold.replication.Endpoint;
 import io.twofold.replication.ReplicatedStore;
@@ -9,6 +8,7 @@ import io.twofold.runtime.Message;
 import io.twofold.runtime.RpcServer;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -19,7 +19,8 @@ import java.util.function.Supplier;
  *
  * <p>A node's copy holds only committed versions. It is newer than the register only after a vouch
  * has accepted a loss, and then replaces it: nodes ignore versions below that of their copy. That
- * ends with the start of the leader's epoch, which precedes every change: see {@link MetadataEpochs}.
+ * ends with the start of the leader's epoch, which precedes every change: see {@link
+ * MetadataEpochs}.
  */
 public final class MetadataService {
   /** The key of the catalog that a cluster restored from a backup starts with. */
@@ -54,9 +55,7 @@ public final class MetadataService {
         stored -> {
           MetadataService service = new MetadataService(store, localCopy, stored);
           RpcServer.register(
-              store.loop(),
-              Endpoint.METADATA.getAddress(ShardId.METADATA),
-              service::onRequest);
+              store.loop(), Endpoint.METADATA.getAddress(ShardId.METADATA), service::onRequest);
           observer.accept(stored);
           service.pollEpochStart(mayStartEpoch, observer);
         });

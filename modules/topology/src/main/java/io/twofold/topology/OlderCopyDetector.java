@@ -65,7 +65,8 @@ final class OlderCopyDetector {
    * Returns why the only replica of {@code shard} must not move to this directory yet, or null. It
    * would be lost when the operator replaces an older or empty directory with the current one.
    */
-  @Nullable String findJoinWaitReason(ShardId shard, boolean isMetadataCurrent, ClusterMetadata metadata) {
+  @Nullable String findJoinWaitReason(
+      ShardId shard, boolean isMetadataCurrent, ClusterMetadata metadata) {
     if (metadata.getReplicationFactor() > 1 || metadata.getReplicas(shard).contains(nodeId)) {
       return null;
     }

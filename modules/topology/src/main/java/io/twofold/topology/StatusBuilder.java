@@ -6,6 +6,7 @@ import io.twofold.model.ClusterStatus;
 import io.twofold.model.NodeState;
 import io.twofold.model.Role;
 import io.twofold.model.ShardId;
+import io.twofold.replication.ShardRouter;
 import io.twofold.runtime.Setting;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,6 +135,11 @@ final class StatusBuilder {
     if (shard.equals(ShardId.METADATA)
         && MetadataEpochs.isReadOnly(metadata, leaders.getKnownTerm(shard))) {
       warnings.add(MetadataEpochs.READ_ONLY_REASON);
+    }
+    if (shard.equals(ShardId.METADATA)
+        && identity.isRemoved()
+        && leaders.getLiveLeaderNodeId(shard) == ShardRouter.NO_LEADER) {
+      warnings.addFirst(ClusterStatus.REMOVED_NODE_WARNING);
     }
     boolean isStalled = leaders.isStalled(shard);
     if (isStalled) {

@@ -1,10 +1,5 @@
 package io.twofold.cli.config;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.nio.file.attribute.FileTime;
-import java.util.Objects;
-import java.util.Map;
 import io.twofold.backup.OutputDirectory;
 import io.twofold.cli.CommandException;
 import io.twofold.node.Node;
@@ -19,9 +14,14 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A node's data directory, as the commands that prepare a new cluster see it. */
 public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
@@ -95,7 +95,8 @@ public record DataDirectory(Path path, ClusterConfig config, NodeConfig node) {
   private String readLockIdentity() throws IOException {
     Map<String, Object> attributes =
         Files.readAttributes(
-            path.resolve(SystemDisk.LOCK_FILE_NAME), "unix:ino,ctime,creationTime,lastModifiedTime");
+            path.resolve(SystemDisk.LOCK_FILE_NAME),
+            "unix:ino,ctime,creationTime,lastModifiedTime");
     // Without a birth time, Java reports the modification time, which a copy may keep.
     Object birthTime = attributes.get("creationTime");
     boolean hasBirthTime = !Objects.equals(birthTime, attributes.get("lastModifiedTime"));

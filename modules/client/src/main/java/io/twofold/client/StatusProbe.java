@@ -1,0 +1,77 @@
+package io.twofold.client;
+
+import io.grpc.ManagedChannel;
+import io.grpc.netty.shaded.io.netty.channel.EventLoop;
+import io.grpc.stub.StreamObserver;
+import io.twofold.api.TopologyProtos;
+import io.twofold.api.v1.Proto;
+import io.twofold.api.v1.TwofoldGrpc;
+import io.twofold.model.ClusterStatus;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Asks chosen nodes for their status. Thread-safe. */
+record StatusProbe(EventLoop loop, ClientOptions options) {
+  private static final int PROBE_TIMEOUT_SECONDS = 2;
+
+  /**
+   * Replaces the status of a removed node with that of the first member that answers, whose address
+   * goes to {@code onMemberFound}. Completes with {@code status} if none does.
+   */
+  CompletableFuture<ClusterStatus> replaceIfFromRemovedNode(
+      ClusterStatus status, Consumer<String> onMemberFound) {
+    if (!status.isFromRemovedNode()) {
+      return CompletableFuture.completedFuture(status);
+    }
+    CompletableFuture<ClusterStatus> result = new CompletableFuture<>();
+    CompletableFuture<?>[] probes =
+        Stream.concat(
+                options.addresses().stream(), Channels.listCoordinatorAddresses(status).stream())
+            .distinct()
+            .map(
+                address ->
+                    fetchStatus(address)
+                        .thenAcceptAsync(
+                            answer -> {
+                              if (!answer.isFromRemovedNode() && !result.isDone()) {
+                                onMemberFound.accept(address);
+                                result.complete(answer);
+                              }
+                            },
+                            loop))
+            .toArray(CompletableFuture<?>[]::new);
+    CompletableFuture.allOf(probes).whenComplete((unused, failure) -> result.complete(status));
+    return result;
+  }
+
+  /** Asks the node at {@code address} once. */
+  CompletableFuture<ClusterStatus> fetchStatus(String address) {
+    CompletableFuture<Proto.ClusterStatus> response = new CompletableFuture<>();
+    ManagedChannel channel = Channels.open(address, loop, options);
+    TwofoldGrpc.newStub(channel)
+        .withDeadlineAfter(PROBE_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        .getStatus(
+            Proto.GetStatusRequest.getDefaultInstance(),
+            new StreamObserver<>() {
+              @Override
+              public void onNext(Proto.ClusterStatus status) {
+                response.complete(status);
+              }
+
+              @Override
+              public void onError(Throwable failure) {
+                response.completeExceptionally(failure);
+                channel.shutdownNow();
+              }
+
+              @Override
+              public void onCompleted() {
+                response.cancel(false);
+                channel.shutdownNow();
+              }
+            });
+    return response.thenApply(TopologyProtos::fromProto);
+  }
+}

@@ -86,11 +86,12 @@ final class CommitWatermarks implements Message {
 
   /**
    * Returns a committed position whose index this directory has reused in a later term, or null.
-   * Thread-safe.
+   * The log's end {@code last} shows a vouch that no stored position does yet. Thread-safe.
    */
-  @Nullable LogPosition findOverwrittenPosition(ShardId shard) {
+  @Nullable LogPosition findOverwrittenPosition(ShardId shard, LogPosition last) {
     return watermarks
         .getOrDefault(shard, Watermark.NONE)
+        .withPosition(last)
         .findConflict(firstLocalCommits.getOrDefault(shard, LogPosition.ORIGIN));
   }
 

@@ -117,7 +117,7 @@ final class OlderCopyDetector {
   }
 
   private @Nullable String compareWithWatermark(ShardId shard, LogPosition last) {
-    LogPosition overwritten = watermarks.findOverwrittenPosition(shard);
+    LogPosition overwritten = watermarks.findOverwrittenPosition(shard, last);
     if (overwritten != null) {
       return "the data directory is an older copy: its log of %s lacks the committed %s"
           .formatted(shard, overwritten);

@@ -11,6 +11,7 @@ import io.twofold.runtime.process.Ports;
 import io.twofold.topology.ClusterConfig;
 import io.twofold.topology.NodeConfig;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -53,6 +54,20 @@ class ClusterRemovalTest {
 
       removal.assertSuccess();
       assertThat(removal.errorOutput()).contains("Every replica is current and in place.");
+
+      // The removed node forgets the leaders after 300 ms without heartbeats.
+      Thread.sleep(1_000);
+      long deadlineNanos = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+      CommandRun status;
+      do {
+        status =
+            CommandRun.run(
+                "status",
+                "--connect=" + cluster.getGrpcAddress(),
+                "--ca-file=" + directory.resolve("ca.pem"),
+                "--token-file=" + directory.resolve("secrets/admin.token"));
+      } while (status.exitStatus() != 0 && System.nanoTime() < deadlineNanos);
+      status.assertSuccess();
     }
   }
 }

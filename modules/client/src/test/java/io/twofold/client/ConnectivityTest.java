@@ -71,6 +71,21 @@ final class ConnectivityTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void statusOfARemovedNodeIsReturnedOnlyIfNoMemberAnswers(boolean isPeerMember)
+      throws IOException {
+    try (FakeNode removed = new FakeNode();
+        FakeNode peer = new FakeNode()) {
+      removed.shardWarnings = List.of(ClusterStatus.REMOVED_NODE_WARNING);
+      removed.advertisedPorts = List.of(removed.getPort(), peer.getPort());
+      peer.shardWarnings = isPeerMember ? List.of() : removed.shardWarnings;
+      try (TwofoldClient client = removed.createClientBuilder().connect()) {
+        assertThat(client.getStatus().join().isFromRemovedNode()).isNotEqualTo(isPeerMember);
+      }
+    }
+  }
+
   @Test
   void resolvesThatTimeOutOnACongestedConnectionAreNotSent() throws IOException {
     int callCount = 100_000; // 13 MB, which is more than the largest flow control window.

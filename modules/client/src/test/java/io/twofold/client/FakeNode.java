@@ -72,6 +72,8 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
   /** Whether the status names a leader, which that of a removed node does not. */
   volatile boolean knowsLeaders = true;
 
+  volatile List<String> shardWarnings = List.of();
+
   volatile long initialRequestLimit;
   volatile List<Integer> advertisedPorts;
   volatile String advertisedHost = HOST;
@@ -181,7 +183,7 @@ final class FakeNode extends TwofoldGrpc.TwofoldImplBase implements AutoCloseabl
                 knowsLeaders ? "n" : null,
                 List.of("n"),
                 List.of(),
-                List.of())));
+                shardWarnings)));
     observer.onNext(status.build());
     observer.onCompleted();
   }

@@ -1,6 +1,6 @@
 # Discarded metadata returns after a vouch
 
-**Name:** `recheck2-core-1`. **Status:** open. **Found by** a tester of the fixes in the core.
+**Name:** `recheck2-core-1`. **Found by** a tester of the fixes in the core.
 
 **Symptom.** With three replicas, `lost_a` and `lost_b` are created while n1 is stopped. Then n2 goes down, n0 gets an empty disk, n1 starts, and the operator vouches for n0.
 The application creates `invoices` and commits a document there. Once n2 returns, `invoices` is UNKNOWN_COLLECTION, and `lost_a` returns that document. `status` has no warning.
@@ -10,7 +10,18 @@ The tester saw it in 4 of 4 runs, and not if the lost history had no schema chan
 Every node adopts that copy, and `MetadataService.onRequest` writes it over the register ([an earlier fix](vouch-revived-moved-replicas.md) assumed that this is safe).
 The two histories also gave the same id to different collections.
 
-**Suggested fix.** Order copies by the term of the metadata leader that wrote them, then by version, or skip many versions in the first write after a vouch.
-Skip schema ids too, since intact shards still hold data under the lost ids. Adopt a copy into the register only before its first change after the vouch.
+**Fix.** The high bits of a version hold an [epoch](../../docs/replication.md#copied-directories-and-host-moves) that follows from the leader's term, and every vouch raises it.
+The leader accepts no change before it has skipped to its epoch, so a returning copy is either a successor of the register or lower.
+It skips once all shards serve or all members are reachable, since only a silent shard can hold data under the discarded ids.
+A node ignores the leaders of a later epoch until it has adopted that metadata, so its gateway cannot write under a reused id.
+A vouch for a replica below its floor skipped no terms, and now does.
 
-**Test.** `OutdatedDirectoryTest.collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata`, expected to fail.
+**Rejected.** Skipping schema ids marks them as dropped, and PostgreSQL and MongoDB would then drop the tables, attached ones included.
+Skipping versions only at the first change lets a discarded drop delete later commits.
+
+**Tests.** `OutdatedDirectoryTest.collectionCreatedAfterAVouchSurvivesTheReturnOfANodeWithDiscardedMetadata`, `DiscardedMetadataTest` and `DivergenceTest.vouchBelowTheFloorSkipsTerms`.
+
+**What remains.** While some shard has not served since the vouch, a returning node's changes still take effect. A drop among them also deletes later commits to that table.
+
+**Cost.** After a vouch for a replica of the metadata shard, schema changes, cluster changes and moves wait while a shard does not serve and a member is unreachable.
+The same holds once in 2,048 elections of that shard. A vouch for a replica that is catching up forces an election. No format changed.

@@ -1,6 +1,6 @@
 # The election of an older copy hides it from late watermarks
 
-Entry: `recheck2-core-6`. Found by a tester of the fixes to the core. Open, with no attempt at a fix.
+Entry: `recheck2-core-6`. Found by a tester of the fixes to the core.
 
 **Symptom.** With `replicas: 1`, a node boots on an image and a `cluster.yaml` from before a second node was added. If the original had not restarted
 since the image was taken, the copy still serves 10 s after the added node starts, without a warning, and committed rows and documents read as absent
@@ -10,8 +10,12 @@ showed a row without its document. This widens the remainder of [an earlier fix]
 **Cause.** `OlderCopyDetector.checkLeaderPosition` uses `LogPosition.reaches`, in which any index of the copy's new term passes all of the earlier
 term. With moves, the newer metadata probably deletes the moved replicas before `ReplicaAgent.poll` compares them.
 
-**Suggested fix (untested).** Unless the disk was vouched for, compare the peers' watermarks with the log's end at startup: one of a term below this
-run's first must not exceed it. Do so in `CommitWatermarks.mergePositions`, because the maximum with the node's own position hides the peer's.
+**Fix.** A `Watermark` also keeps the highest index of the earlier terms since the last vouch, and each node stores its first commit in the last term that it led.
+In one history that commit has the higher index. Otherwise the node stops its replicas, and after a restart they wait for a vouch.
 
-**Test.** `OutdatedDirectoryTest.olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt` is expected to fail. It does not cover the race with
-moved row shards.
+**What failed.** The first version refused a vouched node that lost power before it had stored the new positions. The term of its log now shows the vouch.
+
+**Tests.** `olderCopyFromTheLastTermStopsServingOnceTheAddedNodeReachesIt` and `electedOlderCopyStaysStoppedUntilAVouch` in `OutdatedDirectoryTest`.
+
+**Cost.** Two positions for each shard in the periodic message, and up to three in `commit-watermarks`. If the copy committed to a shard that had moved,
+the shard's new node can need a vouch too.

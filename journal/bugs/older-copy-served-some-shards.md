@@ -8,8 +8,10 @@
 | A copy from before `cluster add` served if it booted before the added node, and lacked 8 of 8 commits. | The probe awaited only the nodes that held a shard in the copy's own metadata. | Until its metadata is current, the node awaits every node that it knows, those of `cluster.yaml` included. | `onlyReplicaOnAnImageFromBeforeANodeWasAddedWaitsForThatNode` |
 | That copy kept serving after the added node had started. | A watermark that arrived after the probe was never compared. | A leader compares it at each poll, and a higher one stops all replicas of the node. | `olderCopyWithItsOldFileStopsServingOnceTheAddedNodeReachesIt` |
 
-**What remains.** A copy whose `cluster.yaml` is as old knows of no node to await, and serves until one reaches it. If its own positions have passed the
-watermarks by then, it is not detected. `olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped` is expected to fail: the node observes a plain reboot.
+**What remains.** A copy whose `cluster.yaml` is as old knows of no node to await, and serves until one reaches it.
+No fix exists: it reads the same bytes and receives the same messages as a cluster of one node that crashed when the copy was made, and that cluster must serve.
+`olderCopyWithItsOldFileServesNothingWhileTheAddedNodeIsStopped` is expected to fail. The copy is [detected later](election-hides-an-older-copy.md),
+unless the original committed only in a term that the copy reuses, and the copy has passed its index there.
 
 **Cost.** With `replicas: 1` and several nodes, a node's shards start together, after the slowest has opened its database. The rebooted node of the metadata shard
 waits for all listed nodes, also those without a shard, or for a vouch.

@@ -14,7 +14,7 @@ The founding request of `init` had a similar effect: for an hour, each copy of t
 - Members keep dialing removed nodes, and a rebooted cluster listens for 2 s. A node that hears of its removal stops its replicas,
   and an empty one neither joins nor founds.
 - Members ignore the heartbeats of removed nodes, whose metadata version can be the higher one.
-- The request of `init` records the change time of the directory's lock file, which no copy preserves.
+- The request of `init` records the inode number and birth time of the directory's lock file, which no copy preserves.
 
 **What failed.** Letting every rebooted node listen for 2 s delayed the restart of all coordinators, which `PartialFailureTest` showed.
 The answer of a peer that has run for that long now suffices.

@@ -1,6 +1,6 @@
 # After a quota error, a replica waits for all of its peers
 
-Entry: `recheck2-core-5`. Found by a tester of the fixes to the core. Open, with no attempt at a fix.
+Entry: `recheck2-core-5`. Found by a tester of the fixes to the core.
 
 **Symptom.** Three nodes are in their first run, one is stopped, and RocksDB's writes on another get `EDQUOT` for about 2 s. The shard still has no
 leader 25 to 40 s later (3 of 3 runs), and a restart of the process does not help. It waits for the stopped node or a vouch. After `ENOSPC` it
@@ -10,6 +10,8 @@ resumes.
 so it is false throughout the first run after a founding or reboot, even after `markRecovered`, and `isProbeWaived` fails. Why the wait survives a
 restart was not traced.
 
-**Suggested fix (untested).** Count a group that has recovered in this process as proven intact when it is reopened after a `ReopenRequiredException`.
+**Fix.** A group that has recovered in this process counts as proven intact when its log is reopened, as it would after a restart of the process.
 
-**Test.** `FullDiskTest.shardResumesAfterAQuotaErrorWhileOneFollowerIsStopped` is expected to fail.
+**Test.** `FullDiskTest.shardResumesAfterAQuotaErrorWhileOneFollowerIsStopped`.
+
+**Cost.** None.

@@ -9,7 +9,7 @@ its next start was refused as an older copy, and no collection could be created.
 below that of the nodes' copies, which ignore lower versions.
 
 **Fix.** A vouch skips a replica that the newest metadata places elsewhere. The metadata shard's leader stores its node's copy if that is newer than its own value.
-That is [unsafe once the metadata has changed since the vouch](discarded-metadata-returns-after-a-vouch.md).
+That was [unsafe once the metadata had changed since the vouch](discarded-metadata-returns-after-a-vouch.md).
 
 **Test.** `OutdatedDirectoryTest.vouchForAnOlderCopyPreservesLaterMovesAndMetadata`.
 
